@@ -1,0 +1,61 @@
+//! The rules that keep the promises, by name.
+//!
+//! Code that enforces a rule asks [`Rule::holds`], so a search for the name finds every such place. In an ordinary
+//! build the answer is the constant `true`. With the `sabotage` feature a test can drop one rule, to prove that the
+//! checks notice.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A new edit never names an item that its author knows is deleted.
+    VisibleAnchor,
+    /// When a marker goes, its right neighbour takes over stopping the insertion scan.
+    Barrier,
+    /// A document's clock is stored with it and never goes down.
+    SteadyClock,
+    /// A peer discards markers only once it holds the cut of the checkpoint that called them stable.
+    HoldBeforePurge,
+    /// An edit dies with the one before it in its stream and document, or with an item that it names.
+    DependentsDie,
+    /// On any link the ledger goes before edits, and dead edits are withdrawn before anything is sent.
+    LedgerFirst,
+    /// A claim kills every older version of the edits that it names, however late it is read.
+    ClaimsRemembered,
+    /// A vote counts towards a cut only if the voter had read the newest claim and the newest advance of stable.
+    FreshVotes,
+    /// A claim never reaches into a cut, and is acted on only while it is the newest on its edits.
+    FreshClaim,
+    /// After a start, a voter votes only once the others have confirmed that its disk is not old.
+    VoterConfirms,
+    /// Nothing is called saved, shown, forwarded or acknowledged before it is synced to disk.
+    SyncFirst,
+}
+
+impl Rule {
+    #[cfg(not(feature = "sabotage"))]
+    #[inline(always)]
+    pub const fn holds(self) -> bool {
+        true
+    }
+
+    #[cfg(feature = "sabotage")]
+    #[inline]
+    pub fn holds(self) -> bool {
+        DROPPED.get() != Some(self)
+    }
+
+    /// Runs `test` with this rule dropped on the current thread.
+    #[cfg(feature = "sabotage")]
+    pub fn dropped<T>(self, test: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Rule>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                DROPPED.set(self.0);
+            }
+        }
+        let _restore = Restore(DROPPED.replace(Some(self)));
+        test()
+    }
+}
+
+#[cfg(feature = "sabotage")]
+thread_local!(static DROPPED: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) });

@@ -1,0 +1,180 @@
+//! A version vector that may have holes.
+//!
+//! A stream runs through all documents, and documents catch up one by one, so a peer can hold a stream's later edits
+//! without its earlier ones. Once it has caught up, each stream is a single range from zero: a plain version vector.
+
+use crate::{Id, Span, StreamId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// Sorted, with a gap between any two, and never empty.
+type Ranges = SmallVec<[Range<u64>; 1]>;
+
+/// A set of ids. Lookups cost the logarithm of the number of streams.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<Span>", into = "Vec<Span>")]
+pub struct Version {
+    /// Sorted, and apart from `ranges` so that a search touches few cache lines.
+    streams: Vec<StreamId>,
+    ranges: Vec<Ranges>,
+}
+
+impl Version {
+    pub fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
+    /// The streams of which it has any id, in order.
+    pub fn streams(&self) -> &[StreamId] {
+        &self.streams
+    }
+
+    /// The counters that it has of one stream, in order.
+    pub fn ranges(&self, stream: StreamId) -> &[Range<u64>] {
+        self.streams.binary_search(&stream).map_or(&[], |at| &self.ranges[at])
+    }
+
+    /// All its ids, in order.
+    pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
+        let streams = self.streams.iter().zip(&self.ranges);
+        streams.flat_map(|(&stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range.clone())))
+    }
+
+    pub fn contains(&self, id: Id) -> bool {
+        self.covers(id.into())
+    }
+
+    /// Whether it has every id of `span`.
+    pub fn covers(&self, span: Span) -> bool {
+        let wanted = span.counters();
+        let spans_it = |range: &Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
+        span.len == 0 || self.ranges_from(span.start).first().is_some_and(spans_it)
+    }
+
+    /// Whether it has any id of `span`.
+    pub fn touches(&self, span: Span) -> bool {
+        span.len > 0 && self.ranges_from(span.start).first().is_some_and(|range| range.start < span.end().counter)
+    }
+
+    pub fn includes(&self, other: &Version) -> bool {
+        other.spans().all(|span| self.covers(span))
+    }
+
+    pub fn overlaps(&self, other: &Version) -> bool {
+        other.spans().any(|span| self.touches(span))
+    }
+
+    pub fn insert(&mut self, span: Span) {
+        let new = span.counters();
+        if new.is_empty() {
+            return;
+        }
+        let at = self.streams.binary_search(&span.start.stream).unwrap_or_else(|at| {
+            self.streams.insert(at, span.start.stream);
+            self.ranges.insert(at, Ranges::new());
+            at
+        });
+        let ranges = &mut self.ranges[at];
+        let first = ranges.partition_point(|range| range.end < new.start);
+        let after = first + ranges[first..].partition_point(|range| range.start <= new.end);
+        if first == after {
+            ranges.insert(first, new);
+        } else {
+            ranges[first] = ranges[first].start.min(new.start)..ranges[after - 1].end.max(new.end);
+            if after > first + 1 {
+                ranges.drain(first + 1..after);
+            }
+        }
+    }
+
+    /// Adds every id of `other`.
+    pub fn merge(&mut self, other: &Version) {
+        self.extend(other.spans());
+    }
+
+    /// The ids that it has and `other` lacks.
+    pub fn without(&self, other: &Version) -> Version {
+        let mut rest = Version::default();
+        for span in self.spans() {
+            let Range { mut start, end } = span.counters();
+            for hole in other.ranges_from(span.start).iter().take_while(|hole| hole.start < end) {
+                rest.insert(Span::new(span.start.stream, start..hole.start.max(start)));
+                start = hole.end.min(end);
+            }
+            rest.insert(Span::new(span.start.stream, start..end));
+        }
+        rest
+    }
+
+    /// The ids that both have.
+    pub fn intersection(&self, other: &Version) -> Version {
+        self.without(&self.without(other))
+    }
+
+    /// The ranges of `id`'s stream that reach `id` or lie after it.
+    fn ranges_from(&self, id: Id) -> &[Range<u64>] {
+        let ranges = self.ranges(id.stream);
+        &ranges[ranges.partition_point(|range| range.end <= id.counter)..]
+    }
+}
+
+impl Extend<Span> for Version {
+    fn extend<I: IntoIterator<Item = Span>>(&mut self, spans: I) {
+        spans.into_iter().for_each(|span| self.insert(span));
+    }
+}
+
+impl FromIterator<Span> for Version {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Version {
+        let mut version = Version::default();
+        version.extend(spans);
+        version
+    }
+}
+
+impl From<Vec<Span>> for Version {
+    fn from(mut spans: Vec<Span>) -> Version {
+        // Sorted first, so that hostile input cannot make every insert shift the rest.
+        spans.sort_unstable();
+        spans.into_iter().collect()
+    }
+}
+
+impl From<Version> for Vec<Span> {
+    fn from(version: Version) -> Vec<Span> {
+        version.spans().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+    use std::collections::BTreeSet;
+
+    fn ids(spans: impl Iterator<Item = Span>) -> BTreeSet<Id> {
+        spans.flat_map(|span| (0..span.len).map(move |n| span.start.plus(n))).collect()
+    }
+
+    fn random_span(rng: &mut SmallRng) -> Span {
+        let start = Id { stream: StreamId(rng.random_range(0..2)), counter: rng.random_range(0..30) };
+        Span { start, len: rng.random_range(0..8) }
+    }
+
+    #[test]
+    fn behaves_like_a_set_of_ids() {
+        let rng = &mut SmallRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let spans: Vec<Span> = (0..12).map(|_| random_span(rng)).collect();
+            let [(a, a_ids), (b, b_ids)] =
+                [&spans[..8], &spans[8..]].map(|part| (Version::from(part.to_vec()), ids(part.iter().copied())));
+            assert_eq!(ids(a.spans()), a_ids);
+            assert_eq!(a, spans[..8].iter().copied().collect());
+            assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);
+            assert_eq!(ids(a.intersection(&b).spans()), &a_ids & &b_ids);
+            assert_eq!(a.includes(&b), a_ids.is_superset(&b_ids));
+            assert_eq!(a.overlaps(&b), !a_ids.is_disjoint(&b_ids));
+        }
+    }
+}

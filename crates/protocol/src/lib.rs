@@ -1,0 +1,9 @@
+//! Driftline's fleet protocol. It has no I/O, clock or threads of its own, so the daemon and the simulator run the very
+//! same code. `docs/protocol.md` explains it, and why it is safe.
+
+pub mod api;
+pub mod change;
+pub mod config;
+pub mod identity;
+pub mod store;
+pub mod time;

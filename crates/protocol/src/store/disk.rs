@@ -1,0 +1,43 @@
+//! All that the protocol asks of a disk: one log to append to, and a table of blobs that changes atomically.
+
+use std::sync::Arc;
+
+pub type Blob = Arc<[u8]>;
+
+/// After any of these the peer must be dropped, and opened again from what the disk really holds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk failed: {0}")]
+    Failed(String),
+    #[error("{0} is damaged on disk")]
+    Damaged(String),
+    #[error("the data on disk has format {found}, and this build reads format {expected}")]
+    Format { found: u32, expected: u32 },
+}
+
+/// Calls return when they are done. Checksums are the caller's business.
+pub trait Disk: Send {
+    /// Everything in the log, which may end in a torn write.
+    fn read_log(&mut self) -> Result<Vec<u8>, DiskError>;
+
+    /// Adds to the log. Until the next sync, a crash may lose or tear this.
+    fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
+
+    fn sync_log(&mut self) -> Result<(), DiskError>;
+
+    /// Shortens the log, durably.
+    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError>;
+
+    fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError>;
+
+    /// The keys of all blobs, in any order.
+    fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError>;
+
+    /// Writes each blob, or deletes it if there is none: durably, and all or nothing.
+    fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError>;
+
+    /// The space that the log and the blobs take.
+    fn used_bytes(&self) -> u64;
+}

@@ -1,0 +1,5 @@
+//! Durable state.
+
+mod disk;
+
+pub use disk::{Blob, Disk, DiskError};

@@ -1,0 +1,39 @@
+//! The two clocks that a driver reads for the protocol.
+
+use serde::{Deserialize, Serialize};
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+/// A moment on a clock that never goes back. Its zero is arbitrary, and may differ after a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time {
+    pub micros: u64,
+}
+
+impl Time {
+    pub const NEVER: Time = Time { micros: u64::MAX };
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, wait: Duration) -> Time {
+        let wait = wait.as_secs().saturating_mul(1_000_000).saturating_add(wait.subsec_micros().into());
+        Time { micros: self.micros.saturating_add(wait) }
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}
+
+/// What a wall clock says. It is shown to people, may be wrong by days, and decides nothing about safety.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Wall {
+    pub unix_seconds: u64,
+}

@@ -47,3 +47,62 @@ pub struct Profile {
 /// The part of a ticket that proves an operator invited its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation(pub [u8; 16]);
+
+/// A set of peers, at one bit each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct PeerSet {
+    /// Never ends in a zero, so that equal sets compare equal.
+    bits: Vec<u8>,
+}
+
+impl PeerSet {
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.bits.get(usize::from(peer.0 / 8)).is_some_and(|byte| byte >> (peer.0 % 8) & 1 == 1)
+    }
+
+    pub fn insert(&mut self, peer: PeerId) {
+        let at = usize::from(peer.0 / 8);
+        self.bits.resize(self.bits.len().max(at + 1), 0);
+        self.bits[at] |= 1 << (peer.0 % 8);
+    }
+
+    pub fn merge(&mut self, other: &PeerSet) {
+        self.bits.resize(self.bits.len().max(other.bits.len()), 0);
+        self.bits.iter_mut().zip(&other.bits).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+
+    pub fn len(&self) -> usize {
+        self.bits.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bits.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = PeerId> + '_ {
+        (0..self.bits.len() * 8).map(|number| PeerId(number as u16)).filter(|&peer| self.contains(peer))
+    }
+}
+
+impl FromIterator<PeerId> for PeerSet {
+    fn from_iter<I: IntoIterator<Item = PeerId>>(peers: I) -> PeerSet {
+        let mut set = PeerSet::default();
+        peers.into_iter().for_each(|peer| set.insert(peer));
+        set
+    }
+}
+
+impl From<Vec<u8>> for PeerSet {
+    fn from(mut bits: Vec<u8>) -> PeerSet {
+        bits.truncate((1 << u16::BITS) / 8);
+        bits.truncate(bits.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        PeerSet { bits }
+    }
+}
+
+impl From<PeerSet> for Vec<u8> {
+    fn from(set: PeerSet) -> Vec<u8> {
+        set.bits
+    }
+}

@@ -4,6 +4,7 @@
 pub mod api;
 pub mod change;
 pub mod config;
+pub mod counts;
 pub mod identity;
 pub mod store;
 pub mod time;

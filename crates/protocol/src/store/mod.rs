@@ -1,5 +1,296 @@
-//! Durable state.
+//! Everything that a peer keeps, as slots of bytes. All writes between two commits survive a crash together or not at
+//! all.
+//!
+//! A commit is one append to the log and one sync. Written slots wait in memory until a few megabytes have gathered;
+//! then a flush moves them to the disk's blobs and empties the log, so that neither grows without bound.
+//!
+//! Calls do not return errors. The first failure is kept and fails the next commit, and since nothing leaves a peer
+//! before a commit, whatever was computed from a failed read is never seen.
 
 mod disk;
+mod log;
+mod memory;
+mod slot;
+#[cfg(test)]
+mod tests;
 
 pub use disk::{Blob, Disk, DiskError};
+pub use memory::MemoryDisk;
+pub use slot::{Kind, Slot};
+
+use driftline_rules::Rule;
+use log::{Frame, Write};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+const FORMAT: u32 = 1;
+
+/// A flush is due after between one and two of these. Peers all see the same traffic, and should not pause together.
+const FLUSH_BYTES: u64 = 2 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u32,
+    /// Rises with each flush. A crash can leave frames of the last one in the log, and they must not count twice.
+    generation: u32,
+}
+
+/// What a slot has been given since the last flush.
+enum Unflushed {
+    Replaced(Vec<u8>),
+    Appended(Vec<u8>),
+    Deleted,
+}
+
+pub struct Store {
+    disk: Box<dyn Disk>,
+    generation: u32,
+    frame: Frame,
+    log_bytes: u64,
+    synced_bytes: u64,
+    unflushed: FxHashMap<u64, Unflushed>,
+    unflushed_bytes: u64,
+    flush_at_bytes: u64,
+    flush_wanted: bool,
+    seal_wanted: bool,
+    failure: Option<DiskError>,
+}
+
+impl Store {
+    /// Recovers whatever was committed, and drops a torn tail.
+    pub fn open(disk: Box<dyn Disk>, seed: u64) -> Result<Store, DiskError> {
+        let mut store = Store {
+            disk,
+            generation: 1,
+            frame: Frame::new(),
+            log_bytes: 0,
+            synced_bytes: 0,
+            unflushed: FxHashMap::default(),
+            unflushed_bytes: 0,
+            flush_at_bytes: FLUSH_BYTES + seed % FLUSH_BYTES,
+            flush_wanted: false,
+            seal_wanted: false,
+            failure: None,
+        };
+        match store.load::<Head>(Kind::Head.slot(0)) {
+            Some(Head { format: FORMAT, generation }) => store.generation = generation,
+            Some(Head { format, .. }) => return Err(DiskError::Format { found: format, expected: FORMAT }),
+            None => store.flush_wanted = true,
+        }
+        store.check()?;
+        let log = store.disk.read_log()?;
+        store.log_bytes = log::replay(&log, store.generation, |write, key, bytes| store.remember(write, key, bytes))?;
+        if store.log_bytes < log.len() as u64 {
+            store.disk.truncate_log(store.log_bytes)?;
+        }
+        // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
+        store.disk.sync_log()?;
+        store.synced_bytes = store.log_bytes;
+        Ok(store)
+    }
+
+    pub fn get(&mut self, slot: Slot) -> Option<Blob> {
+        self.read(slot).map(Blob::from)
+    }
+
+    /// Like `get`, without a copy.
+    pub fn read(&mut self, slot: Slot) -> Option<Vec<u8>> {
+        self.try_read(slot).unwrap_or_else(|failure| self.fail(failure))
+    }
+
+    /// For a caller that can do without a damaged slot. Any other failure still fails the next commit.
+    pub fn try_read(&mut self, slot: Slot) -> Result<Option<Vec<u8>>, DiskError> {
+        let key = slot.key();
+        let read = match self.unflushed.get(&key) {
+            Some(Unflushed::Replaced(bytes)) => Ok(Some(bytes.clone())),
+            Some(Unflushed::Deleted) => Ok(None),
+            Some(Unflushed::Appended(more)) => {
+                read_blob(&mut *self.disk, key, more).map(|bytes| bytes.or_else(|| Some(more.clone())))
+            }
+            None => read_blob(&mut *self.disk, key, &[]),
+        };
+        read.map_err(|failure| match failure {
+            DiskError::Damaged(_) => damaged(slot),
+            failure => self.failure.get_or_insert(failure).clone(),
+        })
+    }
+
+    pub fn load<T: DeserializeOwned>(&mut self, slot: Slot) -> Option<T> {
+        postcard::from_bytes(&self.read(slot)?).map_or_else(|_| self.fail(damaged(slot)), Some)
+    }
+
+    /// Everything that was given to `push`, in order.
+    pub fn load_all<T: DeserializeOwned>(&mut self, slot: Slot) -> Vec<T> {
+        let (bytes, mut values) = (self.read(slot).unwrap_or_default(), Vec::new());
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let Ok((value, after)) = postcard::take_from_bytes(rest) else { return self.fail(damaged(slot)) };
+            values.push(value);
+            rest = after;
+        }
+        values
+    }
+
+    /// The slots of one kind that exist, in order.
+    pub fn numbers(&mut self, kind: Kind) -> Vec<u32> {
+        let mut keys = self.disk.blob_keys().unwrap_or_else(|failure| self.fail(failure));
+        keys.extend(self.unflushed.keys());
+        keys.retain(|&key| kind.slot(key as u32).key() == key);
+        keys.retain(|key| !matches!(self.unflushed.get(key), Some(Unflushed::Deleted)));
+        keys.sort_unstable();
+        keys.dedup();
+        keys.into_iter().map(|key| key as u32).collect()
+    }
+
+    pub fn put(&mut self, slot: Slot, bytes: &[u8]) {
+        self.write(Write::Put, slot, bytes);
+    }
+
+    pub fn append(&mut self, slot: Slot, bytes: &[u8]) {
+        self.write(Write::Append, slot, bytes);
+    }
+
+    pub fn delete(&mut self, slot: Slot) {
+        self.write(Write::Delete, slot, &[]);
+    }
+
+    pub fn save<T: Serialize + ?Sized>(&mut self, slot: Slot, value: &T) {
+        self.put(slot, &encode(value));
+    }
+
+    pub fn push<T: Serialize>(&mut self, slot: Slot, value: &T) {
+        self.append(slot, &encode(value));
+    }
+
+    /// Replaces a slot without logging it, for a rearrangement that changes no meaning. A crash before the next flush
+    /// undoes all such writes together, and keeps later appends.
+    pub fn rearrange(&mut self, slot: Slot, bytes: Vec<u8>) {
+        self.unflushed_bytes += bytes.len() as u64;
+        self.unflushed.insert(slot.key(), Unflushed::Replaced(bytes));
+    }
+
+    /// Makes the next commit a flush.
+    pub fn want_flush(&mut self) {
+        self.flush_wanted |= !self.unflushed.is_empty();
+    }
+
+    /// Has the next commit followed by proof that it was synced, so that damage to it cannot pass for a torn tail.
+    pub fn want_seal(&mut self) {
+        self.seal_wanted = true;
+    }
+
+    /// Fails the next commit, and gives the caller something to carry on with until then.
+    pub fn fail<T: Default>(&mut self, failure: DiskError) -> T {
+        self.failure.get_or_insert(failure);
+        T::default()
+    }
+
+    /// Returns once every write so far is durable.
+    pub fn commit(&mut self) -> Result<(), DiskError> {
+        self.check()?;
+        let result = if self.flush_wanted || self.unflushed_bytes.max(self.log_bytes) > self.flush_at_bytes {
+            self.flush()
+        } else if self.frame.is_empty() {
+            Ok(())
+        } else {
+            self.sync_frame()
+        };
+        result.inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.unflushed_bytes as usize
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk.used_bytes()
+    }
+
+    fn check(&self) -> Result<(), DiskError> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn write(&mut self, write: Write, slot: Slot, bytes: &[u8]) {
+        self.frame.push(write, slot.key(), bytes);
+        self.remember(write, slot.key(), bytes);
+    }
+
+    fn remember(&mut self, write: Write, key: u64, bytes: &[u8]) {
+        self.unflushed_bytes += bytes.len() as u64;
+        let slot = self.unflushed.entry(key).or_insert(Unflushed::Appended(Vec::new()));
+        match (write, slot) {
+            (Write::Append, Unflushed::Replaced(held) | Unflushed::Appended(held)) => held.extend_from_slice(bytes),
+            (Write::Append | Write::Put, slot) => *slot = Unflushed::Replaced(bytes.to_vec()),
+            (Write::Delete, slot) => *slot = Unflushed::Deleted,
+        }
+    }
+
+    fn sync_frame(&mut self) -> Result<(), DiskError> {
+        self.append_frame()?;
+        if Rule::SyncFirst.holds() {
+            self.disk.sync_log()?;
+            self.synced_bytes = self.log_bytes;
+        }
+        if std::mem::take(&mut self.seal_wanted) { self.append_frame() } else { Ok(()) }
+    }
+
+    fn append_frame(&mut self) -> Result<(), DiskError> {
+        let bytes = self.frame.finish(self.generation, self.synced_bytes);
+        self.disk.append_log(bytes)?;
+        self.log_bytes += bytes.len() as u64;
+        self.frame.clear();
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<(), DiskError> {
+        self.generation += 1;
+        self.rearrange(Kind::Head.slot(0), encode(&Head { format: FORMAT, generation: self.generation }));
+        let mut unflushed: Vec<_> = std::mem::take(&mut self.unflushed).into_iter().collect();
+        unflushed.sort_unstable_by_key(|&(key, _)| key);
+        let mut blobs = Vec::with_capacity(unflushed.len());
+        for (key, slot) in unflushed {
+            let bytes = match slot {
+                Unflushed::Replaced(bytes) => Some(bytes),
+                Unflushed::Appended(more) => Some(read_blob(&mut *self.disk, key, &more)?.unwrap_or(more)),
+                Unflushed::Deleted => None,
+            };
+            blobs.push((key, bytes.map(|bytes| with_checksum(key, bytes))));
+        }
+        self.disk.write_blobs(blobs)?;
+        self.disk.truncate_log(0)?;
+        self.frame.clear();
+        (self.log_bytes, self.synced_bytes, self.unflushed_bytes) = (0, 0, 0);
+        (self.flush_wanted, self.seal_wanted) = (false, false);
+        Ok(())
+    }
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("our own types always encode")
+}
+
+pub fn damaged(slot: Slot) -> DiskError {
+    DiskError::Damaged(format!("{:?} {}", slot.kind, slot.number).to_lowercase())
+}
+
+/// Covers the key too, so that a blob under the wrong name is caught.
+fn checksum(key: u64, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&key.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+fn with_checksum(key: u64, mut bytes: Vec<u8>) -> Blob {
+    bytes.extend(checksum(key, &bytes));
+    bytes.into()
+}
+
+/// A blob's contents followed by `more`.
+fn read_blob(disk: &mut dyn Disk, key: u64, more: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+    let Some(blob) = disk.read_blob(key)? else { return Ok(None) };
+    match blob.split_last_chunk() {
+        Some((bytes, sum)) if *sum == checksum(key, bytes) => Ok(Some([bytes, more].concat())),
+        _ => Err(DiskError::Damaged(format!("blob {key:#x}"))),
+    }
+}

@@ -1,0 +1,96 @@
+use super::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::BTreeMap;
+
+type Contents = BTreeMap<u32, Vec<u8>>;
+
+fn open(disk: &MemoryDisk) -> Result<Store, DiskError> {
+    Store::open(Box::new(disk.clone()), 0)
+}
+
+fn contents(store: &mut Store) -> Contents {
+    let numbers = store.numbers(Kind::Journal).into_iter();
+    numbers.map(|number| (number, store.read(Kind::Journal.slot(number)).unwrap())).collect()
+}
+
+fn write_at_random(store: &mut Store, model: &mut Contents, rng: &mut SmallRng) {
+    let slot = Kind::Journal.slot(rng.random_range(0..4));
+    let bytes: Vec<u8> = (0..rng.random_range(0..40)).map(|_| rng.random()).collect();
+    match rng.random_range(0..10) {
+        0 => store.want_flush(),
+        1 => store.want_seal(),
+        2 => {
+            store.delete(slot);
+            model.remove(&slot.number);
+        }
+        3 => {
+            store.put(slot, &bytes);
+            model.insert(slot.number, bytes);
+        }
+        _ => {
+            store.append(slot, &bytes);
+            model.entry(slot.number).or_default().extend(bytes);
+        }
+    }
+}
+
+fn survives_power_cuts(cuts: u32) -> bool {
+    let (rng, disk, mut confirmed) = (&mut SmallRng::seed_from_u64(7), MemoryDisk::new(), Contents::new());
+    let mut attempted = confirmed.clone();
+    for _ in 0..cuts {
+        disk.crash_after(None);
+        let mut store = open(&disk).unwrap();
+        let found = contents(&mut store);
+        if found != confirmed && found != attempted {
+            return false;
+        }
+        attempted = found;
+        disk.crash_after(Some(rng.random_range(0..30)));
+        loop {
+            confirmed = attempted.clone();
+            (0..rng.random_range(1..4)).for_each(|_| write_at_random(&mut store, &mut attempted, rng));
+            if store.commit().is_err() {
+                break;
+            }
+        }
+        disk.tear(rng);
+    }
+    true
+}
+
+#[test]
+fn a_power_cut_at_any_write_keeps_every_commit_and_never_half_of_one() {
+    assert!(survives_power_cuts(5000));
+}
+
+#[test]
+fn confirming_before_the_sync_loses_commits() {
+    assert!(!Rule::SyncFirst.dropped(|| survives_power_cuts(5000)));
+}
+
+#[test]
+fn damage_to_a_sealed_commit_is_not_taken_for_a_torn_tail() {
+    let mut disk = MemoryDisk::new();
+    let mut store = open(&disk).unwrap();
+    store.commit().unwrap();
+    store.put(Kind::Journal.slot(0), b"wind 40 kn");
+    store.want_seal();
+    store.commit().unwrap();
+
+    let mut log = disk.read_log().unwrap();
+    log[30] ^= 1;
+    disk.truncate_log(0).unwrap();
+    disk.append_log(&log).unwrap();
+    assert!(matches!(open(&disk), Err(DiskError::Damaged(_))));
+}
+
+#[test]
+fn a_damaged_blob_is_named_and_fails_the_commit() {
+    let (disk, slot) = (MemoryDisk::new(), Kind::Journal.slot(3));
+    let mut store = open(&disk).unwrap();
+    store.put(slot, b"wind 40 kn");
+    store.commit().unwrap();
+    disk.flip_bit(slot.key(), &mut SmallRng::seed_from_u64(1));
+    assert_eq!(store.read(slot), None);
+    assert_eq!(store.commit(), Err(DiskError::Damaged("journal 3".into())));
+}

@@ -3,6 +3,7 @@
 
 pub mod api;
 pub mod change;
+pub mod codec;
 pub mod config;
 pub mod counts;
 pub mod identity;

@@ -35,10 +35,14 @@ impl Version {
         self.streams.binary_search(&stream).map_or(&[], |at| &self.ranges[at])
     }
 
+    /// Each stream with its counters, in order.
+    pub fn by_stream(&self) -> impl Iterator<Item = (StreamId, &[Range<u64>])> {
+        self.streams.iter().zip(&self.ranges).map(|(&stream, ranges)| (stream, &ranges[..]))
+    }
+
     /// All its ids, in order.
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        let streams = self.streams.iter().zip(&self.ranges);
-        streams.flat_map(|(&stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range.clone())))
+        self.by_stream().flat_map(|(stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range.clone())))
     }
 
     pub fn contains(&self, id: Id) -> bool {

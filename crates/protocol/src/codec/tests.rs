@@ -1,0 +1,204 @@
+//! Whatever is written comes back the same, and no damage to the bytes panics a decoder or yields a broken change.
+
+use super::*;
+use crate::change::{Change, DocId, Index};
+use driftline_text::{Edit, Id, Span, StreamId, Version};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::sync::Arc;
+
+/// Any magnitude below 2^62, with small ones the likeliest.
+fn number(rng: &mut SmallRng) -> u64 {
+    let bits = if rng.random_bool(0.8) { rng.random_range(1..8) } else { rng.random_range(1..62) };
+    rng.random_range(0..1 << bits)
+}
+
+/// Changes that mostly go on from one another, as typing does, and now and then do anything at all.
+struct Authors {
+    rng: SmallRng,
+    next: Vec<(Id, DocId, u64)>,
+}
+
+impl Authors {
+    fn new(seed: u64, count: usize) -> Authors {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let next = (0..count).map(|_| (Id { stream: StreamId(rng.random()), counter: 0 }, DocId(0), 0)).collect();
+        Authors { rng, next }
+    }
+
+    fn place(&mut self, own: Id) -> Id {
+        let other = self.next[self.rng.random_range(0..self.next.len())].0;
+        match self.rng.random_range(0..12) {
+            0 => Id { stream: StreamId(self.rng.random()), counter: number(&mut self.rng) },
+            1 => own.plus(number(&mut self.rng)),
+            2..5 => Id { counter: other.counter.saturating_sub(number(&mut self.rng)), ..other },
+            _ => Id { counter: own.counter.saturating_sub(self.rng.random_range(1..3)), ..own },
+        }
+    }
+
+    fn edit(&mut self, id: Id, clock: u64) -> Edit {
+        let count = if self.rng.random_bool(0.8) { 1 } else { self.rng.random_range(0..40) };
+        if self.rng.random_bool(0.3) {
+            let targets = (0..count).map(|_| Span { start: self.place(id), len: number(&mut self.rng).max(1) });
+            return Edit::Delete { id, targets: targets.collect() };
+        }
+        let count = if self.rng.random_ratio(1, 2000) { 9000 } else { count.max(1) };
+        let letter = |_| if self.rng.random_bool(0.1) { self.rng.random() } else { self.rng.random_range('\0'..'~') };
+        let text = (0..count).map(letter).collect();
+        Edit::Insert { id, anchor: self.rng.random_bool(0.95).then(|| self.place(id)), clock, text }
+    }
+
+    fn change(&mut self) -> (DocId, Change) {
+        let author = self.rng.random_range(0..self.next.len());
+        let (mut id, mut doc, mut clock) = self.next[author];
+        if self.rng.random_bool(0.1) {
+            doc = DocId(self.rng.random_range(0..self.next.len() as u32 * 3));
+            (id.counter, clock) = (number(&mut self.rng), number(&mut self.rng));
+        }
+        let basis = Index(if self.rng.random_bool(0.9) { 7 } else { number(&mut self.rng) });
+        let mut change = Change { basis, edits: Default::default() };
+        while change.edits.is_empty() || self.rng.random_bool(0.1) {
+            let edit = self.edit(id, clock);
+            (id, clock) = (edit.span().end(), clock + edit.span().len);
+            change.edits.push(edit);
+        }
+        self.next[author] = (id, doc, clock);
+        (doc, change)
+    }
+
+    fn batch(&mut self, encoder: &mut ChangeEncoder) -> (Vec<(DocId, Change)>, Vec<u8>) {
+        let changes: Vec<_> = (0..self.rng.random_range(0..40)).map(|_| self.change()).collect();
+        changes.iter().for_each(|(doc, change)| encoder.push(*doc, &format!("é{}", doc.0), change));
+        assert_eq!(encoder.is_empty(), changes.is_empty());
+        (changes, encoder.finish())
+    }
+}
+
+fn doc_of(name: &str) -> DocId {
+    DocId(name.trim_start_matches('é').parse().unwrap_or(0))
+}
+
+fn damage(rng: &mut SmallRng, bytes: &mut Vec<u8>) {
+    let at = rng.random_range(0..=bytes.len());
+    match rng.random_range(0..4) {
+        0 => bytes.truncate(at),
+        1 => drop(bytes.splice(at..at, [0xff; 9])),
+        2 => drop(bytes.splice(at.., (0..50).map(|_| rng.random::<u8>()))),
+        _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << rng.random_range(0..8)),
+    }
+}
+
+fn assert_sound(change: &Change) {
+    assert!(change.edits.windows(2).all(|pair| pair[0].span().end() == pair[1].id()));
+    assert!(change.edits.iter().all(|edit| !edit.span().counters().is_empty()));
+    let mut bytes = Vec::new();
+    write_change(&mut bytes, change);
+    assert_eq!(skim_change(&mut &bytes[..]), Ok((change.basis, change.span())));
+    assert_eq!(read_change(&mut &bytes[..]).as_ref(), Ok(change));
+}
+
+#[test]
+fn records_are_read_and_skimmed_in_sequence() {
+    let mut authors = Authors::new(1, 5);
+    let changes: Vec<Change> = (0..20_000).map(|_| authors.change().1).collect();
+    let mut bytes = Vec::new();
+    changes.iter().for_each(|change| write_change(&mut bytes, change));
+    let (mut read, mut skimmed) = (&bytes[..], &bytes[..]);
+    for change in changes {
+        assert_eq!(skim_change(&mut skimmed), Ok((change.basis, change.span())));
+        assert_eq!(read_change(&mut read), Ok(change));
+    }
+    assert!(read.is_empty() && skimmed.is_empty());
+}
+
+#[test]
+fn a_damaged_record_is_refused_or_sound() {
+    let mut authors = Authors::new(2, 5);
+    for _ in 0..100_000 {
+        let mut bytes = Vec::new();
+        write_change(&mut bytes, &authors.change().1);
+        damage(&mut authors.rng, &mut bytes);
+        let skimmed = skim_change(&mut &bytes[..]);
+        if let Ok(change) = read_change(&mut &bytes[..]) {
+            assert_eq!(skimmed, Ok((change.basis, change.span())));
+            assert_sound(&change);
+        }
+    }
+}
+
+#[test]
+fn batches_come_back_the_same() {
+    // The largest crowd is more than a link's context can remember.
+    for (compress, crowd) in [(false, 9), (true, 1), (true, 9), (true, 300), (true, 6000)] {
+        let (mut authors, mut encoder, mut decoder) =
+            (Authors::new(3, crowd), ChangeEncoder::new(compress), ChangeDecoder::new());
+        for _ in 0..2000 {
+            let (changes, bytes) = authors.batch(&mut encoder);
+            let mut decoded = Vec::new();
+            decoder.decode(&bytes, doc_of, &mut decoded).unwrap();
+            assert_eq!(decoded, changes);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_batch_is_refused_or_sound() {
+    for seed in 0..3000 {
+        let (mut authors, mut encoder, mut decoder) =
+            (Authors::new(seed, 4), ChangeEncoder::new(seed % 3 != 0), ChangeDecoder::new());
+        for round in 0..4 {
+            let (_, mut bytes) = authors.batch(&mut encoder);
+            if round >= seed % 4 {
+                damage(&mut authors.rng, &mut bytes);
+            }
+            let mut decoded = Vec::new();
+            let _ = decoder.decode(&bytes, doc_of, &mut decoded);
+            decoded.iter().for_each(|(_, change)| assert_sound(change));
+        }
+    }
+}
+
+fn version_near(rng: &mut SmallRng, old: &Version) -> Version {
+    let mut some_ids = || -> Version {
+        let span = |_| {
+            let start = if rng.random() { 0 } else { number(rng) };
+            let end = if rng.random_ratio(1, 50) { u64::MAX } else { start + number(rng) };
+            Span::new(StreamId(rng.random_range(0..12)), start..end)
+        };
+        (0..4).map(span).collect()
+    };
+    let mut version = old.without(&some_ids());
+    version.merge(&some_ids());
+    version
+}
+
+#[test]
+fn versions_come_back_the_same_and_damage_panics_nothing() {
+    let rng = &mut SmallRng::seed_from_u64(4);
+    let (mut encoder, mut decoder, mut damaged) = (VersionEncoder::new(), VersionDecoder::new(), VersionDecoder::new());
+    let mut sent = vec![Arc::new(Version::default())];
+    for _ in 0..20_000 {
+        let old = sent[sent.len().saturating_sub(rng.random_range(1..9))].clone();
+        let version = if rng.random_bool(0.3) { old.clone() } else { Arc::new(version_near(rng, &old)) };
+        assert_eq!(decode_version(&encode_version(&version, &old), &old).as_ref(), Ok(&*version));
+        let mut bytes = encoder.encode(&version);
+        assert_eq!(decoder.decode(&bytes).as_ref(), Ok(&version));
+        damage(rng, &mut bytes);
+        let _ = damaged.decode(&bytes);
+        sent.push(version);
+    }
+}
+
+#[test]
+fn a_cut_costs_under_two_bytes_for_each_stream_that_moved() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    let mut ends: Vec<(StreamId, u64)> = (0..600).map(|_| (StreamId(rng.random()), 100_000)).collect();
+    let cut =
+        |ends: &[(StreamId, u64)]| Arc::new(ends.iter().map(|&(stream, end)| Span::new(stream, 0..end)).collect());
+    let (stable, mut encoder) = (cut(&ends), VersionEncoder::new());
+    encoder.encode(&stable);
+    for _ in 0..20 {
+        ends.iter_mut().for_each(|(_, end)| *end += rng.random_range(1..400));
+        assert_eq!(encoder.encode(&stable).len(), 1);
+        assert!(encoder.encode(&cut(&ends)).len() < 600 * 3 / 2);
+    }
+}

@@ -1,0 +1,255 @@
+//! A version as its difference from one that the reader already has.
+//!
+//! Streams that both have are named by their place, and nearly always differ only in where they end. That is a gap and
+//! a step: about ten bits for each stream that moved between two cuts, and nothing for one that did not.
+
+use super::bits::{BitReader, BitWriter, number_bits};
+use super::{Malformed, require};
+use driftline_text::{Span, StreamId, Version};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+/// Differences add up along a link, so the whole needs a limit too.
+const MAX_RANGES: usize = 1 << 24;
+const ORDER_BITS: u32 = 5;
+/// The order of the code for the holes and lengths of ranges that are spelt out.
+const RANGE_ORDER: u32 = 5;
+
+type Ranges<'a> = &'a [Range<u64>];
+
+pub fn encode_version(version: &Version, against: &Version) -> Vec<u8> {
+    let mut out = BitWriter::default();
+    Difference::between(version, against).write(&mut out);
+    out.finish()
+}
+
+/// `against` must be what the writer used: with any other, the result is an error or another version.
+pub fn decode_version(bytes: &[u8], against: &Version) -> Result<Version, Malformed> {
+    read_difference(BitReader::new(bytes), against)
+}
+
+/// Sends versions along one link, each against the closest of the last few. A repeat costs one byte.
+#[derive(Default)]
+pub struct VersionEncoder(Recent);
+
+impl VersionEncoder {
+    pub fn new() -> VersionEncoder {
+        VersionEncoder::default()
+    }
+
+    pub fn encode(&mut self, version: &Arc<Version>) -> Vec<u8> {
+        let recent = &self.0.versions;
+        let same = recent.iter().position(|old| Arc::ptr_eq(old, version));
+        if let Some(at) = same.or_else(|| recent.iter().position(|old| old == version)) {
+            self.0.repeated = at;
+            return vec![at as u8];
+        }
+        let differences = recent.iter().map(|old| Difference::between(version, old)).enumerate();
+        let (at, difference) = differences.min_by_key(|(_, difference)| difference.rough_bits()).expect("never empty");
+        let mut out = BitWriter::default();
+        out.put_bits(at as u64, 8);
+        difference.write(&mut out);
+        self.0.remember(version.clone());
+        out.finish()
+    }
+}
+
+#[derive(Default)]
+pub struct VersionDecoder(Recent);
+
+impl VersionDecoder {
+    pub fn new() -> VersionDecoder {
+        VersionDecoder::default()
+    }
+
+    /// A repeat comes back as the very same `Arc`.
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Arc<Version>, Malformed> {
+        let (&at, difference) = bytes.split_first().ok_or(Malformed)?;
+        let old = self.0.versions.get(at.into()).ok_or(Malformed)?;
+        if difference.is_empty() {
+            self.0.repeated = at.into();
+            return Ok(old.clone());
+        }
+        let version = Arc::new(decode_version(difference, old)?);
+        self.0.remember(version.clone());
+        Ok(version)
+    }
+}
+
+/// What both ends of a link remember, oldest first.
+struct Recent {
+    versions: VecDeque<Arc<Version>>,
+    /// The last to be repeated is never forgotten: the stable cut is sent again and again while a member is silent.
+    repeated: usize,
+}
+
+impl Default for Recent {
+    fn default() -> Recent {
+        Recent { versions: [Arc::default()].into(), repeated: 0 }
+    }
+}
+
+impl Recent {
+    const KEPT: usize = 6;
+
+    fn remember(&mut self, version: Arc<Version>) {
+        if self.versions.len() == Self::KEPT {
+            self.versions.remove(if self.repeated == 0 { 1 } else { 0 });
+            self.repeated = self.repeated.saturating_sub(1);
+        }
+        self.versions.push_back(version);
+    }
+}
+
+#[derive(Default)]
+struct Difference<'a> {
+    changed: Vec<Changed<'a>>,
+    added: Vec<(StreamId, Ranges<'a>)>,
+}
+
+struct Changed<'a> {
+    /// The unchanged streams before it.
+    gap: u64,
+    old: Ranges<'a>,
+    new: Ranges<'a>,
+}
+
+impl Changed<'_> {
+    /// The ranges at the front that are the same.
+    fn kept(&self) -> usize {
+        self.old.iter().zip(self.new).take_while(|(old, new)| old == new).count()
+    }
+
+    /// How far its end moved in the given direction, or 0 if that is not all that happened.
+    fn step(&self, backwards: bool) -> u64 {
+        match (self.old.split_last(), self.new.split_last()) {
+            (Some((old, old_rest)), Some((new, new_rest))) if old.start == new.start && old_rest == new_rest => {
+                if backwards {
+                    old.end.saturating_sub(new.end)
+                } else {
+                    new.end.saturating_sub(old.end)
+                }
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl<'a> Difference<'a> {
+    fn between(version: &'a Version, against: &'a Version) -> Difference<'a> {
+        let mut difference = Difference::default();
+        let mut streams = version.by_stream().peekable();
+        let mut gap = 0;
+        for (stream, old) in against.by_stream() {
+            difference.added.extend(std::iter::from_fn(|| streams.next_if(|(new, _)| *new < stream)));
+            let new = streams.next_if(|(new, _)| *new == stream).map_or(&[][..], |(_, ranges)| ranges);
+            if new == old {
+                gap += 1;
+            } else {
+                difference.changed.push(Changed { gap: std::mem::take(&mut gap), old, new });
+            }
+        }
+        difference.added.extend(streams);
+        difference
+    }
+
+    fn rough_bits(&self) -> u64 {
+        let changed = self.changed.iter().map(|changed| match changed.step(false).max(changed.step(true)) {
+            0 => 12 + 24 * (changed.new.len() - changed.kept()) as u64,
+            step => 4 + u64::from(step.ilog2()),
+        });
+        changed.chain(self.added.iter().map(|(_, ranges)| 64 + 24 * ranges.len() as u64)).sum()
+    }
+
+    fn write(&self, out: &mut BitWriter) {
+        out.put_number(self.changed.len() as u64, 0);
+        if !self.changed.is_empty() {
+            let backwards =
+                2 * self.changed.iter().filter(|changed| changed.step(true) > 0).count() > self.changed.len();
+            let steps: Vec<u64> = self.changed.iter().map(|changed| changed.step(backwards)).collect();
+            let order = best_order(&steps);
+            out.put_bits(backwards.into(), 1);
+            out.put_bits(order.into(), ORDER_BITS);
+            for (changed, step) in self.changed.iter().zip(steps) {
+                out.put_number(changed.gap, 0);
+                out.put_number(step, order);
+                if step == 0 {
+                    let (kept, rest) = changed.new.split_at(changed.kept());
+                    out.put_number(kept.len() as u64, 0);
+                    write_ranges(out, end_of(kept), rest);
+                }
+            }
+        }
+        out.put_number(self.added.len() as u64, 0);
+        for (stream, ranges) in &self.added {
+            out.put_bits(stream.0, 64);
+            write_ranges(out, 0, ranges);
+        }
+    }
+}
+
+fn best_order(numbers: &[u64]) -> u32 {
+    let typical = numbers.iter().map(|number| (number | 1).ilog2() as usize).sum::<usize>() / numbers.len();
+    let typical = typical.clamp(1, (1 << ORDER_BITS) - 2) as u32;
+    let bits = |order| numbers.iter().map(|&number| number_bits(number, order)).sum::<u64>();
+    (typical - 1..=typical + 1).min_by_key(|&order| bits(order)).expect("three orders")
+}
+
+fn end_of(ranges: Ranges) -> u64 {
+    ranges.last().map_or(0, |range| range.end)
+}
+
+fn write_ranges(out: &mut BitWriter, mut end: u64, ranges: Ranges) {
+    out.put_number(ranges.len() as u64, 0);
+    for range in ranges {
+        out.put_number(range.start - end, RANGE_ORDER);
+        out.put_number(range.end - range.start - 1, RANGE_ORDER);
+        end = range.end;
+    }
+}
+
+fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Malformed> {
+    let mut spans = Vec::with_capacity(against.streams().len());
+    let spans_of = |(stream, ranges): (StreamId, Ranges<'_>), spans: &mut Vec<Span>| {
+        spans.extend(ranges.iter().map(|range| Span::new(stream, range.clone())));
+    };
+    let mut old = against.by_stream();
+    let changed = bits.take_number(0)?;
+    let (backwards, order) =
+        if changed > 0 { (bits.take_bits(1)? == 1, bits.take_bits(ORDER_BITS)?) } else { (false, 0) };
+    for _ in 0..changed {
+        for _ in 0..bits.take_number(0)? {
+            spans_of(old.next().ok_or(Malformed)?, &mut spans);
+        }
+        let (stream, ranges) = old.next().ok_or(Malformed)?;
+        let step = bits.take_number(order as u32)?;
+        if step == 0 {
+            let kept =
+                usize::try_from(bits.take_number(0)?).ok().and_then(|kept| ranges.get(..kept)).ok_or(Malformed)?;
+            spans_of((stream, kept), &mut spans);
+            read_ranges(&mut bits, stream, end_of(kept), &mut spans)?;
+        } else {
+            let (last, rest) = ranges.split_last().ok_or(Malformed)?;
+            let end = if backwards { last.end.checked_sub(step) } else { last.end.checked_add(step) };
+            spans_of((stream, rest), &mut spans);
+            spans.push(Span::new(stream, last.start..end.filter(|&end| end > last.start).ok_or(Malformed)?));
+        }
+    }
+    old.for_each(|unchanged| spans_of(unchanged, &mut spans));
+    for _ in 0..bits.take_number(0)? {
+        let stream = StreamId(bits.take_bits(64)?);
+        read_ranges(&mut bits, stream, 0, &mut spans)?;
+    }
+    bits.finish()?;
+    require(spans.len() <= MAX_RANGES)?;
+    Ok(spans.into())
+}
+
+fn read_ranges(bits: &mut BitReader, stream: StreamId, mut end: u64, spans: &mut Vec<Span>) -> Result<(), Malformed> {
+    for _ in 0..bits.take_number(0)? {
+        let start = end.checked_add(bits.take_number(RANGE_ORDER)?).ok_or(Malformed)?;
+        end =
+            start.checked_add(bits.take_number(RANGE_ORDER)?).and_then(|last| last.checked_add(1)).ok_or(Malformed)?;
+        spans.push(Span::new(stream, start..end));
+    }
+    Ok(())
+}

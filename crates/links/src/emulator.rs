@@ -1,0 +1,159 @@
+//! Puts real processes behind the links of a [`Fabric`], with no privileges.
+//!
+//! Each peer has a **front**: a UDP socket here, whose address it advertises. A packet from A to B's front is held as
+//! long as the model says, then sent to B from A's front. So peers only ever see fronts, and replies come this way too.
+
+use crate::fabric::Fabric;
+use crate::shard::Shard;
+use mio::net::UdpSocket;
+use mio::{Interest, Poll, Registry, Token, Waker};
+use rustc_hash::FxHashMap;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+/// The kernel grants less if it must.
+const FRONT_BUFFER_BYTES: usize = 4 << 20;
+
+/// How well the emulator kept up. Lateness is real time, beyond the moment at which the model delivers a packet.
+#[derive(Clone, Debug, Default)]
+pub struct Strain {
+    pub delivered: u64,
+    /// Packets that the kernel would not take.
+    pub unsent: u64,
+    /// `late[n]` counts the packets that were less than 2^n microseconds late, and no less than half that.
+    late: [u64; 32],
+}
+
+impl Strain {
+    pub(crate) fn record(&mut self, late: Duration) {
+        let bits = u128::BITS - late.as_micros().leading_zeros();
+        self.late[(bits as usize).min(self.late.len() - 1)] += 1;
+        self.delivered += 1;
+    }
+
+    /// An upper bound on how late that share of the packets was, good to a factor of two.
+    pub fn lateness(&self, quantile: f64) -> Duration {
+        let mut left = (self.delivered as f64 * quantile).ceil() as u64;
+        let reached = self.late.iter().position(|&count| {
+            left = left.saturating_sub(count);
+            left == 0
+        });
+        Duration::from_micros(1 << reached.unwrap_or(self.late.len()))
+    }
+}
+
+/// The model, and the record of how well it was followed.
+pub(crate) struct Model {
+    pub fabric: Fabric,
+    pub strain: Strain,
+}
+
+pub(crate) struct Port {
+    pub front: UdpSocket,
+    /// The peer's own socket.
+    pub behind: SocketAddr,
+}
+
+#[derive(Default)]
+pub(crate) struct Ports {
+    pub by_peer: FxHashMap<usize, Port>,
+    pub peer_at: FxHashMap<SocketAddr, usize>,
+}
+
+pub(crate) struct Shared {
+    pub model: Mutex<Model>,
+    pub ports: RwLock<Ports>,
+    pub stopping: AtomicBool,
+    began: Instant,
+    clock_scale: f64,
+}
+
+impl Shared {
+    /// The model's time.
+    pub fn now(&self) -> u64 {
+        (self.began.elapsed().as_secs_f64() * self.clock_scale * 1e6) as u64
+    }
+
+    /// The real time that a span of the model's takes.
+    pub fn real(&self, micros: u64) -> Duration {
+        Duration::from_secs_f64(micros as f64 / self.clock_scale / 1e6)
+    }
+
+    pub fn model(&self) -> MutexGuard<'_, Model> {
+        self.model.lock().expect("no thread panics in the model")
+    }
+}
+
+struct Worker {
+    registry: Registry,
+    waker: Waker,
+    thread: JoinHandle<()>,
+}
+
+/// Stops when it is dropped.
+pub struct Emulator {
+    shared: Arc<Shared>,
+    workers: Vec<Worker>,
+}
+
+impl Emulator {
+    /// `clock_scale` speeds up rates and delays alike. One thread carries some 100,000 packets a second.
+    pub fn start(fabric: Fabric, clock_scale: f64, threads: usize) -> io::Result<Emulator> {
+        let shared = Arc::new(Shared {
+            model: Mutex::new(Model { fabric, strain: Strain::default() }),
+            ports: RwLock::default(),
+            stopping: AtomicBool::new(false),
+            began: Instant::now(),
+            clock_scale,
+        });
+        let mut emulator = Emulator { shared, workers: Vec::new() };
+        for _ in 0..threads.max(1) {
+            let poll = Poll::new()?;
+            let registry = poll.registry().try_clone()?;
+            let waker = Waker::new(&registry, Token(usize::MAX))?;
+            let shard = Shard::new(emulator.shared.clone(), poll);
+            let thread = thread::Builder::new().name("links".into()).spawn(|| shard.run())?;
+            emulator.workers.push(Worker { registry, waker, thread });
+        }
+        Ok(emulator)
+    }
+
+    /// Puts a peer of the fabric, whose one socket is at `behind`, on its site's link. Returns the address to advertise.
+    pub fn attach(&self, peer: usize, behind: SocketAddr) -> io::Result<SocketAddr> {
+        let mut front = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&front, FRONT_BUFFER_BYTES)?;
+        let address = front.local_addr()?;
+        // One thread has all the packets for a site, so that it can queue them in order.
+        let worker = &self.workers[self.fabric(|fabric| fabric.site_of(peer)) % self.workers.len()];
+        let mut ports = self.shared.ports.write().expect("no thread panics over the ports");
+        worker.registry.register(&mut front, Token(peer), Interest::READABLE)?;
+        ports.by_peer.insert(peer, Port { front, behind });
+        ports.peer_at.insert(behind, peer);
+        Ok(address)
+    }
+
+    /// Reads or changes the model. All packets wait meanwhile.
+    pub fn fabric<T>(&self, with: impl FnOnce(&mut Fabric) -> T) -> T {
+        with(&mut self.shared.model().fabric)
+    }
+
+    /// Since the last call.
+    pub fn take_strain(&self) -> Strain {
+        std::mem::take(&mut self.shared.model().strain)
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Release);
+        for worker in self.workers.drain(..) {
+            if worker.waker.wake().is_ok() {
+                let _ = worker.thread.join();
+            }
+        }
+    }
+}

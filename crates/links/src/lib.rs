@@ -1,0 +1,12 @@
+//! The network that Driftline is built for: each site has one thin link to an instant core that stores nothing.
+//!
+//! [`Fabric`] is the model. It does no I/O and reads no clock, so the simulator drives it on virtual time.
+//! [`Emulator`] drives the same model with real UDP packets on loopback, for real processes.
+
+mod emulator;
+mod fabric;
+mod queue;
+mod shard;
+
+pub use emulator::{Emulator, Strain};
+pub use fabric::{Fabric, HEADER_BYTES, Hop, LinkSpec, MAX_PAYLOAD_BYTES, PartitionId, Traffic};

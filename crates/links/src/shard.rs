@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// Read from one front before the others, and the packets that are due, get their turn.
 const BURST: usize = 32;
-/// Waking costs more than a packet does, so packets that are due this close together leave together.
-const SHORTEST_WAIT: Duration = Duration::from_micros(200);
 
 struct Packet {
     from: usize,
@@ -58,7 +56,7 @@ impl Shard {
             // The poller's own timeout is whole milliseconds, which is more than a packet takes inside a site.
             let due = self.held.first_key_value().map(|(&(due, _), _)| due);
             let wait = due.map(|due| self.shared.real(due.saturating_sub(self.shared.now())));
-            let wait = wait.and_then(|wait| Timespec::try_from(wait.max(SHORTEST_WAIT)).ok());
+            let wait = wait.and_then(|wait| Timespec::try_from(wait).ok());
             let poller = PollFd::new(self.poll.registry(), PollFlags::IN);
             if rustix::event::poll(&mut [poller], wait.as_ref()) == Ok(0) {
                 return;

@@ -1,0 +1,100 @@
+//! Takes a process's unsynced writes back, as a power cut would. It needs Linux, and no privileges.
+//!
+//! SIGKILL alone loses nothing, because the kernel still has every write. So a small library is preloaded into the
+//! process, and keeps undo notes for each file until that file is synced. The process takes no part in this, so a sync
+//! that it forgets does lose data. Creating, renaming and deleting files count as synced at once.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// For reports.
+pub const METHOD: &str = "SIGKILL, then every write and truncation since each file's last completed fsync is undone, \
+    from notes kept by a preloaded library. Creating, renaming and deleting files count as synced at once.";
+
+const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+
+/// One folder, whose unsynced writes can be lost. Use it only while the process is frozen or gone.
+pub struct Watch {
+    watched: PathBuf,
+    notes: PathBuf,
+}
+
+impl Watch {
+    /// `notes` is a folder for this watch alone, outside `watched`.
+    pub fn new(watched: &Path, notes: &Path) -> io::Result<Watch> {
+        if SHIM.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "a power loss can only be emulated on Linux"));
+        }
+        fs::create_dir_all(watched)?;
+        fs::create_dir_all(notes)?;
+        let watch = Watch { watched: watched.canonicalize()?, notes: notes.canonicalize()? };
+        watch.forget()?;
+        Ok(watch)
+    }
+
+    /// Makes the command's process keep notes.
+    pub fn prepare(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", self.notes.join("shim.so"));
+        command.env("POWERCUT_WATCHED", &self.watched).env("POWERCUT_NOTES", &self.notes);
+    }
+
+    /// Counts all that is in the folder as synced, as after putting another disk in.
+    pub fn forget(&self) -> io::Result<()> {
+        fs::remove_dir_all(&self.notes)?;
+        fs::create_dir(&self.notes)?;
+        fs::write(self.notes.join("shim.so"), SHIM)
+    }
+
+    /// Returns how many writes were lost.
+    pub fn lose_unsynced(&self) -> io::Result<usize> {
+        let lost = self.write_synced(&self.watched, &self.watched)?;
+        self.forget()?;
+        Ok(lost)
+    }
+
+    /// Copies the folder as a power cut would leave it now.
+    pub fn copy_synced(&self, to: &Path) -> io::Result<()> {
+        self.write_synced(&self.watched, to).map(drop)
+    }
+
+    fn write_synced(&self, from: &Path, to: &Path) -> io::Result<usize> {
+        fs::create_dir_all(to)?;
+        let mut lost = 0;
+        for entry in fs::read_dir(from)? {
+            let entry = entry?;
+            let (metadata, target) = (entry.metadata()?, to.join(entry.file_name()));
+            if metadata.is_dir() {
+                lost += self.write_synced(&entry.path(), &target)?;
+                continue;
+            }
+            if from != to {
+                fs::copy(entry.path(), &target)?;
+            }
+            match fs::read(self.notes.join(metadata.ino().to_string())) {
+                Ok(notes) => lost += undo(&File::options().write(true).open(target)?, &notes)?,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(lost)
+    }
+}
+
+fn undo(file: &File, mut notes: &[u8]) -> io::Result<usize> {
+    let writes: Vec<_> = std::iter::from_fn(|| next_note(&mut notes)).collect();
+    for &(len, offset, old) in writes.iter().rev() {
+        file.write_all_at(old, offset)?;
+        file.set_len(len)?;
+    }
+    Ok(writes.len())
+}
+
+/// The last note may be torn, and then its write never began.
+fn next_note<'a>(notes: &mut &'a [u8]) -> Option<(u64, u64, &'a [u8])> {
+    let mut number = || Some(u64::from_le_bytes(notes.split_off(..8)?.try_into().ok()?));
+    let (len, offset, count) = (number()?, number()?, number()?);
+    Some((len, offset, notes.split_off(..count as usize)?))
+}

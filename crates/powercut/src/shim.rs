@@ -1,0 +1,106 @@
+//! Preloaded into the watched process. Before each write to a watched file, it notes how to undo that write. A
+//! completed sync of the file erases its notes.
+//!
+//! A file's notes are named for its inode. Each is the file's length, an offset and a count, as little-endian `u64`s,
+//! and then the bytes that stood there.
+
+#![allow(unsafe_code, reason = "it stands in for functions of the C library")]
+
+use std::ffi::{c_char, c_int, c_void};
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::FromRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{LazyLock, Mutex};
+
+const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
+
+unsafe extern "C" {
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+}
+
+static FOLDERS: LazyLock<Option<(PathBuf, PathBuf)>> =
+    LazyLock::new(|| Some((std::env::var_os("POWERCUT_WATCHED")?.into(), std::env::var_os("POWERCUT_NOTES")?.into())));
+
+/// Keeps a sync from erasing the note of a write that it did not cover.
+static TURN: Mutex<()> = Mutex::new(());
+
+enum Call {
+    /// At the file's own position, or its end.
+    Write(usize),
+    WriteAt(i64, usize),
+    Truncate(i64),
+    Sync,
+}
+
+/// Where the notes for this descriptor go, if it is a watched file.
+fn notes_of(file: &File, link: &str) -> Option<PathBuf> {
+    let (watched, notes) = FOLDERS.as_ref()?;
+    let metadata = file.metadata().ok().filter(|metadata| metadata.is_file())?;
+    fs::read_link(link).ok()?.starts_with(watched).then(|| notes.join(metadata.ino().to_string()))
+}
+
+fn note(link: &str, notes: &PathBuf, offset: u64, count: u64) -> io::Result<()> {
+    // Opened again, because the process may have opened it only for writing.
+    let file = File::open(link)?;
+    let len = file.metadata()?.len();
+    let mut old = vec![0; count.min(len.saturating_sub(offset)) as usize];
+    file.read_exact_at(&mut old, offset)?;
+    let head = [len, offset, old.len() as u64].map(u64::to_le_bytes).concat();
+    File::options().create(true).append(true).open(notes)?.write_all(&[head, old].concat())
+}
+
+fn around<T: Default + PartialEq>(fd: c_int, call: Call, real: impl FnOnce() -> T) -> T {
+    if fd < 0 {
+        return real();
+    }
+    // SAFETY: the caller holds the descriptor open, and it is not closed here.
+    let mut file = ManuallyDrop::new(unsafe { File::from_raw_fd(fd) });
+    let link = format!("/proc/self/fd/{fd}");
+    let Some(notes) = notes_of(&file, &link) else { return real() };
+    let _turn = TURN.lock();
+    let (offset, count) = match call {
+        // An append ignores the position. Then this saves bytes that don't change, and the length does the undoing.
+        Call::Write(count) => (file.stream_position().unwrap_or(0), count as u64),
+        Call::WriteAt(offset, count) => (offset as u64, count as u64),
+        Call::Truncate(len) => (len as u64, u64::MAX),
+        Call::Sync => {
+            let result = real();
+            if result == T::default() {
+                File::create(notes).expect("the notes can be erased");
+            }
+            return result;
+        }
+    };
+    note(&link, &notes, offset, count).expect("a write can be noted");
+    real()
+}
+
+macro_rules! stand_in {
+    ($($name:ident($fd:ident $(, $argument:ident: $kind:ty)*) -> $result:ty = $call:expr;)*) => {$(
+        /// # Safety
+        /// As for the C library's function of this name.
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn $name($fd: c_int $(, $argument: $kind)*) -> $result {
+            type Real = unsafe extern "C" fn(c_int $(, $kind)*) -> $result;
+            // SAFETY: the next definition of this name is the C library's, which has this signature.
+            let real = unsafe {
+                std::mem::transmute::<*mut c_void, Real>(dlsym(RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast()))
+            };
+            // SAFETY: the caller's arguments go on unchanged.
+            around($fd, $call, || unsafe { real($fd $(, $argument)*) })
+        }
+    )*};
+}
+
+stand_in! {
+    write(fd, bytes: *const c_void, count: usize) -> isize = Call::Write(count);
+    pwrite(fd, bytes: *const c_void, count: usize, offset: i64) -> isize = Call::WriteAt(offset, count);
+    pwrite64(fd, bytes: *const c_void, count: usize, offset: i64) -> isize = Call::WriteAt(offset, count);
+    ftruncate(fd, len: i64) -> c_int = Call::Truncate(len);
+    ftruncate64(fd, len: i64) -> c_int = Call::Truncate(len);
+    fsync(fd) -> c_int = Call::Sync;
+    fdatasync(fd) -> c_int = Call::Sync;
+}

@@ -1,0 +1,71 @@
+//! Variable-length integers, and a reader that trusts nothing.
+
+use crate::Error;
+
+pub const TRUNCATED: Error = Error::Corrupt("they end too soon");
+
+#[inline]
+pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// The difference `value - from`, as a number that is small whenever the two are close.
+#[inline]
+pub fn zigzag(value: u64, from: u64) -> u64 {
+    let difference = value.wrapping_sub(from) as i64;
+    ((difference << 1) ^ (difference >> 63)) as u64
+}
+
+#[inline]
+pub fn unzigzag(code: u64, from: u64) -> u64 {
+    from.wrapping_add((code >> 1) ^ (code & 1).wrapping_neg())
+}
+
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Error> {
+        self.0.split_off_first().copied().ok_or(TRUNCATED)
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, Error> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(Error::Corrupt("a number is too long"))
+    }
+
+    #[inline]
+    pub fn take(&mut self, len: u64) -> Result<&'a [u8], Error> {
+        self.0.split_off(..usize::try_from(len).map_err(|_| TRUNCATED)?).ok_or(TRUNCATED)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Error> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(TRUNCATED)?;
+        self.0 = rest;
+        Ok(*array)
+    }
+
+    /// Reads UTF-8 that follows its length.
+    #[inline]
+    pub fn text(&mut self) -> Result<&'a str, Error> {
+        let len = self.varint()?;
+        str::from_utf8(self.take(len)?).map_err(|_| Error::Corrupt("the text is not UTF-8"))
+    }
+
+    pub fn finish(self) -> Result<(), Error> {
+        if self.0.is_empty() { Ok(()) } else { Err(Error::Corrupt("they go on too long")) }
+    }
+}

@@ -1,0 +1,139 @@
+//! A document, and the ways to read it.
+
+use crate::sequence::{self, Sequence, run};
+use crate::{Error, Id, Span, StreamId};
+use std::fmt;
+use std::ops::Range;
+
+/// A delete of characters that were deleted already. Few markers have one, so these are kept beside the sequence.
+#[derive(Clone, Copy, Debug)]
+pub struct Echo {
+    pub target: Span,
+    pub delete: Id,
+}
+
+/// One replica of a text. Positions count code points.
+///
+/// Each stream's edits must come in the order of their counters, and every edit after those that it names.
+#[derive(Clone, Default)]
+pub struct Document {
+    pub(crate) sequence: Sequence,
+    pub(crate) echoes: Vec<Echo>,
+    /// The highest key that the document has ever held.
+    pub(crate) clock: u64,
+    /// The highest key that a purge has forgotten. Whoever may still write has seen it.
+    pub(crate) floor: u64,
+    /// The last key given to a local insert.
+    pub(crate) last_local_key: u64,
+    /// Whether it lacks markers that are not stable yet.
+    pub(crate) thin: bool,
+}
+
+impl Document {
+    pub fn new() -> Document {
+        Document::default()
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.sequence.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn len_utf16(&self) -> usize {
+        self.sequence.len_utf16()
+    }
+
+    /// The length of the text in UTF-8.
+    pub fn live_bytes(&self) -> usize {
+        self.sequence.live_bytes()
+    }
+
+    /// How many deleted characters it still keeps a place for.
+    pub fn markers(&self) -> u64 {
+        self.sequence.markers()
+    }
+
+    /// Everything that it has allocated, spare room included. Costs a few nanoseconds a leaf.
+    pub fn heap_bytes(&self) -> usize {
+        self.sequence.heap_bytes() + self.echoes.capacity() * size_of::<Echo>()
+    }
+
+    pub fn text(&self) -> String {
+        self.sequence.text()
+    }
+
+    pub fn slice(&self, range: Range<usize>) -> Result<String, Error> {
+        self.check_position(range.start.max(range.end))?;
+        Ok(self.sequence.slice(range.start, range.len()))
+    }
+
+    /// The UTF-16 offset of a position.
+    pub fn position_to_utf16(&self, position: usize) -> Result<usize, Error> {
+        self.check_position(position).map(|()| self.sequence.to_utf16(position))
+    }
+
+    /// The position at a UTF-16 offset.
+    pub fn position_from_utf16(&self, offset: usize) -> Result<usize, Error> {
+        if offset > self.len_utf16() {
+            return Err(Error::OutOfRange { position: offset, len: self.len_utf16() });
+        }
+        self.sequence.position_at_utf16(offset).ok_or(Error::InsideCharacter(offset))
+    }
+
+    /// The position of a live character, or of where a marker stands.
+    pub fn position_of(&self, id: Id) -> Option<usize> {
+        self.sequence.position_of(self.sequence.streams.name(id)?)
+    }
+
+    /// Who wrote the text: the length of each stretch of it, from left to right, and its stream.
+    pub fn authors(&self) -> Vec<(StreamId, usize)> {
+        let mut stretches: Vec<(StreamId, usize)> = Vec::new();
+        self.sequence.for_each_run(|run| {
+            let author = self.sequence.streams.id(run.name).stream;
+            match stretches.last_mut() {
+                Some((stream, len)) if *stream == author => *len += run.live(),
+                _ if run.is_live() => stretches.push((author, run.live())),
+                _ => {}
+            }
+        });
+        stretches
+    }
+
+    /// Panics if the document contradicts itself. Slow: for tests.
+    pub fn check_invariants(&self) {
+        self.sequence.check_invariants();
+        self.sequence.for_each_run(|run| assert!(run::key_at(run.key, run.len - 1) <= self.clock));
+        assert!(self.floor <= self.clock);
+    }
+
+    #[inline]
+    pub(crate) fn check_position(&self, position: usize) -> Result<(), Error> {
+        if position <= self.len() { Ok(()) } else { Err(Error::OutOfRange { position, len: self.len() }) }
+    }
+
+    /// Checks that an edit can have `len` ids from `id` on, and add `bytes` of text. Returns its stream's slot.
+    #[inline]
+    pub(crate) fn check_room(&self, id: Id, len: u64, bytes: usize) -> Result<Option<usize>, Error> {
+        let streams = &self.sequence.streams;
+        let slot = streams.slot(id.stream);
+        if id.counter.saturating_add(len) >= run::COUNTER_LIMIT
+            || self.live_bytes() + bytes > sequence::MAX_BYTES
+            || (slot.is_none() && streams.is_full())
+        {
+            return Err(Error::TooLarge);
+        }
+        if slot.is_some_and(|slot| id.counter < streams[slot].next) { Err(Error::IdInUse(id)) } else { Ok(slot) }
+    }
+}
+
+impl fmt::Debug for Document {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut fields = f.debug_struct("Document");
+        fields.field("len", &self.len()).field("markers", &self.markers()).field("clock", &self.clock);
+        fields.finish_non_exhaustive()
+    }
+}

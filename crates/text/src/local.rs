@@ -1,0 +1,80 @@
+//! Edits made here, by position.
+
+use crate::sequence::Place;
+use crate::sequence::run::{self, KEY_LIMIT, LIVE, LOWEST, Run};
+use crate::{Document, Edit, Error, Id, Span, utf8};
+use driftline_rules::Rule;
+use smallvec::SmallVec;
+
+impl Document {
+    /// Inserts `text`, whose characters get the ids from `id` on. A stream's counters must rise, and may skip.
+    pub fn insert(&mut self, id: Id, position: usize, text: &str) -> Result<Edit, Error> {
+        self.check_position(position)?;
+        let len = utf8::count(text) as u64;
+        let slot = self.check_room(id, len, text.len())?;
+        if len == 0 {
+            return Err(Error::InvalidInsert);
+        }
+        let mut place = position.checked_sub(1).map(|left| self.sequence.seek(left));
+        if !Rule::VisibleAnchor.holds() {
+            place = self.sequence.marker_after(place).or(place);
+        }
+        let (anchor, gap) = (place.map(|place| self.sequence.rest(place)), place.map_or(Place::START, Place::after));
+        let clock = self.fresh_key(anchor.filter(|anchor| Some(run::slot(anchor.name)) == slot), gap);
+        if clock + len > KEY_LIMIT {
+            return Err(Error::TooLarge);
+        }
+        let slot = self.sequence.streams.advance(slot, id.stream, id.counter + len);
+        self.sequence.insert(gap, Run { name: run::name(slot, id.counter), len, key: clock, deleted_by: LIVE }, text);
+        self.last_local_key = clock + len - 1;
+        self.clock = self.clock.max(self.last_local_key);
+        let anchor = anchor.map(|anchor| self.sequence.streams.id(anchor.name));
+        Ok(Edit::Insert { id, anchor, clock, text: text.into() })
+    }
+
+    /// Deletes `len` characters, which may be none. It takes one id.
+    pub fn delete(&mut self, id: Id, position: usize, len: usize) -> Result<Edit, Error> {
+        self.check_position(position.saturating_add(len))?;
+        let slot = self.check_room(id, 1, 0)?;
+        let delete = run::name(self.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
+        let (mut targets, mut missing) = (SmallVec::new(), len as u64);
+        while missing > 0 {
+            let place = self.sequence.seek(position);
+            let run = self.sequence.rest(place);
+            let len = run.len.min(missing);
+            self.sequence.mark(place, len, delete);
+            push_span(&mut targets, Span { start: self.sequence.streams.id(run.name), len });
+            missing -= len;
+        }
+        Ok(Edit::Delete { id, targets })
+    }
+
+    /// A key that puts an insert in `gap` on every replica: one above the true keys on both sides of it.
+    ///
+    /// Going past the clock always does that. Typing on from one's `own` character takes no more than it must, so that
+    /// a passage stays one run while others type elsewhere.
+    #[inline]
+    fn fresh_key(&mut self, own: Option<Run>, gap: Place) -> u64 {
+        if !Rule::SteadyClock.holds() {
+            let mut highest = LOWEST;
+            self.sequence.for_each_run(|run| highest = highest.max(run::key_at(run.key, run.len - 1)));
+            return highest + 1;
+        }
+        match own {
+            // If the key on the right has been lowered, its true value is at most the floor.
+            Some(own) if self.last_local_key < self.clock && own.key != LOWEST && !self.thin => {
+                own.key.max(self.sequence.key_after(gap)).max(self.floor).max(self.last_local_key) + 1
+            }
+            _ => self.clock + 1,
+        }
+    }
+}
+
+/// Appends `span`, as part of the last one if it can be.
+#[inline]
+pub fn push_span(spans: &mut SmallVec<[Span; 1]>, span: Span) {
+    match spans.last_mut() {
+        Some(last) if last.end() == span.start => last.len += span.len,
+        _ => spans.push(span),
+    }
+}

@@ -1,0 +1,103 @@
+//! Forgetting what no edit can need any more.
+
+use crate::sequence::Streams;
+use crate::sequence::run::{self, Name};
+use crate::{Document, Id, StreamId, Version};
+
+/// How far a purge has got. Use a fresh one for each document.
+#[derive(Clone, Debug, Default)]
+pub struct PurgeCursor {
+    /// How many of the echoes have been looked at and kept.
+    echoes: usize,
+    /// The last leaf swept, and the numbering in which it has that number.
+    leaf: Option<(usize, u64)>,
+}
+
+impl Document {
+    /// Discards the markers that have a delete in `stable`, lowers the keys of its inserts, merges what runs it can,
+    /// and gives the memory back.
+    ///
+    /// Every edit applied from now on must have been written by a replica that held all of `stable`.
+    pub fn purge(&mut self, stable: &Version) {
+        self.purge_some(stable, &mut PurgeCursor::default(), usize::MAX);
+    }
+
+    /// Does about `budget` runs' worth of a purge, and says whether that finished it. Edits may come between calls.
+    pub fn purge_some(&mut self, stable: &Version, cursor: &mut PurgeCursor, budget: usize) -> bool {
+        let mut spent = 0;
+        while let Some(&echo) = self.echoes.get(cursor.echoes) {
+            if spent > budget {
+                return false;
+            }
+            spent += 1;
+            if !stable.contains(echo.delete) {
+                cursor.echoes += 1;
+                continue;
+            }
+            // The sweep looks at one delete a marker, so this one takes that place.
+            self.echoes.swap_remove(cursor.echoes);
+            let delete = self.sequence.streams.name(echo.delete);
+            self.for_each_present(echo.target, |document, place, run| {
+                delete.into_iter().for_each(|delete| document.sequence.mark(place, run.len, delete));
+                spent += 1;
+            });
+        }
+
+        let mut stability = Stability::new(stable, &self.sequence.streams);
+        let generation = self.sequence.generation();
+        let resumable = |&(leaf, seen): &(usize, u64)| seen == generation && self.sequence.has_leaf(leaf);
+        let mut left = cursor.leaf.filter(resumable).map(|(leaf, _)| leaf);
+        while let Some(leaf) = left.map_or(Some(0), |left| self.sequence.next_leaf(left)) {
+            let (forgotten, seen) = self.sequence.sweep(leaf, |name| stability.from(name));
+            self.floor = self.floor.max(forgotten);
+            if !left.is_some_and(|left| self.sequence.join(left, leaf)) {
+                left.into_iter().for_each(|left| self.sequence.close(left));
+                left = Some(leaf);
+            }
+            spent += seen.max(1);
+            if spent > budget {
+                cursor.leaf = left.map(|leaf| (leaf, generation));
+                return false;
+            }
+        }
+        left.into_iter().for_each(|left| self.sequence.close(left));
+        self.finish_purge(stable);
+        *cursor = PurgeCursor::default();
+        true
+    }
+
+    fn finish_purge(&mut self, stable: &Version) {
+        if self.markers() == 0 {
+            self.echoes.clear();
+        }
+        self.echoes.shrink_to_fit();
+        self.sequence.shrink();
+        self.sequence.streams.forget(|stream| stable.contains(Id { stream: stream.id, counter: stream.next - 1 }));
+        // Slots are part of every name, so closing them up means building afresh.
+        let vacant = self.sequence.streams.vacant_bytes();
+        if vacant > 1024 && vacant * 8 > self.heap_bytes() {
+            *self = self.outline().into_document().expect("a document's own outline is sound");
+        }
+    }
+}
+
+/// Asks a version about names, looking each stream up once.
+struct Stability<'a> {
+    version: &'a Version,
+    slots: Vec<(StreamId, Option<&'a [std::ops::Range<u64>]>)>,
+}
+
+impl<'a> Stability<'a> {
+    fn new(version: &'a Version, streams: &Streams) -> Stability<'a> {
+        Stability { version, slots: streams.slots().iter().map(|stream| (stream.id, None)).collect() }
+    }
+
+    /// How many consecutive names from `name` on are stable.
+    #[inline]
+    fn from(&mut self, name: Name) -> u64 {
+        let (stream, ranges) = &mut self.slots[run::slot(name)];
+        let (ranges, counter) = (ranges.get_or_insert_with(|| self.version.ranges(*stream)), run::counter(name));
+        let range = ranges.get(ranges.partition_point(|range| range.end <= counter));
+        range.filter(|range| range.start <= counter).map_or(0, |range| range.end - counter)
+    }
+}

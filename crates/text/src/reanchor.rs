@@ -1,0 +1,126 @@
+//! Issuing stranded edits again, on a newer copy, under their own ids.
+
+use crate::atlas::Atlas;
+use crate::local::push_span;
+use crate::{Document, Edit, Error, Id, Span, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// What became of a stranded edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Exact,
+    /// An insert whose anchor is no longer live. It went after the nearest character to the left that is.
+    Moved,
+    /// A delete that found nothing left to remove.
+    AlreadyGone,
+}
+
+impl Document {
+    /// Re-issues `stranded`, in order, and applies the new edits. Each keeps its ids and gets a fresh key.
+    ///
+    /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
+    /// left in `old` that is live here, so a passage reads as it did. A delete keeps the targets that are here, except
+    /// those with a delete in `settled`: any other rival may yet die.
+    ///
+    /// Costs one pass over both documents, and then a logarithm for each edit.
+    pub fn reanchor(
+        &mut self,
+        old: &Document,
+        stranded: &[Edit],
+        settled: &Version,
+    ) -> Result<Vec<(Edit, Outcome)>, Error> {
+        let pieces = self.outline().pieces;
+        let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
+        let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
+        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
+        let mut survivors = Survivors { ranks, live: BTreeMap::new() };
+        pieces.iter().filter(|piece| piece.is_live()).for_each(|piece| survivors.add(piece.span));
+
+        let mut new = self.clone();
+        let reissue = |edit: &Edit| {
+            new.check_room(edit.id(), edit.span().len, 0)?;
+            match edit {
+                Edit::Insert { id, anchor, text, .. } => {
+                    let exact = anchor.is_none_or(|anchor| survivors.contains(anchor));
+                    let (anchor, clock) = (survivors.left_of(*id)?, new.clock + 1);
+                    let edit = Edit::Insert { id: *id, anchor, clock, text: text.clone() };
+                    new.apply(&edit)?;
+                    survivors.add(edit.span());
+                    Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
+                }
+                Edit::Delete { id, targets } => {
+                    let targets = new.still_needed(targets, &moot);
+                    targets.iter().for_each(|&target| survivors.remove(target));
+                    let (edit, len) = (Edit::Delete { id: *id, targets }, new.len());
+                    new.apply(&edit)?;
+                    Ok((edit, if new.len() < len { Outcome::Exact } else { Outcome::AlreadyGone }))
+                }
+            }
+        };
+        let reissued = stranded.iter().map(reissue).collect::<Result<_, Error>>()?;
+        *self = new;
+        Ok(reissued)
+    }
+
+    fn still_needed(&mut self, targets: &[Span], moot: &Version) -> SmallVec<[Span; 1]> {
+        let mut needed = SmallVec::new();
+        for &target in targets {
+            for wanted in Version::from_iter([target]).without(moot).spans() {
+                self.for_each_present(wanted, |document, _, run| {
+                    push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
+                });
+            }
+        }
+        needed
+    }
+}
+
+/// The characters of the old copy that are live in the new one.
+struct Survivors {
+    /// Where each character stands in the old copy, markers counted.
+    ranks: Atlas,
+    /// By the rank of the first character.
+    live: BTreeMap<u64, Span>,
+}
+
+impl Survivors {
+    fn add(&mut self, span: Span) {
+        self.live.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
+    }
+
+    fn remove(&mut self, span: Span) {
+        for (part, start) in self.ranks.parts(span) {
+            let end = start + part.len;
+            while let Some((&rank, &had)) =
+                self.live.range(..end).next_back().filter(|(rank, had)| *rank + had.len > start)
+            {
+                self.live.remove(&rank);
+                if rank + had.len > end {
+                    self.live.insert(end, Span { start: had.start.plus(end - rank), len: rank + had.len - end });
+                }
+                if rank < start {
+                    self.live.insert(rank, Span { len: start - rank, ..had });
+                }
+            }
+        }
+    }
+
+    fn rank(&self, id: Id) -> Option<u64> {
+        self.ranks.parts(id.into()).next().map(|(_, rank)| rank)
+    }
+
+    /// The last survivor whose rank is below `end`.
+    fn below(&self, end: u64) -> Option<Id> {
+        self.live.range(..end).next_back().map(|(rank, span)| span.start.plus(span.len.min(end - rank) - 1))
+    }
+
+    fn contains(&self, id: Id) -> bool {
+        self.rank(id).is_some_and(|rank| self.below(rank + 1) == Some(id))
+    }
+
+    fn left_of(&self, id: Id) -> Result<Option<Id>, Error> {
+        self.rank(id).map(|rank| self.below(rank)).ok_or(Error::UnknownTarget(id))
+    }
+}

@@ -1,0 +1,167 @@
+//! Finding a place: by position, by name, or by the insertion scan.
+
+use super::Sequence;
+use super::index::Entry;
+use super::run::{self, Name, Run};
+use crate::StreamId;
+
+/// A character, or the gap on its left. It is good until the next change.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub(super) leaf: usize,
+    pub(super) run: usize,
+    /// How far into the run. A gap may be at its very end.
+    pub(super) offset: u64,
+    /// The visible characters in the leaf's earlier runs.
+    pub(super) before: usize,
+}
+
+impl Place {
+    pub const START: Place = Place::start_of(0);
+
+    const fn start_of(leaf: usize) -> Place {
+        Place { leaf, run: 0, offset: 0, before: 0 }
+    }
+
+    /// The gap on this character's right.
+    #[inline]
+    pub fn after(self) -> Place {
+        Place { offset: self.offset + 1, ..self }
+    }
+}
+
+impl Sequence {
+    /// The character at `place`, and the rest of its run.
+    #[inline]
+    pub fn rest(&mut self, place: Place) -> Run {
+        let mut run = self.open(place.leaf)[place.run];
+        run.split_off(place.offset)
+    }
+
+    /// The visible character at `position`, which must exist.
+    #[inline]
+    pub fn seek(&mut self, position: usize) -> Place {
+        let near = |&start: &usize| position.wrapping_sub(start) < self.tree.summary(self.finger.leaf).live as usize;
+        let start = self.finger_start.filter(near).unwrap_or_else(|| {
+            let (leaf, before) = self.tree.descend(position, |summary| summary.live as usize);
+            (self.finger, self.finger_start) = (Place::start_of(leaf), Some(before.live as usize));
+            before.live as usize
+        });
+        let (target, mut place) = (position - start, self.finger);
+        let runs = self.open(place.leaf);
+        while place.before > target {
+            place.run -= 1;
+            place.before -= runs[place.run].live();
+        }
+        while place.before + runs[place.run].live() <= target {
+            place.before += runs[place.run].live();
+            place.run += 1;
+        }
+        Place { offset: (target - place.before) as u64, ..place }
+    }
+
+    /// The character called `name`, deleted or not.
+    #[inline]
+    pub fn find(&mut self, name: Name) -> Option<Place> {
+        let finger = self.finger;
+        if let Some(run) = self.open(finger.leaf).get(finger.run).filter(|run| run.contains(name)) {
+            return Some(Place { offset: name - run.name, ..finger });
+        }
+        let leaf = self.leaf_of(name)?;
+        locate(self.open(leaf), leaf, name)
+    }
+
+    /// The first of the names from `name` up to `end`, in one stream, that is in the sequence.
+    pub fn find_first(&mut self, mut name: Name, end: Name) -> Option<Place> {
+        while name < end {
+            let next = self.streams[run::slot(name)].index.after(run::counter(name));
+            let next = next.map_or(end, |entry| end.min(run::name(run::slot(name), entry.counter())));
+            if let Some(leaf) = self.leaf_of(name) {
+                let runs = self.open(leaf).iter().filter(|run| run.name + run.len > name && run.name < next);
+                if let Some(first) = runs.map(|run| run.name.max(name)).min() {
+                    return self.find(first);
+                }
+            }
+            name = next;
+        }
+        None
+    }
+
+    /// How many visible characters come before `place`.
+    pub fn position(&mut self, place: Place) -> usize {
+        let inside = self.open(place.leaf).get(place.run).map_or(0, |run| run.live().min(place.offset as usize));
+        self.tree.start(place.leaf) + place.before + inside
+    }
+
+    pub fn position_of(&self, name: Name) -> Option<usize> {
+        let leaf = self.leaf_of(name)?;
+        let runs = self.leaves[leaf].runs();
+        let place = locate(&runs, leaf, name)?;
+        Some(self.tree.start(leaf) + place.before + runs[place.run].live().min(place.offset as usize))
+    }
+
+    /// The key of whatever is right of `gap`.
+    #[inline]
+    pub fn key_after(&mut self, gap: Place) -> u64 {
+        let runs = self.open(gap.leaf);
+        let next = match runs.get(gap.run) {
+            Some(run) if gap.offset < run.len => return run::key_at(run.key, gap.offset),
+            _ => runs.get(gap.run + 1).copied(),
+        };
+        next.or_else(|| self.leaves[self.next_leaf(gap.leaf)?].first()).map_or(run::LOWEST, |run| run.key)
+    }
+
+    /// The marker that follows a character, or the start, in its leaf. Only a replica that breaks a rule wants it.
+    pub fn marker_after(&mut self, place: Option<Place>) -> Option<Place> {
+        let leaf = place.map_or(0, |place| place.leaf);
+        let index = match place {
+            Some(place) if self.rest(place).len > 1 => return None,
+            Some(place) => place.run + 1,
+            None => 0,
+        };
+        let marker = *self.open(leaf).get(index).filter(|run| !run.is_live())?;
+        self.find(marker.name)
+    }
+
+    /// The insertion scan: moves right from `gap`, past every character whose key is above `(clock, stream)`.
+    pub fn pass_greater(&mut self, mut gap: Place, clock: u64, stream: StreamId) -> Place {
+        // Keys rise along a run, so the scan passes all the rest of one or none of it.
+        let greater = |sequence: &Sequence, run: Run| {
+            run.key > clock || (run.key == clock && sequence.streams.id(run.name).stream > stream)
+        };
+        loop {
+            let mut next = gap;
+            while let Some(mut run) = self.open(next.leaf).get(next.run).copied() {
+                let (len, live) = (run.len, run.live());
+                if next.offset < len && !greater(self, run.split_off(next.offset)) {
+                    return gap;
+                }
+                gap = Place { offset: len, ..next };
+                next = Place { run: next.run + 1, offset: 0, before: next.before + live, ..next };
+            }
+            let right = self.next_leaf(gap.leaf).and_then(|leaf| self.leaves[leaf].first());
+            if !right.is_some_and(|run| greater(self, run)) {
+                return gap;
+            }
+            let stopping = self.tree.next(gap.leaf, |summary| summary.lowest <= clock);
+            gap = Place::start_of(stopping.unwrap_or_else(|| self.tree.descend(usize::MAX, |_| 0).0));
+        }
+    }
+
+    #[inline]
+    fn leaf_of(&self, name: Name) -> Option<usize> {
+        self.streams[run::slot(name)].index.at(run::counter(name)).map(Entry::leaf)
+    }
+}
+
+#[inline]
+fn locate(runs: &[Run], leaf: usize, name: Name) -> Option<Place> {
+    let mut before = 0;
+    for (index, run) in runs.iter().enumerate() {
+        if run.contains(name) {
+            return Some(Place { leaf, run: index, offset: name - run.name, before });
+        }
+        before += run.live();
+    }
+    None
+}

@@ -1,0 +1,146 @@
+//! Which leaf holds each character of one stream.
+//!
+//! A step function: an entry says that from its counter up to the next entry's, whatever exists is in one leaf. A
+//! burst of typing mostly stays in one leaf, so it needs one entry however many runs it breaks into. Every entry
+//! covers at least one character, and neighbouring entries name different leaves.
+
+use super::run::{COUNTER_BITS, COUNTER_LIMIT};
+use smallvec::SmallVec;
+
+const LEAF_BITS: u32 = 64 - COUNTER_BITS;
+const LEAF_MASK: u64 = (1 << LEAF_BITS) - 1;
+const MAX_CHUNK: usize = 256;
+
+/// A counter and a leaf in one word, which sorts by the counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry(u64);
+
+impl Entry {
+    #[inline]
+    pub fn new(counter: u64, leaf: usize) -> Entry {
+        Entry(counter << LEAF_BITS | leaf as u64)
+    }
+
+    #[inline]
+    pub fn counter(self) -> u64 {
+        self.0 >> LEAF_BITS
+    }
+
+    #[inline]
+    pub fn leaf(self) -> usize {
+        (self.0 & LEAF_MASK) as usize
+    }
+}
+
+/// Sorted entries, in chunks that are never empty.
+#[derive(Clone, Default)]
+pub struct Index(SmallVec<[Vec<Entry>; 1]>);
+
+impl Index {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The last entry at or before `counter`.
+    #[inline]
+    pub fn at(&self, counter: u64) -> Option<Entry> {
+        let last = *self.0.last()?.last()?;
+        if last.counter() <= counter {
+            return Some(last);
+        }
+        let (chunk, after) = self.search(counter);
+        Some(self.0[chunk][after.checked_sub(1)?])
+    }
+
+    /// The first entry after `counter`.
+    pub fn after(&self, counter: u64) -> Option<Entry> {
+        let (chunk, after) = self.search(counter);
+        self.0.get(chunk)?.get(after).or_else(|| self.0.get(chunk + 1)?.first()).copied()
+    }
+
+    /// Records a character that is newer than all the others.
+    #[inline]
+    pub fn append(&mut self, counter: u64, leaf: usize) {
+        match self.0.last_mut() {
+            Some(chunk) if chunk.last().is_some_and(|last| last.leaf() == leaf) => {}
+            Some(chunk) if chunk.len() < MAX_CHUNK => chunk.push(Entry::new(counter, leaf)),
+            _ => self.0.push(vec![Entry::new(counter, leaf)]),
+        }
+    }
+
+    /// Records where runs went. `moves` is sorted, and has each run that this stream had in the leaf `from`: its
+    /// first counter, and its leaf from now on, if any.
+    pub fn rehome(&mut self, from: usize, mut moves: &[(u64, Option<usize>)]) {
+        while let Some(changed) = moves.iter().position(|&(_, to)| to != Some(from)) {
+            let (Some(old), next) = (self.at(moves[changed].0), self.after(moves[changed].0)) else { return };
+            let end = next.map_or(COUNTER_LIMIT, Entry::counter);
+            let (covered, rest) = moves.split_at(moves.partition_point(|&(counter, _)| counter < end));
+            self.remove(old);
+            let mut current = self.at(old.counter()).map(Entry::leaf);
+            for &(counter, to) in covered.iter().filter(|&&(counter, _)| counter >= old.counter()) {
+                if let Some(leaf) = to.filter(|_| to != current) {
+                    self.insert(Entry::new(counter, leaf));
+                    current = to;
+                }
+            }
+            if let Some(next) = next.filter(|next| Some(next.leaf()) == current) {
+                self.remove(next);
+            }
+            moves = rest;
+        }
+    }
+
+    pub fn renumber(&mut self, numbers: &[u32]) {
+        for entry in self.0.iter_mut().flatten() {
+            *entry = Entry::new(entry.counter(), numbers[entry.leaf()] as usize);
+        }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry> + '_ {
+        self.0.iter().flatten().copied()
+    }
+
+    /// Joins small chunks and gives back spare room.
+    pub fn shrink(&mut self) {
+        self.0.dedup_by(|chunk, previous| {
+            let small = previous.len() + chunk.len() <= MAX_CHUNK / 2;
+            if small {
+                previous.append(chunk);
+            }
+            small
+        });
+        self.0.iter_mut().for_each(Vec::shrink_to_fit);
+        self.0.shrink_to_fit();
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let chunks = if self.0.spilled() { self.0.capacity() * size_of::<Vec<Entry>>() } else { 0 };
+        chunks + self.0.iter().map(|chunk| chunk.capacity() * size_of::<Entry>()).sum::<usize>()
+    }
+
+    /// The chunk where `counter` belongs, and how many of its entries are at or before it.
+    #[inline]
+    fn search(&self, counter: u64) -> (usize, usize) {
+        let chunk = self.0.partition_point(|chunk| chunk[0].counter() <= counter).saturating_sub(1);
+        (chunk, self.0.get(chunk).map_or(0, |chunk| chunk.partition_point(|entry| entry.counter() <= counter)))
+    }
+
+    fn insert(&mut self, entry: Entry) {
+        let (number, after) = self.search(entry.counter());
+        let Some(chunk) = self.0.get_mut(number) else { return self.0.push(vec![entry]) };
+        chunk.insert(after, entry);
+        if chunk.len() > MAX_CHUNK {
+            let upper = chunk.split_off(MAX_CHUNK / 2);
+            chunk.shrink_to(MAX_CHUNK);
+            self.0.insert(number + 1, upper);
+        }
+    }
+
+    fn remove(&mut self, entry: Entry) {
+        let (chunk, after) = self.search(entry.counter());
+        self.0[chunk].remove(after - 1);
+        if self.0[chunk].is_empty() {
+            self.0.remove(chunk);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! How a document is laid out in memory: runs in leaves, found by position through a tree, and by id through an index.
+
+mod build;
+mod change;
+mod find;
+mod index;
+mod leaf;
+pub mod run;
+mod streams;
+mod sweep;
+mod tree;
+
+pub use find::Place;
+pub use streams::Streams;
+
+use crate::utf8;
+use leaf::Leaf;
+use run::Run;
+use tree::{Summary, Tree};
+
+/// Positions, in code points or in UTF-16 units, fit in 32 bits.
+pub const MAX_BYTES: usize = u32::MAX as usize;
+
+#[derive(Clone)]
+pub struct Sequence {
+    pub streams: Streams,
+    leaves: Vec<Leaf>,
+    tree: Tree,
+    /// The run of the last change. The next is usually right beside it.
+    finger: Place,
+    /// Where the finger's leaf starts in the visible text, if that is known.
+    finger_start: Option<usize>,
+    live_bytes: usize,
+    markers: u64,
+    /// Changes whenever the leaves get new numbers.
+    generation: u64,
+}
+
+impl Default for Sequence {
+    fn default() -> Sequence {
+        Sequence::build(Streams::default(), [], "").expect("nothing can be wrong with nothing")
+    }
+}
+
+impl Sequence {
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.tree.total().live as usize
+    }
+
+    pub fn len_utf16(&self) -> usize {
+        utf16_weight(&self.tree.total())
+    }
+
+    pub fn live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    pub fn markers(&self) -> u64 {
+        self.markers
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let leaves =
+            self.leaves.capacity() * size_of::<Leaf>() + self.leaves.iter().map(Leaf::heap_bytes).sum::<usize>();
+        leaves + self.tree.heap_bytes() + self.streams.heap_bytes()
+    }
+
+    /// The next leaf to the right that has any runs.
+    pub fn next_leaf(&self, leaf: usize) -> Option<usize> {
+        self.tree.next(leaf, |summary| !summary.is_empty())
+    }
+
+    fn leaves_from(&self, leaf: usize) -> impl Iterator<Item = &Leaf> {
+        std::iter::successors(Some(leaf), |&leaf| self.next_leaf(leaf)).map(|leaf| &self.leaves[leaf])
+    }
+
+    /// Visits every run, from left to right.
+    pub fn for_each_run(&self, mut visit: impl FnMut(&Run)) {
+        self.leaves_from(0).for_each(|leaf| leaf.runs().iter().for_each(&mut visit));
+    }
+
+    pub fn text(&self) -> String {
+        let mut text = String::with_capacity(self.live_bytes);
+        text.extend(self.leaves_from(0).map(|leaf| leaf.text.as_str()));
+        text
+    }
+
+    /// The `len` visible characters from `position` on.
+    pub fn slice(&self, position: usize, mut len: usize) -> String {
+        let (first, before) = self.tree.descend(position, |summary| summary.live as usize);
+        let (mut slice, mut skipped) = (String::with_capacity(len), position - before.live as usize);
+        let mut leaf = Some(first);
+        while let Some(at) = leaf.filter(|_| len > 0) {
+            let mut text = self.leaves[at].text.as_str();
+            utf8::take(&mut text, std::mem::take(&mut skipped) as u64);
+            let part = utf8::take(&mut text, len as u64);
+            slice.push_str(part);
+            len -= utf8::count(part);
+            leaf = self.tree.next(at, |summary| summary.live > 0);
+        }
+        slice
+    }
+
+    pub fn to_utf16(&self, position: usize) -> usize {
+        let (leaf, before) = self.tree.descend(position, |summary| summary.live as usize);
+        let text = utf8::take(&mut self.leaves[leaf].text.as_str(), (position - before.live as usize) as u64);
+        position + before.astral as usize + utf8::count_astral(text)
+    }
+
+    /// The position at a UTF-16 offset, unless that splits a character.
+    pub fn position_at_utf16(&self, offset: usize) -> Option<usize> {
+        let (leaf, before) = self.tree.descend(offset, utf16_weight);
+        let (mut position, mut units) = (before.live as usize, utf16_weight(&before));
+        let mut chars = self.leaves[leaf].text.chars();
+        while units < offset {
+            units += chars.next()?.len_utf16();
+            position += 1;
+        }
+        (units == offset).then_some(position)
+    }
+}
+
+fn utf16_weight(summary: &Summary) -> usize {
+    summary.live as usize + summary.astral as usize
+}

@@ -1,0 +1,237 @@
+//! Replicas that edit, sync and purge at random, each shadowed by a naive one.
+
+use crate::naive::Naive;
+use crate::{id, spliced};
+use driftline_text::{Document, Edit, Id, PurgeCursor, Span, Splice, Undo, Version};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+#[derive(Clone)]
+pub struct Replica {
+    pub document: Document,
+    pub naive: Naive,
+    pub log: Vec<Edit>,
+    /// With the counters that streams skipped, as if other documents had used them.
+    pub have: Version,
+    pub undo: Undo,
+    /// The checkpoint up to which it has purged, at least in part.
+    pub purged: usize,
+    pub next: Id,
+    pub cursor: usize,
+    pub purge: PurgeCursor,
+}
+
+impl Replica {
+    pub fn receive(&mut self, edit: &Edit) {
+        let mut bytes = Vec::new();
+        edit.encode(&mut bytes);
+        let (before, mut splices) = (self.document.text(), Vec::new());
+        self.undo.before_apply(&mut self.document, edit);
+        self.document.apply_reporting(&Edit::decode(&bytes).unwrap(), &mut splices).unwrap();
+        self.record(edit.clone(), &spliced(&before, &splices));
+    }
+
+    pub fn record(&mut self, edit: Edit, expected: &str) {
+        self.naive.apply(&edit);
+        assert_eq!(self.document.text(), expected);
+        assert_eq!(self.naive.text(), expected);
+        self.have.insert(Span::new(edit.id().stream, 0..edit.span().end().counter));
+        self.log.push(edit);
+    }
+
+    /// Types, pastes or deletes, mostly where it left off.
+    pub fn edit(&mut self, rng: &mut SmallRng, paste: usize) {
+        let (before, len) = (self.document.text(), self.document.len());
+        if self.cursor > len || rng.random_ratio(1, 4) {
+            self.cursor = [0, len, rng.random_range(0..=len), rng.random_range(0..=len)][rng.random_range(0..4)];
+        }
+        let (position, deleted, inserted) = match rng.random_range(0..20) {
+            0..4 if self.cursor > 0 => (self.cursor - 1, 1, 0),
+            4..6 => (self.cursor, rng.random_range(0..=paste.min(len - self.cursor)), 0),
+            6 => (self.cursor, 0, rng.random_range(1..=paste * 2)),
+            _ => (self.cursor, 0, 1),
+        };
+        let alphabet = &['a', 'b', 'c', ' ', 'e', 'é', '氷', '🐧'][..if paste.is_multiple_of(2) { 5 } else { 8 }];
+        let text: String = (0..inserted).map(|_| alphabet[rng.random_range(0..alphabet.len())]).collect();
+        self.undo.before_delete(&mut self.document, position..position + deleted);
+        let edit = match inserted {
+            0 => self.document.delete(self.next, position, deleted),
+            _ => self.document.insert(self.next, position, &text),
+        };
+        let edit = edit.unwrap();
+        self.next = edit.span().end().plus(if rng.random_ratio(1, 10) { rng.random_range(0..500) } else { 0 });
+        self.cursor = position + inserted;
+        self.record(edit, &spliced(&before, &[Splice { position, deleted, inserted: text.into() }]));
+    }
+
+    pub fn lacks<'a>(&self, other: &'a Replica) -> Vec<&'a Edit> {
+        other.log.iter().filter(|edit| !self.have.contains(edit.id())).collect()
+    }
+}
+
+/// What everyone held at some moment, and everything that existed then.
+#[derive(Clone, Default)]
+pub struct Checkpoint {
+    pub stable: Version,
+    pub cut: Version,
+}
+
+pub struct Fleet {
+    pub rng: SmallRng,
+    pub replicas: Vec<Replica>,
+    pub checkpoints: Vec<Checkpoint>,
+    /// The longest range delete, and half the longest paste.
+    pub paste: usize,
+    /// A replica that hears from nobody, and holds cleanup back.
+    away: Option<usize>,
+}
+
+impl Fleet {
+    pub fn new(seed: u64) -> Fleet {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let replica = |stream| Replica {
+            document: Document::new(),
+            naive: Naive::default(),
+            log: Vec::new(),
+            have: Version::default(),
+            undo: Undo::default(),
+            purged: 0,
+            next: id(stream, 0),
+            cursor: 0,
+            purge: PurgeCursor::default(),
+        };
+        let replicas = (0..rng.random_range(2..=8)).map(|_| replica(rng.random())).collect();
+        let paste = [1, 2, 3, 4, 5, 8, 21, 900][rng.random_range(0..8)];
+        Fleet { rng, replicas, checkpoints: vec![Checkpoint::default()], paste, away: None }
+    }
+
+    pub fn run(&mut self, steps: usize) {
+        (0..steps).for_each(|_| self.step());
+    }
+
+    /// Two different replicas.
+    pub fn pair(&mut self) -> (usize, usize) {
+        let (count, a) = (self.replicas.len(), self.rng.random_range(0..self.replicas.len()));
+        (a, (a + self.rng.random_range(1..count)) % count)
+    }
+
+    fn step(&mut self) {
+        let (a, b) = self.pair();
+        let linked = self.away.is_none_or(|away| away != a && away != b);
+        match self.rng.random_range(0..200) {
+            0..60 => self.replicas[a].edit(&mut self.rng, self.paste),
+            60..120 if linked => self.sync(a, b, usize::MAX),
+            120..135 if linked => self.sync(a, b, 2),
+            135..155 => self.checkpoint(),
+            155..185 => self.purge(a),
+            185..189 => self.reload(a),
+            189..193 if linked => self.catch_up(a, b),
+            193..196 => self.repeat(a),
+            196 => self.replicas[a].next = id(self.rng.random(), 0),
+            197 => self.away = self.rng.random_ratio(1, 3).then_some(a),
+            _ => {}
+        }
+    }
+
+    pub fn sync(&mut self, from: usize, to: usize, limit: usize) {
+        let [from, to] = self.replicas.get_disjoint_mut([from, to]).unwrap();
+        to.lacks(from).into_iter().take(limit).for_each(|edit| to.receive(edit));
+    }
+
+    pub fn checkpoint(&mut self) {
+        let (mut stable, mut cut) = (self.replicas[0].have.clone(), Version::default());
+        for replica in &self.replicas {
+            stable = stable.intersection(&replica.have);
+            cut.merge(&replica.have);
+        }
+        self.checkpoints.push(Checkpoint { stable, cut });
+    }
+
+    /// Purges, in one go or a little, up to the newest checkpoint whose cut it holds.
+    fn purge(&mut self, at: usize) {
+        let replica = &mut self.replicas[at];
+        replica.purged =
+            self.checkpoints.iter().rposition(|checkpoint| replica.have.includes(&checkpoint.cut)).unwrap();
+        let stable = &self.checkpoints[replica.purged].stable;
+        if self.rng.random() {
+            replica.document.purge_some(stable, &mut replica.purge, self.rng.random_range(0..80));
+        } else {
+            replica.document.purge(stable);
+            replica.undo.trim(&replica.document);
+            assert_eq!(replica.document.markers(), replica.naive.markers(stable));
+        }
+        replica.document.check_invariants();
+    }
+
+    fn reload(&mut self, at: usize) {
+        let document = &mut self.replicas[at].document;
+        let bytes = if self.rng.random() { document.snapshot() } else { document.snapshot_fast() };
+        let loaded = Document::from_snapshot(&bytes).unwrap();
+        loaded.check_invariants();
+        assert_eq!(loaded.snapshot(), document.snapshot());
+        *document = loaded;
+    }
+
+    /// Some version that a replica holds, and that includes what either of two has purged.
+    pub fn since(&mut self, from: usize, to: usize) -> (Version, Version) {
+        let stable = self.checkpoints[self.replicas[from].purged.max(self.replicas[to].purged)].stable.clone();
+        let (log, mut since) = (&self.replicas[to].log, stable.clone());
+        let held = &log[..log.len().saturating_sub(self.rng.random_range(0..20))];
+        since.extend(held.iter().map(|edit| Span::new(edit.id().stream, 0..edit.span().end().counter)));
+        (since, stable)
+    }
+
+    /// One replica takes another's net change instead of its edits.
+    fn catch_up(&mut self, from: usize, to: usize) {
+        self.sync(to, from, usize::MAX);
+        let (mut since, stable) = self.since(from, to);
+        let [from, to] = self.replicas.get_disjoint_mut([from, to]).unwrap();
+        let old = to.document.clone();
+        if self.rng.random_ratio(1, 5) {
+            (since, to.document) = Default::default();
+        }
+        let delta = from.document.delta(&since, &from.have);
+        let new = to.document.with_delta(&since, &from.have, &stable, &delta).unwrap();
+        new.check_invariants();
+        assert_eq!(spliced(&old.text(), &old.splices_to(&new)), from.naive.text());
+        let purged = from.purged.max(to.purged);
+        *to = Replica { document: new, purged, next: to.next, ..from.clone() };
+        assert_eq!(to.document.markers(), to.naive.markers(&stable));
+    }
+
+    /// An edit arrives a second time, perhaps long after a purge.
+    fn repeat(&mut self, at: usize) {
+        let replica = &mut self.replicas[at];
+        let markers = replica.document.markers();
+        if !replica.log.is_empty() {
+            let _ = replica.document.apply(&replica.log[self.rng.random_range(0..replica.log.len())]);
+        }
+        assert_eq!((replica.document.text(), replica.document.markers()), (replica.naive.text(), markers));
+    }
+
+    /// Everyone gets everything, and then shows the same text with no markers left.
+    pub fn settle(&mut self) {
+        let others = 1..self.replicas.len();
+        others.clone().for_each(|other| self.sync(other, 0, usize::MAX));
+        others.for_each(|other| self.sync(0, other, usize::MAX));
+        let text = self.replicas[0].naive.text();
+        for Replica { document, naive, have, .. } in &mut self.replicas {
+            document.purge(have);
+            document.check_invariants();
+            assert_eq!((document.text(), document.markers()), (text.clone(), 0));
+            let authors = document.authors().into_iter().flat_map(|(stream, len)| std::iter::repeat_n(stream, len));
+            assert!(authors.eq(naive.live().map(|item| item.id.stream)));
+            for (position, item) in naive.live().enumerate().step_by(7) {
+                assert_eq!(document.position_of(item.id), Some(position));
+            }
+        }
+    }
+}
+
+/// Runs `history` on `count` seeds, or on `TEXT_SEEDS` times as many, and names the first that fails.
+pub fn for_seeds(count: u64, history: impl Fn(u64) + std::panic::RefUnwindSafe) {
+    let factor = std::env::var("TEXT_SEEDS").map_or(1, |factor| factor.parse().expect("a number"));
+    for seed in 0..count * factor {
+        assert!(std::panic::catch_unwind(|| history(seed)).is_ok(), "seed {seed} failed");
+    }
+}

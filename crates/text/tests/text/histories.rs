@@ -1,0 +1,98 @@
+//! Random histories.
+
+use crate::fleet::{Fleet, Replica, for_seeds};
+use crate::naive::Naive;
+use driftline_rules::Rule;
+use driftline_text::{Edit, Id, Outcome, Span, Version};
+use rand::Rng;
+
+fn history(seed: u64) {
+    let mut fleet = Fleet::new(seed);
+    fleet.run(if seed.is_multiple_of(8) { 2000 } else { 400 });
+    fleet.settle();
+}
+
+#[test]
+fn replicas_that_purge_match_one_that_never_does() {
+    for_seeds(200, history);
+}
+
+#[test]
+fn leaving_out_any_rule_breaks_some_history() {
+    for rule in [Rule::VisibleAnchor, Rule::Barrier, Rule::SteadyClock] {
+        let broken = |&seed: &u64| rule.dropped(|| std::panic::catch_unwind(|| history(seed)).is_err());
+        let seed = (0..200).find(broken).unwrap_or_else(|| panic!("nothing noticed that {rule:?} was dropped"));
+        history(seed);
+    }
+}
+
+#[test]
+fn withdrawn_edits_leave_no_trace() {
+    for_seeds(200, |seed| {
+        let mut fleet = Fleet::new(seed);
+        fleet.run(500);
+        // What one replica has and another lacks is closed under dependence, and cannot be stable.
+        let (a, b) = fleet.pair();
+        let [replica, other] = fleet.replicas.get_disjoint_mut([a, b]).unwrap();
+        let cut = &fleet.checkpoints[replica.purged].cut;
+        let dead = replica.have.without(&other.have).without(cut);
+        replica.document.withdraw(&dead, &replica.undo).unwrap();
+        replica.document.check_invariants();
+
+        let withdrawn: Vec<Edit> = replica.log.extract_if(.., |edit| dead.contains(edit.id())).collect();
+        (replica.naive, replica.have) = (replica.log.iter().collect(), replica.have.without(&dead));
+        assert_eq!(replica.document.text(), replica.naive.text());
+        replica.lacks(other).into_iter().for_each(|edit| replica.receive(edit));
+        withdrawn.iter().for_each(|edit| replica.receive(edit));
+        fleet.run(100);
+        fleet.settle();
+    });
+}
+
+#[test]
+fn stranded_edits_are_reissued_as_the_model_does() {
+    for_seeds(200, |seed| {
+        let mut fleet = Fleet::new(seed);
+        fleet.run(300);
+        let mut crew = [2, 3].map(|stream| Replica { next: crate::id(stream, 0), ..fleet.replicas[0].clone() });
+        let shared = crew[0].log.len();
+        for _ in 0..80 {
+            crew.rotate_left(fleet.rng.random_range(0..2));
+            let [one, other] = &mut crew;
+            one.edit(&mut fleet.rng, fleet.paste);
+            if fleet.rng.random_ratio(1, 6) {
+                one.lacks(other).into_iter().for_each(|edit| one.receive(edit));
+            }
+        }
+        let [old, _] = crew;
+        fleet.run(400);
+        let new = &mut fleet.replicas[0];
+        let settled = fleet.checkpoints[new.purged].cut.clone();
+        // In two goes, so that the second finds some of its old neighbours re-issued already.
+        for stranded in old.log[shared..].chunks(25) {
+            for (original, result) in
+                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &settled).unwrap())
+            {
+                check_reissue(&old.naive, &mut new.naive, &settled, original, result);
+            }
+            assert_eq!(new.document.text(), new.naive.text());
+            new.document.check_invariants();
+        }
+    });
+}
+
+fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edit, (edit, outcome): (Edit, Outcome)) {
+    assert_eq!(edit.span(), original.span());
+    let live: Version = new.live().map(|item| Span::from(item.id)).collect();
+    let (named, originally): (Version, Version) = (edit.names().collect(), original.names().collect());
+    if let Edit::Insert { id, anchor, .. } = edit {
+        let left: Vec<Id> = old.0.iter().map(|item| item.id).take_while(|&other| other != id).collect();
+        assert_eq!(anchor, left.into_iter().rfind(|&id| live.contains(id)));
+        assert_eq!(outcome, if live.includes(&originally) { Outcome::Exact } else { Outcome::Moved });
+    } else {
+        let needed = new.0.iter().filter(|item| !item.deletes.iter().any(|&delete| settled.contains(delete)));
+        assert_eq!(named, needed.map(|item| Span::from(item.id)).collect::<Version>().intersection(&originally));
+        assert_eq!(outcome, if live.overlaps(&originally) { Outcome::Exact } else { Outcome::AlreadyGone });
+    }
+    new.apply(&edit);
+}

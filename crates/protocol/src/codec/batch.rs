@@ -1,54 +1,118 @@
 //! Batches of changes along one link. The two ends must see the same batches in the same order.
+//!
+//! A link's first byte says which form it uses. Inside a site that is plain records, each after its document's number:
+//! any context would cost more time than the bytes it saves. Between sites, changes are `coded`.
 
 use super::bytes::{put_number, take_byte, take_number, take_slice, text_of};
+use super::coded::{Context, Known, Reader, Writer};
 use super::{Malformed, read_change, write_change};
 use crate::change::{Change, DocId};
 
+const PLAIN: u8 = 0;
+const CODED: u8 = 1;
+
+/// A coded batch may unpack to this much memory, plus `EXPANSION` for each of its bytes. The writer pads one that is too
+/// dense, which takes tens of thousands of changes at under a byte each.
+const ALLOWANCE: u64 = 4 << 20;
+const EXPANSION: u64 = 128;
+
 pub struct ChangeEncoder {
-    out: Vec<u8>,
+    form: Form,
+    has_begun: bool,
+    is_empty: bool,
     /// Each document's number on this link, from 1 in the order of first mention; 0 until then.
     numbers: Vec<u32>,
     mentioned: u32,
 }
 
+enum Form {
+    Plain(Vec<u8>),
+    Coded(Writer, Box<Context>),
+}
+
 impl ChangeEncoder {
-    pub fn new(_compress: bool) -> ChangeEncoder {
-        ChangeEncoder { out: Vec::new(), numbers: Vec::new(), mentioned: 0 }
+    pub fn new(compress: bool) -> ChangeEncoder {
+        let form = if compress { Form::Coded(Writer::default(), Box::default()) } else { Form::Plain(Vec::new()) };
+        ChangeEncoder { form, has_begun: false, is_empty: true, numbers: Vec::new(), mentioned: 0 }
     }
 
     #[inline]
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
-        let at = doc.0 as usize;
-        if at >= self.numbers.len() {
-            self.numbers.resize(at + 1, 0);
+        let doc = self.mention(doc);
+        match &mut self.form {
+            Form::Plain(out) => {
+                put_number(out, doc.into());
+                if doc == 0 {
+                    out.push(name.len().try_into().expect("a name fits MAX_NAME_BYTES"));
+                    out.extend_from_slice(name.as_bytes());
+                }
+                write_change(out, change);
+            }
+            Form::Coded(writer, context) => {
+                if self.is_empty {
+                    context.allowance = u64::MAX;
+                }
+                context.code(writer, Some(Known { doc, name, change })).expect("our own changes are sound");
+            }
         }
-        put_number(&mut self.out, self.numbers[at].into());
-        if self.numbers[at] == 0 {
-            self.mentioned += 1;
-            self.numbers[at] = self.mentioned;
-            self.out.push(name.len().try_into().expect("a name fits MAX_NAME_BYTES"));
-            self.out.extend_from_slice(name.as_bytes());
-        }
-        write_change(&mut self.out, change);
+        self.is_empty = false;
     }
 
     /// The bytes of this batch so far, roughly.
     pub fn len(&self) -> usize {
-        self.out.len()
+        match &self.form {
+            _ if self.is_empty => 0,
+            Form::Plain(out) => out.len(),
+            Form::Coded(writer, _) => writer.len(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.out.is_empty()
+        self.is_empty
     }
 
+    /// Ends the batch. With no changes in it, it has no bytes and need not be sent.
     pub fn finish(&mut self) -> Vec<u8> {
-        let like_this_one = Vec::with_capacity(self.out.len().min(8192));
-        std::mem::replace(&mut self.out, like_this_one)
+        if std::mem::replace(&mut self.is_empty, true) {
+            return Vec::new();
+        }
+        let (form, mut bytes) = match &mut self.form {
+            Form::Plain(out) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
+            Form::Coded(writer, context) => {
+                context.code(writer, None).expect("an end is always sound");
+                let mut bytes = std::mem::take(writer).finish();
+                let shortest = (u64::MAX - context.allowance).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
+                bytes.resize(bytes.len().max(shortest as usize), 0);
+                (CODED, bytes)
+            }
+        };
+        if !std::mem::replace(&mut self.has_begun, true) {
+            bytes.insert(0, form);
+        }
+        bytes
+    }
+
+    /// The document's number before this mention.
+    #[inline]
+    fn mention(&mut self, DocId(doc): DocId) -> u32 {
+        if doc as usize >= self.numbers.len() {
+            self.numbers.resize(doc as usize + 1, 0);
+        }
+        let number = self.numbers[doc as usize];
+        if number == 0 {
+            self.mentioned += 1;
+            self.numbers[doc as usize] = self.mentioned;
+        }
+        number
     }
 }
 
 #[derive(Default)]
 pub struct ChangeDecoder {
+    has_begun: bool,
+    has_failed: bool,
+    /// Only if the link is coded.
+    context: Option<Box<Context>>,
     docs: Vec<DocId>,
 }
 
@@ -57,24 +121,56 @@ impl ChangeDecoder {
         ChangeDecoder::default()
     }
 
-    /// Appends one batch's changes to `out`. `doc_of` is called at a name's first mention.
+    /// Appends one batch's changes to `out`, or none if it is malformed. `doc_of` is called at a name's first mention.
+    /// Damage is not always noticed: the link must check its own bytes.
     pub fn decode(
+        &mut self,
+        bytes: &[u8],
+        doc_of: impl FnMut(&str) -> DocId,
+        out: &mut Vec<(DocId, Change)>,
+    ) -> Result<(), Malformed> {
+        let before = out.len();
+        self.has_failed = self.has_failed || self.read(bytes, doc_of, out).is_err();
+        if self.has_failed {
+            out.truncate(before);
+            return Err(Malformed);
+        }
+        Ok(())
+    }
+
+    fn read(
         &mut self,
         mut bytes: &[u8],
         mut doc_of: impl FnMut(&str) -> DocId,
         out: &mut Vec<(DocId, Change)>,
     ) -> Result<(), Malformed> {
-        while !bytes.is_empty() {
-            let doc = match take_number(&mut bytes)?.checked_sub(1) {
-                Some(at) => *self.docs.get(at as usize).ok_or(Malformed)?,
-                None => {
-                    let len = take_byte(&mut bytes)?;
-                    let doc = doc_of(text_of(take_slice(&mut bytes, len.into())?)?);
-                    self.docs.push(doc);
-                    doc
-                }
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.context = match take_byte(&mut bytes)? {
+                PLAIN => None,
+                CODED => Some(Box::default()),
+                _ => return Err(Malformed),
             };
-            out.push((doc, read_change(&mut bytes)?));
+        }
+        if let Some(context) = &mut self.context {
+            context.allowance = ALLOWANCE + EXPANSION * bytes.len() as u64;
+            let mut reader = Reader::new(bytes);
+            while let Some(coded) = context.code(&mut reader, None)? {
+                self.docs.extend(coded.name.map(|name| doc_of(&name)));
+                out.push((self.docs[coded.doc as usize - 1], coded.change));
+            }
+            return Ok(());
+        }
+        while !bytes.is_empty() {
+            let mut number = take_number(&mut bytes)? as usize;
+            if number == 0 {
+                let len = take_byte(&mut bytes)?;
+                self.docs.push(doc_of(text_of(take_slice(&mut bytes, len.into())?)?));
+                number = self.docs.len();
+            }
+            out.push((*self.docs.get(number - 1).ok_or(Malformed)?, read_change(&mut bytes)?));
         }
         Ok(())
     }

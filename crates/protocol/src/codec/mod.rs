@@ -5,6 +5,7 @@
 mod batch;
 mod bits;
 mod bytes;
+mod coded;
 mod record;
 mod version;
 

@@ -41,7 +41,7 @@ impl Authors {
             let targets = (0..count).map(|_| Span { start: self.place(id), len: number(&mut self.rng).max(1) });
             return Edit::Delete { id, targets: targets.collect() };
         }
-        let count = if self.rng.random_ratio(1, 2000) { 9000 } else { count.max(1) };
+        let count = if self.rng.random_ratio(1, 5000) { 33_000 } else { count.max(1) };
         let letter = |_| if self.rng.random_bool(0.1) { self.rng.random() } else { self.rng.random_range('\0'..'~') };
         let text = (0..count).map(letter).collect();
         Edit::Insert { id, anchor: self.rng.random_bool(0.95).then(|| self.place(id)), clock, text }

@@ -1,0 +1,135 @@
+//! What was typed. Each byte is guessed from the same author's last few, however many others typed in between.
+//!
+//! A table remembers which byte last followed each run of four, and of two. Only when both guesses are wrong is the
+//! byte spelt out. Nothing is built in, so any language or script is learnt alike.
+
+use super::range::{Coder, Odds, Table};
+use crate::codec::{Malformed, require};
+
+/// Beyond this, zstd is ten times as quick and has enough to learn from.
+pub const LONG_TEXT_BYTES: usize = 32 << 10;
+
+const GUESS_BITS: u32 = 15;
+const SURE: u16 = 3;
+
+/// An author's last bytes, the newest lowest.
+#[derive(Clone, Copy, Default)]
+pub struct Typed(u64);
+
+impl Typed {
+    pub fn backspace(&mut self) {
+        while self.0 & 0xc0 == 0x80 {
+            self.0 >>= 8;
+        }
+        self.0 >>= 8;
+    }
+}
+
+pub struct Letters {
+    /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
+    guesses: Box<[u16; 1 << GUESS_BITS]>,
+    /// By how sure each guess is, whether the two agree, and whether a word has just ended.
+    long_is_right: [[[[Odds; 2]; 2]; 5]; 5],
+    short_is_right: [[[Odds; 2]; 2]; 5],
+    spelt: Box<[Table<256>; 32]>,
+}
+
+impl Default for Letters {
+    fn default() -> Letters {
+        Letters {
+            guesses: Box::new([0; _]),
+            long_is_right: Default::default(),
+            short_is_right: Default::default(),
+            spelt: Default::default(),
+        }
+    }
+}
+
+/// One context's entry in the table.
+struct Guess {
+    at: usize,
+    check: u16,
+    byte: u8,
+    /// 0 if the entry belongs to another context.
+    trust: usize,
+}
+
+impl Letters {
+    /// Appends `count` code points to `out`. They may not be valid UTF-8.
+    pub fn code(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: &[u8], count: u64, out: &mut Vec<u8>) {
+        let mut known = known.iter().copied();
+        for _ in 0..count {
+            let first = self.byte(coder, typed, known.next().unwrap_or(0));
+            out.push(first);
+            for _ in 1..first.leading_ones().min(4) {
+                out.push(self.byte(coder, typed, known.next().unwrap_or(0)));
+            }
+        }
+    }
+
+    #[inline]
+    fn byte(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: u8) -> u8 {
+        let (long, short) = (self.guess(typed.0 & 0xffff_ffff), self.guess(typed.0 & 0xffff | 1 << 32));
+        let last = typed.0 as u8;
+        let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, usize::from(last > b'@'));
+        let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][in_word];
+        let short_odds = &mut self.short_is_right[short.trust][usize::from(long.trust > 0)][in_word];
+        let byte = if long.trust > 0 && coder.flag(long_odds, known == long.byte) {
+            long.byte
+        } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
+            short.byte
+        } else {
+            coder.symbol(&mut self.spelt[class(typed.0)], known.into()) as u8
+        };
+        self.learn(long, byte);
+        self.learn(short, byte);
+        typed.0 = typed.0 << 8 | u64::from(byte);
+        byte
+    }
+
+    #[inline(always)]
+    fn guess(&self, context: u64) -> Guess {
+        let hash = (context + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (at, check) = ((hash >> (64 - GUESS_BITS)) as usize, (hash >> 40) as u16 & 63);
+        let entry = self.guesses[at];
+        let trust = if entry >> 10 == check { 1 + usize::from(entry >> 8 & SURE) } else { 0 };
+        Guess { at, check, byte: entry as u8, trust }
+    }
+
+    /// A guess that has been right survives a few misses, and so does a stranger's entry.
+    #[inline(always)]
+    fn learn(&mut self, guess: Guess, byte: u8) {
+        let entry = &mut self.guesses[guess.at];
+        let sureness = *entry >> 8 & SURE;
+        *entry = if guess.trust > 0 && guess.byte == byte {
+            *entry + (u16::from(sureness < SURE) << 8)
+        } else if sureness > 0 {
+            *entry - (1 << 8)
+        } else {
+            guess.check << 10 | u16::from(byte)
+        };
+    }
+}
+
+/// Which odds spell the next byte: a set for each Latin letter before it, and for each place in a longer code point.
+#[inline(always)]
+fn class(typed: u64) -> usize {
+    let tail = (0..3).take_while(|at| typed >> (8 * at) & 0xc0 == 0x80).count() as u32;
+    let first = (typed >> (8 * tail)) as u8;
+    match first.leading_ones().saturating_sub(tail + 1) {
+        0 if first.is_ascii_alphabetic() => usize::from(first & 31),
+        0 if first == b' ' => 0,
+        0 if first.is_ascii() => 27,
+        0 => 28,
+        missing => 28 + missing.min(3) as usize,
+    }
+}
+
+pub fn compress(text: &str) -> Vec<u8> {
+    zstd::bulk::compress(text.as_bytes(), 3).expect("compressing in memory")
+}
+
+pub fn decompress(packed: &[u8], len: usize) -> Result<Vec<u8>, Malformed> {
+    let text = zstd::bulk::decompress(packed, len).map_err(|_| Malformed)?;
+    require(text.len() == len).map(|()| text)
+}

@@ -1,0 +1,210 @@
+//! Where an edit is: at its author's cursor if we can guess that, else near something that both ends know.
+
+use super::range::{Coder, Magnitudes, Offsets, Table};
+use super::streams::{Stream, Streams};
+use crate::codec::Malformed;
+use driftline_text::{Id, Span, StreamId};
+use smallvec::SmallVec;
+
+pub const NOWHERE: Id = Id { stream: StreamId(0), counter: 0 };
+
+/// Naming a place this far from its stream's last edit is dear, so its document remembers it.
+const DISTANT: u64 = 1 << 16;
+
+/// A guess at the character left of an author's cursor, made without the document.
+#[derive(Clone, Copy)]
+pub struct Cursor {
+    /// Which of the stream's last 64 ids were typed here and not taken back, the newest lowest.
+    trail: u64,
+    /// What is left of the trail.
+    origin: Id,
+    /// Where it was before it last jumped.
+    pub earlier: Id,
+}
+
+impl Default for Cursor {
+    fn default() -> Cursor {
+        Cursor { trail: 0, origin: NOWHERE, earlier: NOWHERE }
+    }
+}
+
+impl Cursor {
+    /// `next` is the id of the stream's next edit, here and below.
+    #[inline]
+    pub fn at(&self, next: Id) -> Id {
+        if self.trail == 0 { self.origin } else { back(next, 1 + u64::from(self.trail.trailing_zeros())) }
+    }
+
+    pub fn jump(&mut self, next: Id, to: Id) {
+        *self = Cursor { trail: 0, origin: to, earlier: self.at(next) };
+    }
+
+    #[inline]
+    pub fn backspace(&mut self) {
+        match self.trail {
+            0 => self.origin = back(self.origin, 1),
+            _ => self.trail &= self.trail - 1,
+        }
+    }
+
+    /// The stream used up `count` ids, for characters or for a delete.
+    #[inline]
+    pub fn advance(&mut self, next: Id, count: u64, typed: bool) {
+        if count > self.trail.leading_zeros().into() {
+            self.origin = back(next.plus(count), 65);
+        }
+        let shift = count.min(64) as u32;
+        self.trail = self.trail.unbounded_shl(shift) | if typed { !u64::MAX.unbounded_shl(shift) } else { 0 };
+    }
+}
+
+fn back(id: Id, by: u64) -> Id {
+    Id { counter: id.counter.wrapping_sub(by), ..id }
+}
+
+/// The places that one document remembers.
+#[derive(Clone, Copy)]
+pub struct Landmarks {
+    /// The end of the last passage put in away from a cursor. In a log, the next one follows it.
+    pub passage: Id,
+    /// Somewhere in its old text, such as the file that it was imported from.
+    old: Id,
+}
+
+impl Default for Landmarks {
+    fn default() -> Landmarks {
+        Landmarks { passage: NOWHERE, old: NOWHERE }
+    }
+}
+
+/// Why a place is named. Each has its own odds.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Keystroke,
+    Passage,
+    Erase,
+    Range,
+    RestOfRange,
+}
+
+#[derive(Default)]
+pub struct Places {
+    how: [[Table<6>; 4]; 5],
+    near_cursor: [Offsets; 2],
+    near_old: Offsets,
+    near_own: Offsets,
+    near_other: Offsets,
+    resumes: [Table<4>; 4],
+    resumed: [Offsets; 2],
+    gap: [[Table<3>; 2]; 2],
+    length: [Magnitudes; 4],
+}
+
+const CURSOR: usize = 0;
+const OTHER: usize = 1;
+const NEAR_OLD: usize = 2;
+const EARLIER: usize = 3;
+const PASSAGE: usize = 4;
+const NEAR_CURSOR: usize = 5;
+const OWN: usize = 6;
+
+/// All that a place may be given relative to.
+pub struct Bearings<'a> {
+    pub author: &'a Stream,
+    pub landmarks: &'a mut Landmarks,
+    pub streams: &'a mut Streams,
+}
+
+impl Places {
+    /// `mood` is below 4, and says what the author has just done.
+    pub fn place(
+        &mut self,
+        coder: &mut impl Coder,
+        Bearings { author, landmarks, streams }: &mut Bearings,
+        (purpose, mood): (Purpose, usize),
+        known: Option<Id>,
+    ) -> Result<Id, Malformed> {
+        let own = Id { stream: author.id, counter: author.next };
+        let cursor = author.cursor.at(own);
+        let how = known.map_or(0, |id| match id {
+            _ if id == cursor => CURSOR,
+            _ if id == author.cursor.earlier => EARLIER,
+            _ if id == landmarks.passage => PASSAGE,
+            _ => {
+                let other = streams.next_of(id.stream).map_or(u64::MAX - 1, |next| next.abs_diff(id.counter));
+                let ways = [(NEAR_CURSOR, cursor), (OWN, own), (NEAR_OLD, landmarks.old)];
+                let ways = ways.map(|(how, origin)| (distance(id, origin), how));
+                // Naming another stream costs about as much as a distance 256 times as great.
+                ways.into_iter().chain([(other.saturating_mul(256).min(u64::MAX - 1), OTHER)]).min().expect("four").1
+            }
+        });
+        let (origin, odds) = match coder.choice(&mut self.how[purpose as usize][mood], how) {
+            CURSOR => return Ok(cursor),
+            EARLIER => return Ok(author.cursor.earlier),
+            PASSAGE => return Ok(landmarks.passage),
+            NEAR_CURSOR => (cursor, &mut self.near_cursor[usize::from(matches!(purpose, Purpose::Erase))]),
+            NEAR_OLD => (landmarks.old, &mut self.near_old),
+            OWN => (own, &mut self.near_own),
+            _ => {
+                let slot = streams.name(coder, known.map(|id| id.stream))?;
+                let other = &mut streams.slots[slot];
+                let counter = coder.offset(&mut self.near_other, other.next, known.map_or(0, |id| id.counter));
+                let id = Id { stream: other.id, counter };
+                if counter.abs_diff(other.next) >= DISTANT {
+                    landmarks.old = id;
+                }
+                if other.doc == 0 {
+                    other.next = other.next.max(counter);
+                }
+                return Ok(id);
+            }
+        };
+        Ok(Id { counter: coder.offset(odds, origin.counter, known.map_or(0, |id| id.counter)), ..origin })
+    }
+
+    /// The targets of a range. Text that was typed in one go is cut up by corrections and by others' insertions, so
+    /// most targets resume where an earlier one stopped.
+    pub fn targets(
+        &mut self,
+        coder: &mut impl Coder,
+        bearings: &mut Bearings,
+        mood: usize,
+        count: u64,
+        known: &[Span],
+    ) -> Result<SmallVec<[Span; 1]>, Malformed> {
+        let mut targets = SmallVec::with_capacity(count as usize);
+        let (mut ends, mut last_choice) = (SmallVec::<[Id; 5]>::new(), 3);
+        for at in 0..count as usize {
+            let start = known.get(at).map(|target| target.start);
+            let nearest = start.and_then(|start| (0..ends.len()).min_by_key(|&end| distance(start, ends[end])));
+            let nearest = nearest.filter(|&end| start.is_some_and(|start| distance(start, ends[end]) < 256));
+            let choice = if at == 0 { 4 } else { coder.choice(&mut self.resumes[last_choice], nearest.unwrap_or(4)) };
+            let (start, kind) = if choice < ends.len() {
+                let (end, is_last) = (ends.remove(choice), usize::from(choice == 0));
+                let counter = start.map_or(0, |start| start.counter);
+                let gap = counter.wrapping_sub(end.counter);
+                let odds = &mut self.gap[is_last][usize::from(last_choice == 0)];
+                let counter = match coder.choice(odds, if gap % 2 == 0 { (gap / 2).min(3) as usize } else { 3 }) {
+                    3 => coder.offset(&mut self.resumed[is_last], end.counter, counter),
+                    corrections => end.counter.wrapping_add(2 * corrections as u64),
+                };
+                (Id { counter, ..end }, is_last)
+            } else {
+                let purpose = if at == 0 { (Purpose::Range, mood) } else { (Purpose::RestOfRange, 0) };
+                (self.place(coder, bearings, purpose, start)?, 2)
+            };
+            let odds = &mut self.length[if count == 1 { 3 } else { kind }];
+            let target = Span { start, len: coder.number(odds, known.get(at).map_or(0, |target| target.len)) };
+            start.counter.checked_add(target.len).ok_or(Malformed)?;
+            targets.push(target);
+            ends.insert(0, target.end());
+            ends.truncate(4);
+            last_choice = choice.min(2);
+        }
+        Ok(targets)
+    }
+}
+
+fn distance(a: Id, b: Id) -> u64 {
+    if a.stream == b.stream { a.counter.abs_diff(b.counter).min(u64::MAX - 2) } else { u64::MAX }
+}

@@ -1,0 +1,14 @@
+//! Driftline's proving ground. `docs/simulator.md` explains it.
+//!
+//! A [`scenario`] is expanded into a [`timeline`] of faults and a [`load`]. A driver plays those over the [`link`]
+//! model, samples [`delay`] along [`paths`], and fills in a [`report`].
+
+pub mod chance;
+pub mod delay;
+pub mod heap;
+pub mod link;
+pub mod load;
+pub mod paths;
+pub mod report;
+pub mod scenario;
+pub mod timeline;

@@ -12,3 +12,4 @@ pub mod paths;
 pub mod report;
 pub mod scenario;
 pub mod timeline;
+pub mod trace;

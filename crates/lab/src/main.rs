@@ -1,11 +1,13 @@
 //! The `driftline-lab` command.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::timeline::Timeline;
+use driftline_lab::trace::{self, Trace};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// Runs Driftline through scenarios, random faults and editing traces, and checks every answer.
 #[derive(Parser)]
@@ -19,6 +21,22 @@ struct Arguments {
 enum Command {
     /// Checks a scenario file, and lists what will happen in it.
     Timeline { file: PathBuf },
+    /// Replays an editing trace through the text engine, and reports its memory and speed.
+    Trace {
+        file: PathBuf,
+        #[arg(long)]
+        report: Option<PathBuf>,
+    },
+    /// Edits 100 KB of text millions of times, with words from a trace, and reports its memory along the way.
+    Churn {
+        trace: PathBuf,
+        #[arg(long, value_delimiter = ',', default_value = "1,600")]
+        authors: Vec<usize>,
+        #[arg(long, default_value_t = 5_000_000)]
+        edits: usize,
+        #[arg(long)]
+        report: Option<PathBuf>,
+    },
 }
 
 /// Whether the command's checks passed.
@@ -30,7 +48,25 @@ fn execute(command: Command) -> Result<bool> {
             }
             Ok(true)
         }
+        Command::Trace { file, report } => {
+            let measured = trace::measure(&Trace::read(&file)?, Duration::from_secs(1))?;
+            publish(&measured, report)?;
+            Ok(measured.matches)
+        }
+        Command::Churn { trace, authors, edits, report } => {
+            let prose = Trace::read(&trace)?.end_text;
+            let runs = authors.iter().map(|&authors| trace::churn::measure(&prose, authors, edits, 1_000_000));
+            publish(&runs.collect::<Result<Vec<_>>>()?, report)?;
+            Ok(true)
+        }
     }
+}
+
+/// Prints figures as JSON, and writes them to `path` too.
+fn publish(figures: &impl serde::Serialize, path: Option<PathBuf>) -> Result<()> {
+    let json = serde_json::to_string_pretty(figures)? + "\n";
+    print!("{json}");
+    path.map_or(Ok(()), |path| std::fs::write(&path, json).with_context(|| format!("cannot write {}", path.display())))
 }
 
 fn main() -> ExitCode {

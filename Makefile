@@ -1,11 +1,22 @@
-.PHONY: test toolchain
+.PHONY: test page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-test: toolchain
+test: toolchain page
+	cd web && npm run --silent check && npm test --silent
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
+
+# The binary embeds web/dist, so the page is built first.
+page: web/dist/index.html
+
+web/dist/index.html: web/node_modules/.package-lock.json $(wildcard web/*.html web/*.ts) $(shell find web/src)
+	cd web && npm run --silent build
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	@command -v npm >/dev/null || { echo "Install Node.js 20.19 or later, then run make again."; exit 1; }
+	cd web && npm ci
 
 toolchain:
 	@command -v cargo >/dev/null || { echo "Install Rust 1.95 or later with rustup, then run make again."; exit 1; }

@@ -1,0 +1,85 @@
+// The frame around every page: where to go, what needs saying, and the save state.
+
+import { useComputed } from "@preact/signals";
+import { DocumentsPage, focusSearch } from "./documents/documents-page";
+import { EditorPage } from "./editor/editor-page";
+import { FleetPage } from "./fleet/fleet-page";
+import { Empty } from "./parts/empty";
+import { useShortcut } from "./parts/hooks";
+import { contact, status } from "./peer/status";
+import { ReportPage } from "./report/report-page";
+import { route } from "./route";
+import { Notices } from "./status/notices";
+import { StatusLine } from "./status/status-line";
+import icon from "./style/icon.svg";
+
+export function App() {
+  useShortcut("k", focusSearch);
+  return (
+    <div class="frame">
+      <TopBar />
+      <Notices />
+      <main>
+        <Page />
+      </main>
+      <StatusLine />
+    </div>
+  );
+}
+
+function TopBar() {
+  const peer = status.value;
+  const { path } = route.value;
+  const tab = (to: string, label: string, isHere: boolean, needsLook = false) => (
+    <a href={`#${to}`} aria-current={isHere ? "page" : undefined}>
+      {label}
+      {needsLook && <span class="dot waiting" role="img" aria-label="cleanup is waiting" />}
+    </a>
+  );
+  return (
+    <header class="top-bar">
+      <span class="brand">
+        <img src={icon} alt="" />
+        <span class="wide-only">Driftline</span>
+      </span>
+      {peer && (
+        <>
+          <nav aria-label="Pages">
+            {tab("/", "Documents", path === "/" || path === "/doc")}
+            {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
+            {peer.reports > 0 && tab("/report", "Report", path === "/report")}
+          </nav>
+          <span class="who">
+            <b>{peer.name}</b> at {peer.site}
+          </span>
+        </>
+      )}
+    </header>
+  );
+}
+
+function Page() {
+  // The status is new every second. A page is drawn again only when these two change.
+  const state = useComputed(() => status.value?.state).value;
+  const isSignedOut = useComputed(() => contact.value === "signed-out").value;
+  const { path, query } = route.value;
+  if (state === undefined) {
+    return isSignedOut ? (
+      <Empty title="Sign in to this laptop’s Driftline">
+        Run <code>driftline open</code> once. It opens this page signed in, and the browser remembers it from then on.
+      </Empty>
+    ) : null;
+  }
+  if (state === "joining") {
+    return (
+      <Empty title="Joining the fleet">
+        The documents are on their way. You can close this page: it carries on, and picks up again if the link drops.
+      </Empty>
+    );
+  }
+  const name = query.get("name");
+  if (path === "/doc" && name !== null) return <EditorPage key={name} name={name} />;
+  if (path === "/fleet") return <FleetPage />;
+  if (path === "/report") return <ReportPage />;
+  return <DocumentsPage />;
+}

@@ -1,0 +1,9 @@
+import { render } from "preact";
+import { signIn } from "../peer/api";
+import { Tour } from "./tour";
+import "../style/base.css";
+import "../style/frame.css";
+import "./tour.css";
+
+await signIn();
+render(<Tour />, document.body);

@@ -1,0 +1,134 @@
+// Every document, by folder and by recency, under a search box.
+
+import { useLayoutEffect, useState } from "preact/hooks";
+import { ago, bytes, count, number, splitName } from "../format";
+import { Dialog } from "../parts/dialog";
+import { Empty } from "../parts/empty";
+import { MODIFIER, useTitle } from "../parts/hooks";
+import { Some } from "../parts/some";
+import { ask, docPath } from "../peer/api";
+import { usePolled } from "../peer/polling";
+import type { Listing } from "../peer/types";
+import { docLink, followRoute, route } from "../route";
+import { SearchResults } from "./search-results";
+import "./documents.css";
+
+export function focusSearch(): void {
+  const search = document.querySelector<HTMLInputElement>("#search");
+  search?.select();
+  search?.focus();
+  if (!search) location.hash = "/";
+}
+
+export function DocumentsPage() {
+  const listings = usePolled<Listing[]>("/docs", 4000);
+  const [isCreating, setCreating] = useState(false);
+  const words = route.value.query.get("q") ?? "";
+  const folder = route.value.query.get("folder");
+  useTitle("Documents");
+  useLayoutEffect(focusSearch, []);
+
+  function search(words: string) {
+    history.replaceState(null, "", words ? `#/?q=${encodeURIComponent(words)}` : "#/");
+    followRoute();
+  }
+
+  return (
+    <div class="page documents" onKeyDown={stepThroughRows}>
+      <h1 class="unseen">Documents</h1>
+      <div class="search-bar">
+        <label class="search">
+          <input
+            id="search"
+            type="search"
+            aria-label="Search"
+            placeholder={listings ? `Search ${count(listings.length, "document")}` : "Search"}
+            autocomplete="off"
+            value={words}
+            onInput={(event) => search(event.currentTarget.value)}
+          />
+          <kbd class="wide-only">{MODIFIER} K</kbd>
+        </label>
+        <button class="primary" onClick={() => setCreating(true)}>
+          New document
+        </button>
+      </div>
+      {words.trim() ? <SearchResults words={words} /> : listings && <Library listings={listings} folder={folder} />}
+      {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
+    </div>
+  );
+}
+
+/** The arrow keys lead from the search box down the list, and back. */
+function stepThroughRows(event: KeyboardEvent) {
+  const step = event.key === "ArrowDown" ? 1 : event.key === "ArrowUp" ? -1 : 0;
+  const stops = step === 0 ? [] : [...document.querySelectorAll<HTMLElement>("#search, .rows a")];
+  const here = stops.indexOf(event.target as HTMLElement);
+  if (here < 0) return;
+  event.preventDefault();
+  stops[here + step]?.focus();
+}
+
+function Library({ listings, folder }: { listings: Listing[]; folder: string | null }) {
+  if (listings.length === 0) {
+    return <Empty title="No documents yet">Make the first one. Every member of the fleet will get a copy.</Empty>;
+  }
+  const folders = Map.groupBy(listings, (listing) => splitName(listing.name).folder);
+  const listed = (folder === null ? listings : (folders.get(folder) ?? [])).toSorted((a, b) => b.changed - a.changed);
+  const link = (to: string | null, label: string, size: number) => (
+    <a href={to === null ? "#/" : `#/?folder=${encodeURIComponent(to)}`} aria-current={to === folder}>
+      <span>{label}</span>
+      <small>{number(size)}</small>
+    </a>
+  );
+  return (
+    <div class="library">
+      <nav class="folders" aria-label="Folders">
+        {link(null, "Recent", listings.length)}
+        {[...folders.keys()].sort().map((name) => link(name, name || "No folder", folders.get(name)!.length))}
+      </nav>
+      <div>
+        <Some key={folder} of={listed} first={50}>
+          {(shown) => (
+            <ul class="rows card">
+              {shown.map(({ name, live_bytes, changed }) => (
+                <li key={name}>
+                  <a class="listing" href={docLink(name)}>
+                    <b>{splitName(name).file}</b>
+                    <span class="faint">{splitName(name).folder}</span>
+                    <small class="wide-only">{bytes(live_bytes)}</small>
+                    <small>{ago(changed)}</small>
+                  </a>
+                </li>
+              ))}
+            </ul>
+          )}
+        </Some>
+      </div>
+    </div>
+  );
+}
+
+function NewDocument({ folder, onClose }: { folder: string | null; onClose: () => void }) {
+  async function run(form: FormData) {
+    const name = String(form.get("name")).trim();
+    await ask("PUT", docPath(name));
+    location.hash = docLink(name);
+  }
+  return (
+    <Dialog title="New document" submit={{ label: "Create", busyLabel: "Creating…", run }} onClose={onClose}>
+      <label>
+        Name
+        <input
+          name="name"
+          required
+          pattern=".*[^\/\s]\s*"
+          autocomplete="off"
+          placeholder="logs/sea-ice.md"
+          defaultValue={folder ? `${folder}/` : ""}
+        />
+      </label>
+      <p class="faint">A slash puts it in a folder. If someone else uses the same name, you will share one document.</p>
+    </Dialog>
+  );
+}

@@ -1,0 +1,93 @@
+// Colours the text by who wrote it. The peer is asked once; after that, each change brings its author's name.
+
+import { Annotation, type ChangeSet, type Range, StateEffect, StateField } from "@codemirror/state";
+import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
+import { ask, docPath } from "../peer/api";
+import { repeat } from "../peer/polling";
+import { status } from "../peer/status";
+import type { Authors } from "../peer/types";
+import { toOffset } from "../sync/positions";
+import type { Session } from "../sync/session";
+
+/** On changes from the peer. Null if it cannot say. */
+export const writtenBy = Annotation.define<string | null>();
+
+interface Colouring {
+  marks: DecorationSet;
+  /** In order of appearance, which gives each its hue. */
+  names: string[];
+  /** Some text has come without an author, so the peer must be asked again. */
+  isIncomplete: boolean;
+}
+
+const setColouring = StateEffect.define<Colouring | null>();
+
+/** Steps by the golden angle, so that the first few authors are far apart. */
+export function hue(index: number): number {
+  return Math.round(215 + index * 137.5) % 360;
+}
+
+function markFor(name: string, names: string[]): Decoration {
+  if (!names.includes(name)) names.push(name);
+  return Decoration.mark({ class: "author", attributes: { title: name, style: `--hue: ${hue(names.indexOf(name))}` } });
+}
+
+/** Text that is put inside a mark splits it. */
+function colourInserted(old: Colouring, changes: ChangeSet, author: string | null): Colouring {
+  const names = [...old.names];
+  let marks = old.marks.map(changes);
+  let isIncomplete = old.isIncomplete;
+  changes.iterChangedRanges((_fromBefore, _toBefore, from, to) => {
+    if (from === to) return;
+    isIncomplete ||= author === null;
+    const add: Range<Decoration>[] = author === null ? [] : [markFor(author, names).range(from, to)];
+    const filter = (start: number, end: number, mark: Decoration) => {
+      if (end <= from || start >= to) return true;
+      if (start < from) add.push(mark.range(start, from));
+      if (end > to) add.push(mark.range(to, end));
+      return false;
+    };
+    marks = marks.update({ filter, filterFrom: from, filterTo: to }).update({ add, sort: true });
+  });
+  return { marks, names, isIncomplete };
+}
+
+export const authorColours = StateField.define<Colouring | null>({
+  create: () => null,
+  update(old, transaction) {
+    for (const effect of transaction.effects) if (effect.is(setColouring)) return effect.value;
+    if (!old || !transaction.docChanged) return old;
+    const author = transaction.annotation(writtenBy);
+    return colourInserted(old, transaction.changes, author === undefined ? status.peek()!.name : author);
+  },
+  provide: (field) => EditorView.decorations.from(field, (value) => value?.marks ?? Decoration.none),
+});
+
+/** Keeps the text coloured, and `onNames` told of the authors, until the function that it returns is called. */
+export function showAuthors(view: EditorView, session: Session, onNames: (names: string[]) => void): () => void {
+  let isShown = true;
+  const stop = repeat(async () => {
+    if (view.state.field(authorColours)?.isIncomplete ?? true) {
+      const authors = await ask<Authors>("GET", `${docPath(session.doc)}/authors`).catch(() => undefined);
+      // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
+      const since = authors && session.replica.peek()?.since(authors.version);
+      if (!since || !isShown) return;
+      const names = [...(view.state.field(authorColours)?.names ?? [])];
+      let position = 0;
+      const ranges = authors.runs
+        .filter(([, length]) => length > 0)
+        .map(([name, length]) => {
+          const from = toOffset(since.text, position);
+          return markFor(name, names).range(from, toOffset(since.text, (position += length)));
+        });
+      const known = { marks: Decoration.set(ranges), names, isIncomplete: false };
+      view.dispatch({ effects: setColouring.of(colourInserted(known, since.changes, null)) });
+    }
+    onNames(view.state.field(authorColours)?.names ?? []);
+  }, 500);
+  return () => {
+    isShown = false;
+    stop();
+    view.dispatch({ effects: setColouring.of(null) });
+  };
+}

@@ -1,0 +1,118 @@
+import type { EditorView } from "@codemirror/view";
+import { effect, untracked } from "@preact/signals";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { number, splitName } from "../format";
+import { Empty } from "../parts/empty";
+import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
+import { status } from "../peer/status";
+import { route } from "../route";
+import { Session } from "../sync/session";
+import { hue, showAuthors } from "./authors";
+import { createEditor, reveal } from "./editor";
+import { addLogEntry } from "./log-entry";
+import { Preview } from "./preview";
+import "./editor.css";
+
+const AUTHORS_NAMED = 12;
+
+export function EditorPage({ name }: { name: string }) {
+  const [session] = useState(() => new Session(name));
+  const [view, setView] = useState<EditorView>();
+  const [isPreview, setPreview] = useState(false);
+  const [showsAuthors, setShowsAuthors] = useState(false);
+  const host = useRef<HTMLDivElement>(null);
+  const me = status.peek()!.name;
+  const { folder, file } = splitName(name);
+  const { query } = route.value;
+  useTitle(file);
+  useShortcut("e", () => setPreview(!isPreview));
+
+  useLayoutEffect(() => {
+    let view: EditorView | undefined;
+    // An effect runs at once, so no change can slip in between the text's arrival and the editor's start.
+    const stop = effect(() => {
+      const replica = session.replica.value;
+      if (replica) untracked(() => setView((view = createEditor(host.current!, session, replica.shown, me))));
+    });
+    return () => {
+      stop();
+      session.leave();
+      view?.destroy();
+    };
+  }, []);
+
+  useLayoutEffect(() => {
+    if (view && query.has("at")) reveal(view, Number(query.get("at")) || 0, Number(query.get("length")) || 0);
+  }, [view, query]);
+
+  useLayoutEffect(() => {
+    if (!isPreview) view?.focus();
+  }, [view, isPreview]);
+
+  const refusal = view ? undefined : session.refusal.value;
+  return (
+    <div class="editor-page">
+      <div class="doc-bar">
+        <h1>
+          {folder && <a href={`#/?folder=${encodeURIComponent(folder)}`}>{folder}/</a>}
+          {file}
+        </h1>
+        {view && !session.isFresh.value && (
+          <span class="tag stale" title="Others may have made changes that have not reached this laptop yet.">
+            May be out of date
+          </span>
+        )}
+        {view && (
+          <div class="tools">
+            <button onClick={() => (setPreview(false), addLogEntry(view, me))} title={`F2 or ${MODIFIER} Enter`}>
+              New entry <kbd class="wide-only">F2</kbd>
+            </button>
+            <button class="quiet" aria-pressed={showsAuthors} onClick={() => setShowsAuthors(!showsAuthors)}>
+              Authors
+            </button>
+            <button
+              class="quiet"
+              aria-pressed={isPreview}
+              onClick={() => setPreview(!isPreview)}
+              title={`${MODIFIER} E`}
+            >
+              Preview
+            </button>
+            <button class="quiet wide-only" onClick={() => download(file, view.state.doc.toString())}>
+              Download
+            </button>
+          </div>
+        )}
+      </div>
+      {view && showsAuthors && <Legend view={view} session={session} />}
+      {refusal && (
+        <Empty title={refusal.code === "no-such-document" ? "No such document here" : "This document cannot be opened"}>
+          {refusal.code === "no-such-document" ? "If it is new, it will open as soon as it arrives." : refusal.detail}
+        </Empty>
+      )}
+      <div class="editor" ref={host} hidden={isPreview} />
+      {view && isPreview && <Preview view={view} />}
+    </div>
+  );
+}
+
+function Legend({ view, session }: { view: EditorView; session: Session }) {
+  const [names, setNames] = useState<string[]>([]);
+  useEffect(() => showAuthors(view, session, setNames), [view]);
+  return (
+    <ul class="legend" aria-label="Authors">
+      {names.slice(0, AUTHORS_NAMED).map((name, index) => (
+        <li class="author" style={{ "--hue": hue(index) }}>
+          {name}
+        </li>
+      ))}
+      {names.length > AUTHORS_NAMED && <li class="faint">and {number(names.length - AUTHORS_NAMED)} more</li>}
+    </ul>
+  );
+}
+
+function download(file: string, text: string): void {
+  const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+  Object.assign(document.createElement("a"), { href, download: file }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

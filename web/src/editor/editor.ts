@@ -1,0 +1,59 @@
+// CodeMirror, bound to a session.
+
+import { history, historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
+import { search, searchKeymap } from "@codemirror/search";
+import { EditorSelection, EditorState, type Text, Transaction } from "@codemirror/state";
+import { EditorView, keymap, placeholder } from "@codemirror/view";
+import { toOffset } from "../sync/positions";
+import type { Session } from "../sync/session";
+import { authorColours, writtenBy } from "./authors";
+import { lineEnds } from "./line-ends";
+import { addLogEntry } from "./log-entry";
+import { markdown } from "./markdown";
+
+export function createEditor(parent: HTMLElement, session: Session, text: Text, me: string): EditorView {
+  const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
+  const view = new EditorView({
+    parent,
+    doc: text,
+    extensions: [
+      // The history holds positions and text, and no ids. So cleanup cannot take away anything that undo needs.
+      history({ minDepth: 1000 }),
+      lineEnds,
+      markdown,
+      authorColours,
+      search({ top: true }),
+      placeholder("Start writing. Markdown works here."),
+      EditorView.lineWrapping,
+      EditorView.contentAttributes.of({ "aria-label": session.doc, tabindex: "0" }),
+      EditorState.phrases.of({ next: "Next", previous: "Previous", replace: "Replace", "replace all": "Replace all" }),
+      keymap.of([
+        { key: "F2", run: newEntry },
+        { key: "Mod-Enter", run: newEntry },
+        { key: "Enter", run: insertNewline, shift: insertNewline },
+        ...standardKeymap,
+        ...historyKeymap,
+        ...searchKeymap,
+      ]),
+    ],
+    dispatchTransactions(transactions) {
+      view.update(transactions);
+      for (const transaction of transactions) {
+        if (transaction.docChanged && !transaction.annotation(Transaction.remote)) session.type(transaction.changes);
+      }
+    },
+  });
+  session.onChanges = (changes, author) => {
+    if (changes.empty) return;
+    const annotations = [Transaction.remote.of(true), Transaction.addToHistory.of(false), writtenBy.of(author)];
+    view.dispatch({ changes, annotations, filter: false });
+  };
+  return view;
+}
+
+/** Selects a stretch given in code points, and brings it to the middle of the screen. */
+export function reveal(view: EditorView, position: number, length: number): void {
+  const { doc } = view.state;
+  const range = EditorSelection.range(toOffset(doc, position), toOffset(doc, position + length));
+  view.dispatch({ selection: range, effects: EditorView.scrollIntoView(range.from, { y: "center" }) });
+}

@@ -1,0 +1,55 @@
+// Line ends survive editing. A "\r" stays in the text, so that positions agree with the peer's, but the user never
+// meets it: it is not drawn, the cursor cannot rest after it, and it comes and goes with its "\n".
+
+import { type ChangeSpec, EditorSelection, EditorState, Prec, type Text, type Transaction } from "@codemirror/state";
+import { highlightSpecialChars, keymap } from "@codemirror/view";
+
+function splitsLineEnd(text: Text, offset: number): boolean {
+  return offset > 0 && text.sliceString(offset - 1, offset + 1) === "\r\n";
+}
+
+function repairs({ changes, startState: { doc: before }, newDoc: after }: Transaction): ChangeSpec[] {
+  const usesCrlf = splitsLineEnd(before, before.line(1).to);
+  const list: ChangeSpec[] = [];
+  changes.iterChanges((fromBefore, toBefore, from, to, inserted) => {
+    if (fromBefore < toBefore && splitsLineEnd(before, fromBefore) && !splitsLineEnd(after, from)) {
+      list.push({ from: from - 1, to: from });
+    }
+    if (fromBefore < toBefore && splitsLineEnd(before, toBefore) && !splitsLineEnd(after, to)) {
+      const isDeleteKey = toBefore - fromBefore === 1 && from === to;
+      list.push(isDeleteKey ? { from: to, to: to + 1 } : { from: to, insert: "\r" });
+    }
+    for (const { index } of usesCrlf ? inserted.toString().matchAll(/\n/g) : []) {
+      if (!splitsLineEnd(after, from + index)) list.push({ from: from + index, insert: "\r" });
+    }
+  });
+  return list;
+}
+
+const keepPairsWhole = EditorState.transactionFilter.of((transaction) => {
+  const changes = repairs(transaction);
+  if (changes.length > 0) return [transaction, { changes, sequential: true }];
+  const { anchor, head } = transaction.newSelection.main;
+  const isInside = (offset: number) => splitsLineEnd(transaction.newDoc, offset);
+  if (!isInside(anchor) && !isInside(head)) return transaction;
+  const isStep = transaction.isUserEvent("select") && !transaction.isUserEvent("select.pointer");
+  const isStepRight = (offset: number) => isStep && offset === transaction.startState.selection.main.head + 1;
+  const outside = (offset: number) => (!isInside(offset) ? offset : isStepRight(offset) ? offset + 1 : offset - 1);
+  return [transaction, { selection: EditorSelection.single(outside(anchor), outside(head)), sequential: true }];
+});
+
+/** At the end of a line, End would look like a step to the right. */
+const isAtLineEnd = ({ state }: { state: EditorState }) => splitsLineEnd(state.doc, state.selection.main.head + 1);
+
+export const lineEnds = [
+  EditorState.lineSeparator.of("\n"),
+  keepPairsWhole,
+  Prec.high(keymap.of([{ key: "End", run: isAtLineEnd, shift: isAtLineEnd }])),
+  highlightSpecialChars({
+    render(code, _description, placeholder) {
+      const span = document.createElement("span");
+      if (code !== 13) Object.assign(span, { className: "cm-specialChar", textContent: placeholder });
+      return span;
+    },
+  }),
+];

@@ -1,0 +1,61 @@
+import { bytes, count, duration, names, utc } from "../format";
+import { Some } from "../parts/some";
+import type { Fleet } from "../peer/types";
+
+/** Who holds up cleanup, since when, and at what cost. */
+export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: string[]) => void }) {
+  const { blockers, cost } = fleet;
+  if (blockers.length === 0) {
+    return (
+      <section class="card cleanup">
+        <h2>
+          <span class="dot well" /> Nobody is holding up cleanup
+        </h2>
+        <p class="faint">Deleted text leaves a small marker, which goes once every member has seen the deletion.</p>
+      </section>
+    );
+  }
+  const longestFirst = blockers.toSorted((a, b) => a.since - b.since);
+  const sites = [...Map.groupBy(longestFirst, ({ site }) => site)];
+  return (
+    <section class="card cleanup waiting">
+      <h2>
+        <span class="dot waiting" /> Cleanup is waiting for {count(blockers.length, "member")} at{" "}
+        {sites.length === 1 ? sites[0][0] : count(sites.length, "site")}
+      </h2>
+      <p>
+        Until they catch up or are removed, this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text,
+        about <b>{bytes(cost.bytes)}</b>. Editing is not affected.
+      </p>
+      <Some of={sites} first={3}>
+        {(shown) => (
+          <ul>
+            {shown.map(([site, group]) => {
+              const who = group.map(({ name }) => name);
+              const { since, removal_at } = group[0];
+              return (
+                <li key={site}>
+                  <span>
+                    <b>{site}</b> <span class="faint">{names(who)}</span>
+                  </span>
+                  <span>
+                    for {duration(Date.now() / 1000 - since)}{" "}
+                    <span class="faint">
+                      since {utc(since)}
+                      {removal_at !== null && `; to be removed on ${utc(removal_at)}`}
+                    </span>
+                  </span>
+                  {onRemove && (
+                    <button aria-label={`Remove ${site}`} onClick={() => onRemove(who)}>
+                      Remove…
+                    </button>
+                  )}
+                </li>
+              );
+            })}
+          </ul>
+        )}
+      </Some>
+    </section>
+  );
+}

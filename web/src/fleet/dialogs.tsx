@@ -1,0 +1,85 @@
+// What only operators may do.
+
+import { useEffect, useState } from "preact/hooks";
+import { bytes, count, names, utc } from "../format";
+import { CopyButton } from "../parts/copy-button";
+import { Dialog } from "../parts/dialog";
+import { ask, explain } from "../peer/api";
+import type { Removal } from "../peer/types";
+
+const WAITING = "Waiting for the council…";
+
+export function InviteDialog({ onClose }: { onClose: () => void }) {
+  const [invitation, setInvitation] = useState<{ ticket: string; expires: number }>();
+  async function run(form: FormData) {
+    const terms = {
+      uses: Number(form.get("uses")),
+      expires_seconds: Number(form.get("days")) * 86400,
+      operator: form.has("operator"),
+    };
+    setInvitation(await ask<typeof invitation>("POST", "/fleet/invite", terms));
+  }
+  if (invitation) {
+    const command = `driftline join ${invitation.ticket}`;
+    return (
+      <Dialog key="ticket" title="The ticket is ready" onClose={onClose}>
+        <p>
+          Run this on the new laptop, and then <code>driftline run</code>. Anyone who has it can join until{" "}
+          {utc(invitation.expires)}.
+        </p>
+        <code class="ticket">{command}</code>
+        <CopyButton text={command} />
+      </Dialog>
+    );
+  }
+  return (
+    <Dialog title="Invite to the fleet" submit={{ label: "Make a ticket", busyLabel: WAITING, run }} onClose={onClose}>
+      <label>
+        Laptops that may use it
+        <input name="uses" type="number" min="1" defaultValue="1" required />
+      </label>
+      <label>
+        Days until it expires
+        <input name="days" type="number" min="1" defaultValue="7" required />
+      </label>
+      <label class="choice">
+        <input name="operator" type="checkbox" /> They may invite and remove others
+      </label>
+    </Dialog>
+  );
+}
+
+export function RemoveDialog({ who, onClose }: { who: string[]; onClose: () => void }) {
+  const [preview, setPreview] = useState("Working out what this would free…");
+  useEffect(() => {
+    void ask<Removal>("POST", "/fleet/remove", { names: who, preview: true }).then(describe, explain).then(setPreview);
+  }, [who]);
+  async function run(form: FormData) {
+    await ask("POST", "/fleet/remove", { names: who, reason: form.get("reason") });
+    onClose();
+  }
+  const submit = { label: "Remove", busyLabel: WAITING, isGrave: true, run };
+  return (
+    <Dialog title={`Remove ${names(who)}?`} submit={submit} onClose={onClose}>
+      <p class="notice calm" role="status">
+        {preview}
+      </p>
+      <p>
+        They lose nothing. They go on saving their edits, return by themselves when they are next in contact, and get a
+        report of where each edit went.
+      </p>
+      <label>
+        Reason, for them and for the record
+        <input name="reason" autocomplete="off" maxLength={200} />
+      </label>
+    </Dialog>
+  );
+}
+
+function describe({ frees, still_blocking }: Removal): string {
+  const gain =
+    frees.markers === 0
+      ? "This frees nothing for now."
+      : `This frees ${count(frees.markers, "marker")}, about ${bytes(frees.bytes)} on this laptop.`;
+  return still_blocking.length === 0 ? gain : `${gain} Cleanup would still wait for ${names(still_blocking)}.`;
+}

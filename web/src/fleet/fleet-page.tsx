@@ -1,0 +1,62 @@
+// The fleet as this peer knows it. The first thing on it is the operator's question: is cleanup waiting, and for whom?
+
+import { useState } from "preact/hooks";
+import { bytes, count, number } from "../format";
+import { useTitle } from "../parts/hooks";
+import { usePolled } from "../peer/polling";
+import { status } from "../peer/status";
+import type { Fleet, Sample } from "../peer/types";
+import { Cleanup } from "./cleanup";
+import { InviteDialog, RemoveDialog } from "./dialogs";
+import { Plot } from "./plot";
+import { History, Links } from "./records";
+import { Sites } from "./sites";
+import "./fleet.css";
+
+export function FleetPage() {
+  const fleet = usePolled<Fleet>("/fleet", 1500);
+  const samples = usePolled<Sample[]>("/history", 5000) ?? [];
+  const [isInviting, setInviting] = useState(false);
+  const [leaving, setLeaving] = useState<string[]>();
+  useTitle("Fleet");
+  if (!fleet) return null;
+  const peer = status.peek()!;
+  const members = fleet.members.filter(({ standing }) => standing === "member");
+  const present = members.filter(({ in_contact }) => in_contact);
+  const siteCount = (list: typeof members) => number(new Set(list.map(({ site }) => site)).size);
+  const onRemove = peer.operator ? setLeaving : undefined;
+  const tile = (label: string, value: string, rest: string) => (
+    <div class="card">
+      <dt>{label}</dt>
+      <dd>
+        {value} <small>{rest}</small>
+      </dd>
+    </div>
+  );
+  return (
+    <div class="page fleet">
+      <div class="heading">
+        <h1>Fleet</h1>
+        {peer.operator && <button onClick={() => setInviting(true)}>Invite</button>}
+      </div>
+      <Cleanup fleet={fleet} onRemove={onRemove} />
+      <dl class="tiles">
+        {tile("Members in contact", number(present.length), `of ${number(members.length)}`)}
+        {tile("Sites in contact", siteCount(present), `of ${siteCount(members)}`)}
+        {tile("Epoch", number(fleet.epoch), count(fleet.council.voters.length, "voter"))}
+        {tile("Link use", bytes(fleet.traffic.sent_bytes), `sent, ${bytes(fleet.traffic.received_bytes)} received`)}
+      </dl>
+      <div class="pair">
+        <Plot title="Markers" about="left by deleted text" samples={samples} of="markers" format={number} />
+        <Plot title="Memory" about="on this laptop" samples={samples} of="heap_bytes" format={bytes} />
+      </div>
+      <Sites fleet={fleet} onRemove={onRemove} />
+      <div class="pair">
+        <Links links={fleet.links} />
+        <History epochs={fleet.history} />
+      </div>
+      {isInviting && <InviteDialog onClose={() => setInviting(false)} />}
+      {leaving && <RemoveDialog who={leaving} onClose={() => setLeaving(undefined)} />}
+    </div>
+  );
+}

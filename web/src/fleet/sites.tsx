@@ -1,0 +1,103 @@
+// A tile for each site and a dot for each member, troubled sites first, so that 600 peers fit on a screen or two.
+
+import { useState } from "preact/hooks";
+import { ago, count } from "../format";
+import { Dialog } from "../parts/dialog";
+import { Some } from "../parts/some";
+import { status } from "../peer/status";
+import type { Fleet, Member } from "../peer/types";
+
+/** From the most to the least in need of a look. */
+const CONDITIONS = { waiting: "holds up cleanup", away: "out of contact", out: "removed", well: "in contact" };
+type Condition = keyof typeof CONDITIONS;
+const ORDER = Object.keys(CONDITIONS) as Condition[];
+
+interface Props {
+  fleet: Fleet;
+  onRemove?: (names: string[]) => void;
+}
+
+export function Sites({ fleet, onRemove }: Props) {
+  const [filter, setFilter] = useState("");
+  const [opened, setOpened] = useState<string>();
+  const blockers = new Set(fleet.blockers.map(({ name }) => name));
+  const condition = ({ name, standing, in_contact }: Member): Condition =>
+    standing !== "member" ? "out" : blockers.has(name) ? "waiting" : in_contact ? "well" : "away";
+  const worst = (members: Member[]) => Math.min(...members.map((member) => ORDER.indexOf(condition(member))));
+  const bySite = Map.groupBy(fleet.members, ({ site }) => site);
+  const isWanted = ({ name, site }: Member) => `${site} ${name}`.toLowerCase().includes(filter.trim().toLowerCase());
+  const sites = [...bySite]
+    .filter(([, members]) => members.some(isWanted))
+    .sort(([a, ofA], [b, ofB]) => worst(ofA) - worst(ofB) || a.localeCompare(b, "en", { numeric: true }));
+
+  return (
+    <section class="card">
+      <div class="heading">
+        <h2>Sites</h2>
+        <ul class="key">
+          {ORDER.map((each) => (
+            <li>
+              <span class={`dot ${each}`} /> {CONDITIONS[each]}
+            </li>
+          ))}
+        </ul>
+        <input
+          type="search"
+          aria-label="Find a site or member"
+          placeholder="Find a site or member"
+          onInput={(event) => setFilter(event.currentTarget.value)}
+        />
+      </div>
+      <Some of={sites} first={30}>
+        {(shown) => (
+          <div class="sites">
+            {shown.map(([site, members]) => (
+              <button key={site} class={`site ${ORDER[worst(members)]}`} onClick={() => setOpened(site)}>
+                <b>{site}</b>
+                <span class="dots">
+                  {members.map((member) => (
+                    <span class={`dot ${condition(member)}`} title={member.name} />
+                  ))}
+                </span>
+                <small>{describeContact(members)}</small>
+              </button>
+            ))}
+          </div>
+        )}
+      </Some>
+      {opened !== undefined && (
+        <Dialog title={opened} onClose={() => setOpened(undefined)}>
+          <ul class="members">
+            {bySite.get(opened)?.map((member) => (
+              <li key={member.name}>
+                <span class={`dot ${condition(member)}`} />
+                <span>
+                  <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
+                  {member.voter && <span class="tag">voter</span>}
+                  <small>{describeMember(member, fleet)}</small>
+                </span>
+                {onRemove && member.standing === "member" && member.name !== status.peek()!.name && (
+                  <button type="button" aria-label={`Remove ${member.name}`} onClick={() => onRemove([member.name])}>
+                    Remove…
+                  </button>
+                )}
+              </li>
+            ))}
+          </ul>
+        </Dialog>
+      )}
+    </section>
+  );
+}
+
+function describeContact(members: Member[]): string {
+  if (members.every(({ standing }) => standing !== "member")) return members[0].standing;
+  if (members.some(({ in_contact }) => in_contact)) return "in contact";
+  const last = Math.max(...members.map(({ last_contact }) => last_contact ?? 0));
+  return last > 0 ? `heard ${ago(last)}` : "not heard from";
+}
+
+function describeMember(member: Member, { checkpoint }: Fleet): string {
+  if (member.standing !== "member") return member.standing;
+  return `${describeContact([member])}; has acknowledged ${member.acked} of ${count(checkpoint, "checkpoint")}`;
+}

@@ -1,0 +1,47 @@
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { useAction } from "./hooks";
+
+interface Props {
+  title: string;
+  /** Without it there is only a way out. */
+  submit?: { label: string; busyLabel: string; isGrave?: boolean; run: (form: FormData) => Promise<unknown> };
+  onClose: () => void;
+  children: ComponentChildren;
+}
+
+/** A form that the user asked for. The page never opens one by itself. */
+export function Dialog({ title, submit, onClose, children }: Props) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  const action = useAction();
+  useLayoutEffect(() => dialog.current!.showModal(), []);
+  return (
+    <dialog ref={dialog} onClose={onClose} aria-label={title}>
+      <form
+        onSubmit={(event) => {
+          event.preventDefault();
+          const form = new FormData(event.currentTarget);
+          if (submit) void action.run(() => submit.run(form));
+        }}
+      >
+        <h2>{title}</h2>
+        {children}
+        {action.error && (
+          <p class="error" role="alert">
+            {action.error}
+          </p>
+        )}
+        <div class="buttons">
+          <button type="button" onClick={() => dialog.current!.close()}>
+            {submit && !action.isBusy ? "Cancel" : "Close"}
+          </button>
+          {submit && (
+            <button class={submit.isGrave ? "grave" : "primary"} aria-disabled={action.isBusy}>
+              {action.isBusy ? submit.busyLabel : submit.label}
+            </button>
+          )}
+        </div>
+      </form>
+    </dialog>
+  );
+}

@@ -1,0 +1,38 @@
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { explain } from "../peer/api";
+
+export const MODIFIER = /Mac/.test(navigator.userAgent) ? "⌘" : "Ctrl";
+
+/** Ctrl, or ⌘, with `key`. */
+export function useShortcut(key: string, action: () => void): void {
+  const latest = useRef(action);
+  latest.current = action;
+  useLayoutEffect(() => {
+    const listener = (event: KeyboardEvent) => {
+      const isModified = MODIFIER === "⌘" ? event.metaKey : event.ctrlKey;
+      if (event.key !== key || !isModified || event.altKey) return;
+      event.preventDefault();
+      latest.current();
+    };
+    addEventListener("keydown", listener);
+    return () => removeEventListener("keydown", listener);
+  }, [key]);
+}
+
+export function useTitle(title: string): void {
+  useEffect(() => void (document.title = `${title} · Driftline`), [title]);
+}
+
+/** Something that the user asks of the peer, which takes a while and may fail. */
+export function useAction() {
+  const [isBusy, setBusy] = useState(false);
+  const [error, setError] = useState<string>();
+  async function run(task: () => Promise<unknown>) {
+    if (isBusy) return;
+    setBusy(true);
+    setError(undefined);
+    await task().catch((error) => setError(explain(error)));
+    setBusy(false);
+  }
+  return { isBusy, error, run };
+}

@@ -1,0 +1,62 @@
+// Requests to the peer that served the page, and signing in to it.
+
+const TOKEN = "driftline.token";
+
+/** The peer answered, and said no. Any other error means that it did not answer. */
+export class Problem extends Error {
+  constructor(
+    readonly code: string,
+    detail: string,
+  ) {
+    super(detail);
+  }
+}
+
+export function explain(error: unknown): string {
+  return error instanceof Problem ? error.message : "Driftline is not answering on this laptop.";
+}
+
+export interface Address {
+  url: string;
+  token: string | null;
+}
+
+export function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
+  return askAt({ url: "", token: localStorage.getItem(TOKEN) }, method, path, body);
+}
+
+export async function askAt<T>({ url, token }: Address, method: string, path: string, body?: unknown): Promise<T> {
+  const response = await fetch(`${url}/v1${path}`, {
+    method,
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+  });
+  const reply = await response.json();
+  if (!response.ok) throw new Problem(reply.code, reply.detail);
+  return reply;
+}
+
+export function docPath(name: string): string {
+  return `/docs/${encodeURIComponent(name)}`;
+}
+
+export function openSocket(): WebSocket {
+  const url = `${location.origin.replace(/^http/, "ws")}/v1/live`;
+  return new WebSocket(url, ["driftline", `bearer.${localStorage.getItem(TOKEN)}`]);
+}
+
+/** Takes `#code=…` or `#token=…` out of the address bar. `&to=…` says where to go next. */
+export async function signIn(): Promise<void> {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const code = fragment.get("code");
+  if (location.hash.startsWith("#/") || (code === null && !fragment.has("token"))) return;
+  history.replaceState(null, "", `#${fragment.get("to") ?? "/"}`);
+  const reply = code === null ? null : await ask<{ token: string }>("POST", "/sign-in", { code }).catch(() => null);
+  const token = reply?.token ?? fragment.get("token");
+  if (token !== null) localStorage.setItem(TOKEN, token);
+}
+
+export function freshId(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(9));
+  return `page-${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}

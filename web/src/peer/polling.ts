@@ -1,0 +1,19 @@
+import { useEffect, useState } from "preact/hooks";
+import { ask } from "./api";
+
+/** Runs `task` now, and again each time that it has been over for `pauseMs`. Returns how to stop. */
+export function repeat(task: () => Promise<unknown>, pauseMs: number): () => void {
+  let stopped = false;
+  const run = () => {
+    if (!stopped) void task().finally(() => setTimeout(run, pauseMs));
+  };
+  run();
+  return () => (stopped = true);
+}
+
+/** The peer's latest answer to `GET path`. It is kept through failures, which the status line explains. */
+export function usePolled<T>(path: string, pauseMs: number): T | undefined {
+  const [value, setValue] = useState<T>();
+  useEffect(() => repeat(() => ask<T>("GET", path).then(setValue, () => {}), pauseMs), [path, pauseMs]);
+  return value;
+}

@@ -1,0 +1,34 @@
+// What the whole page knows about its peer.
+
+import { computed, signal } from "@preact/signals";
+import { ask, Problem } from "./api";
+import { repeat } from "./polling";
+import type { Reach, Status } from "./types";
+
+export const status = signal<Status>();
+export const contact = signal<"waiting" | "answering" | "silent" | "signed-out">("waiting");
+
+const saves = signal(0);
+const savesInStatus = signal(0);
+
+/** A status that was asked for before the last save says nothing about that save. */
+export const reach = computed<Reach>(() =>
+  status.value && savesInStatus.value === saves.value ? status.value.reach : "this-peer",
+);
+
+export function noteSaved(): void {
+  saves.value++;
+}
+
+export function followStatus(): void {
+  repeat(async () => {
+    const savesBefore = saves.value;
+    try {
+      status.value = await ask<Status>("GET", "/status?members=false");
+      savesInStatus.value = savesBefore;
+      contact.value = "answering";
+    } catch (error) {
+      contact.value = error instanceof Problem && error.code === "unauthorized" ? "signed-out" : "silent";
+    }
+  }, 700);
+}

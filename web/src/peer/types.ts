@@ -1,0 +1,140 @@
+// The parts of docs/api.md that the page reads. Positions count code points, and moments are Unix seconds.
+
+export type Patch = [position: number, deleted: number, inserted: string];
+export type Reach = "this-peer" | "another-site" | "everyone";
+
+export interface Edit {
+  id: string;
+  base: string;
+  patches: Patch[];
+}
+
+export interface Snapshot {
+  text: string;
+  version: string;
+}
+
+export interface Change {
+  version: string;
+  patches: Patch[];
+  id: string | null;
+  author: string | null;
+}
+
+export type LiveMessage =
+  | ({ type: "text" } & Snapshot)
+  | ({ type: "change" } & Change)
+  | { type: "saved"; id: string }
+  | { type: "state"; fresh: boolean }
+  | { type: "error"; id: string | null; code: string; detail: string };
+
+export interface Listing {
+  name: string;
+  live_bytes: number;
+  changed: number;
+}
+
+export interface Found {
+  name: string;
+  matches: number;
+  hits: { position: number; before: string; text: string; after: string }[];
+}
+
+export interface Authors {
+  version: string;
+  runs: [name: string, length: number][];
+}
+
+export interface Report {
+  ids: string;
+  doc: string;
+  outcome: "exact" | "moved" | "already-gone" | "refused";
+  text: string;
+  position: number | null;
+}
+
+export interface Status {
+  name: string;
+  site: string;
+  key: string;
+  operator: boolean;
+  state: "joining" | "member" | "removed" | "rejoining" | "revoked";
+  confirmed: boolean;
+  epoch: number;
+  markers: number;
+  reach: Reach;
+  stranded: number;
+  reports: number;
+  catch_up: { left: number; total: number; seconds_left: number | null } | null;
+  in_contact: number;
+  member_count: number;
+  blockers: string[];
+  removal: { by: string | null; reason: string; at: number } | null;
+  problem: string | null;
+  damaged: string[];
+}
+
+export interface Sample {
+  at: number;
+  markers: number;
+  heap_bytes: number;
+}
+
+export interface Member {
+  name: string;
+  site: string;
+  standing: "member" | "removed" | "revoked";
+  operator: boolean;
+  voter: boolean;
+  acked: number;
+  in_contact: boolean;
+  last_contact: number | null;
+}
+
+export interface Blocker {
+  name: string;
+  site: string;
+  since: number;
+  removal_at: number | null;
+}
+
+export interface Link {
+  name: string;
+  site: string;
+  local: boolean;
+  alive: boolean;
+  rtt_ms: number;
+  sent_bytes: number;
+  received_bytes: number;
+}
+
+export interface Epoch {
+  epoch: number;
+  event: "founded" | "joined" | "returned" | "removed" | "revoked";
+  names: string[];
+  by: string | null;
+  reason: string | null;
+  at: number;
+}
+
+export interface Cost {
+  markers: number;
+  bytes: number;
+}
+
+export interface Fleet {
+  epoch: number;
+  checkpoint: number;
+  members: Member[];
+  links: Link[];
+  traffic: { sent_bytes: number; received_bytes: number };
+  blockers: Blocker[];
+  cost: Cost;
+  history: Epoch[];
+  council: { voters: string[]; leader: string | null };
+}
+
+export interface Removal {
+  frees: Cost;
+  still_blocking: string[];
+}

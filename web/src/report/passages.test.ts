@@ -1,0 +1,44 @@
+import { expect, test } from "vitest";
+import { Chance } from "../../tests/support/chance";
+import type { Report } from "../peer/types";
+import { summarise } from "./passages";
+
+/** One report for each keystroke. */
+function typed(position: number, text: string, first: Report["outcome"], rest = first): Report[] {
+  return [...text].map((text, index) => ({
+    ids: `0:${position + index}:1`,
+    doc: "log",
+    outcome: index === 0 ? first : rest,
+    text,
+    position: position + index,
+  }));
+}
+
+test("a sentence whose first letter moved has moved as a whole", () => {
+  const [{ kept, moved }] = summarise([...typed(500, "calm 🐧", "exact"), ...typed(10, "gale", "moved", "exact")]);
+  expect(moved).toEqual([{ edits: 4, stretches: [[10, 14]] }]);
+  expect(kept).toEqual([{ edits: 6, stretches: [[500, 506]] }]);
+});
+
+test("ten thousand scattered edits are a few passages, and each is counted once", () => {
+  const chance = new Chance(7);
+  const reports = Array.from({ length: 10_000 }, () => typed(chance.below(1_000_000), "x", "exact")).flat();
+  const [{ kept }] = summarise(reports);
+  expect(kept.length).toBeLessThanOrEqual(5);
+  expect(kept.reduce((sum, { edits }) => sum + edits, 0)).toBe(10_000);
+});
+
+test("refused text is given back whole, and its document comes first", () => {
+  const elsewhere = typed(0, "fine", "exact").map((report) => ({ ...report, doc: "other" }));
+  const [first] = summarise([...elsewhere, ...typed(900, "seal", "refused"), ...typed(5, "krill", "refused")]);
+  expect(first.refused.map(({ text }) => text)).toEqual(["seal", "krill"]);
+});
+
+test("edits with no place to show are still counted", () => {
+  const [report] = typed(0, "x", "exact");
+  const [summary] = summarise([
+    { ...report, position: null },
+    { ...report, outcome: "already-gone" },
+  ]);
+  expect(summary).toMatchObject({ kept: [], placeless: 1, alreadyGone: 1 });
+});

@@ -1,0 +1,113 @@
+// The peer reports on every keystroke. People think in passages, so neighbouring edits are told as one.
+
+import type { Report } from "../peer/types";
+import { countCodePoints } from "../sync/positions";
+
+/** Edits this close together always read as one passage. */
+const NEAR = 60;
+/** Edits that kept their place need no action, so they are drawn together until this few passages are left. */
+const MOST_KEPT = 5;
+
+export type Stretch = [from: number, to: number];
+
+/** Edits that are in the document. */
+export interface Passage {
+  edits: number;
+  /** The text that they inserted, in order. A deletion is an empty stretch. */
+  stretches: Stretch[];
+}
+
+/** Edits that are not. */
+export interface Refused {
+  ids: string;
+  edits: number;
+  text: string;
+}
+
+export interface Summary {
+  doc: string;
+  kept: Passage[];
+  moved: Passage[];
+  refused: Refused[];
+  /** Edits that the fleet took, but that have no place to show: their text has since been deleted. */
+  placeless: number;
+  alreadyGone: number;
+}
+
+export const start = (passage: Passage) => passage.stretches[0][0];
+export const end = (passage: Passage) => passage.stretches.at(-1)![1];
+
+/** One for each document, those that need a look first. */
+export function summarise(reports: Report[]): Summary[] {
+  const summaries = [...groupByDoc(reports)].map(([doc, reports]): Summary => {
+    const taken = reports.filter(({ outcome }) => outcome === "exact" || outcome === "moved");
+    const placed = taken.filter(({ position }) => position !== null).sort((a, b) => a.position! - b.position!);
+    const { kept, moved } = runs(placed);
+    return {
+      doc,
+      kept: join(kept, Math.max(NEAR, gapThatLeaves(kept, MOST_KEPT))),
+      moved: join(moved, NEAR),
+      refused: refusals(reports.filter(({ outcome }) => outcome === "refused")),
+      placeless: taken.length - placed.length,
+      alreadyGone: reports.filter(({ outcome }) => outcome === "already-gone").length,
+    };
+  });
+  return summaries.sort((a, b) => b.refused.length - a.refused.length || b.moved.length - a.moved.length);
+}
+
+function groupByDoc(reports: Report[]): Map<string, Report[]> {
+  const groups = new Map(reports.map(({ doc }) => [doc, [] as Report[]]));
+  for (const report of reports) groups.get(report.doc)!.push(report);
+  return groups;
+}
+
+/** When the first letter of a sentence moves, the rest follow it "exactly". To its writer, all of it moved. */
+function runs(placed: Report[]): { kept: Passage[]; moved: Passage[] } {
+  const kept: Passage[] = [];
+  const moved: Passage[] = [];
+  let movedUntil = -1;
+  for (const { outcome, position, text } of placed) {
+    const stretch: Stretch = [position!, position! + countCodePoints(text)];
+    const hasMoved = outcome === "moved" || stretch[0] <= movedUntil;
+    if (hasMoved) movedUntil = Math.max(movedUntil, stretch[1]);
+    (hasMoved ? moved : kept).push({ edits: 1, stretches: [stretch] });
+  }
+  return { kept, moved };
+}
+
+function gapThatLeaves(passages: Passage[], most: number): number {
+  const near = join(passages, NEAR);
+  const gaps = near.slice(1).map((passage, index) => start(passage) - end(near[index]));
+  return gaps.sort((a, b) => b - a)[most - 1] ?? 0;
+}
+
+function join(passages: Passage[], widestGap: number): Passage[] {
+  const joined: Passage[] = [];
+  for (const { edits, stretches } of passages) {
+    if (joined.length === 0 || stretches[0][0] - end(joined.at(-1)!) > widestGap) {
+      joined.push({ edits: 0, stretches: [] });
+    }
+    const passage = joined.at(-1)!;
+    passage.edits += edits;
+    for (const [from, to] of stretches) {
+      const last = passage.stretches.at(-1);
+      if (last && from <= last[1]) last[1] = Math.max(last[1], to);
+      else passage.stretches.push([from, to]);
+    }
+  }
+  return joined;
+}
+
+/** In the order written. A jump to another place starts a new passage. */
+function refusals(reports: Report[]): Refused[] {
+  const list: Refused[] = [];
+  let expected: number | null = null;
+  for (const { ids, position, text } of reports) {
+    const hasJumped = position !== null && expected !== null && Math.abs(position - expected) > NEAR;
+    if (list.length === 0 || hasJumped) list.push({ ids, edits: 0, text: "" });
+    list.at(-1)!.edits++;
+    list.at(-1)!.text += text;
+    if (position !== null) expected = position + countCodePoints(text);
+  }
+  return list;
+}

@@ -1,0 +1,158 @@
+// Tells a returning user what happened, and what became of each thing that they wrote.
+
+import type { Text } from "@codemirror/state";
+import { useComputed } from "@preact/signals";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { count, number, utc } from "../format";
+import { CopyButton } from "../parts/copy-button";
+import { Empty } from "../parts/empty";
+import { useAction, useTitle } from "../parts/hooks";
+import { Some } from "../parts/some";
+import { ask, docPath } from "../peer/api";
+import { noteSaved, status } from "../peer/status";
+import type { Fleet, Report, Snapshot } from "../peer/types";
+import { docLink } from "../route";
+import { textOf } from "../sync/positions";
+import { Excerpt } from "./excerpt";
+import { end, type Passage, type Refused, start, type Summary, summarise } from "./passages";
+import { isRead, markRead, reportsRead } from "./reading";
+import "./report.css";
+
+export function ReportPage() {
+  const reportCount = useComputed(() => status.value!.reports).value;
+  const [known, setKnown] = useState<{ reports: Report[]; fleet: Fleet }>();
+  const loading = useAction();
+  useTitle("Report");
+  useEffect(() => {
+    void loading.run(async () => {
+      const [reports, fleet] = await Promise.all([ask<Report[]>("GET", "/reports"), ask<Fleet>("GET", "/fleet")]);
+      setKnown({ reports, fleet });
+    });
+  }, [reportCount]);
+
+  const unread = useMemo(() => known?.reports.filter((report) => !isRead(report)) ?? [], [known, reportsRead.value]);
+  const reports = unread.length > 0 ? unread : known?.reports;
+  const summaries = useMemo(() => summarise(reports ?? []), [reports]);
+  if (!known) return loading.error ? <Empty title="The report cannot be read">{loading.error}</Empty> : null;
+  if (summaries.length === 0) {
+    return (
+      <Empty title="Nothing to report">
+        If this laptop is ever removed while it is out of contact, this page will show what became of your edits.
+      </Empty>
+    );
+  }
+  const total = (edits: (summary: Summary) => number) => summaries.reduce((sum, each) => sum + edits(each), 0);
+  const editsIn = (passages: { edits: number }[]) => passages.reduce((sum, { edits }) => sum + edits, 0);
+  const tally = [
+    { tone: "kept", label: "kept their place", edits: total((each) => editsIn(each.kept) + each.placeless) },
+    { tone: "moved", label: "moved", edits: total((each) => editsIn(each.moved)) },
+    { tone: "gone", label: "already deleted", edits: total((each) => each.alreadyGone) },
+    { tone: "refused", label: "refused", edits: total((each) => editsIn(each.refused)) },
+  ];
+  return (
+    <div class="page report">
+      <div class="heading">
+        <h1>What became of your {count(reports!.length, "edit")}</h1>
+        {known.reports.length > reportsRead.value.count && (
+          <button onClick={() => markRead(known.reports)}>Mark as read</button>
+        )}
+      </div>
+      <p class="story">{story(known.fleet)}</p>
+      <dl class="tiles">
+        {tally.map(({ tone, label, edits }) => (
+          <div class={`card ${edits > 0 ? tone : ""}`}>
+            <dt>{label}</dt>
+            <dd>{number(edits)}</dd>
+          </div>
+        ))}
+      </dl>
+      <Some of={summaries} first={8}>
+        {(shown) => shown.map((summary) => <DocumentReport key={summary.doc} summary={summary} />)}
+      </Some>
+    </div>
+  );
+}
+
+function story({ history }: Fleet): string {
+  const mine = history.filter(({ names }) => names.includes(status.peek()!.name)).sort((a, b) => a.epoch - b.epoch);
+  const out = mine.findLast(({ event }) => event === "removed" || event === "revoked");
+  if (!out)
+    return "The fleet did not have these edits, most likely because this laptop was restored from an older copy.";
+  const how = `On ${utc(out.at)}, ${out.by ?? "the fleet’s policy"} ${out.event} this laptop`;
+  const reason = out.reason ? ` (“${out.reason}”)` : "";
+  if (out.event === "revoked") return `${how}${reason}. The fleet takes nothing more from it, but your text is below.`;
+  return `${how}${reason}, so the fleet went on without waiting for it. What you wrote meanwhile was kept here, and has been fitted into the documents as they are now.`;
+}
+
+function DocumentReport({ summary }: { summary: Summary }) {
+  const { doc, kept, moved, refused, placeless, alreadyGone } = summary;
+  const [text, setText] = useState<Text>();
+  useEffect(() => {
+    ask<Snapshot>("GET", docPath(doc)).then(
+      (snapshot) => setText(textOf(snapshot.text)),
+      () => {},
+    );
+  }, [summary]);
+  const passages = (list: Passage[], tone: string, label: string, why?: string) => (
+    <Some of={list} first={5}>
+      {(shown) =>
+        shown.map((passage) => (
+          <div class={`passage ${tone}`}>
+            <div class="about">
+              <span class="tag">{label}</span>
+              <span class="faint">
+                {count(passage.edits, "edit")}
+                {why}
+              </span>
+              <a href={docLink(doc, start(passage), end(passage) - start(passage))}>Go there</a>
+            </div>
+            {text && <Excerpt text={text} passage={passage} />}
+          </div>
+        ))
+      }
+    </Some>
+  );
+  return (
+    <section class="card">
+      <h2>
+        <a href={docLink(doc)}>{doc}</a>
+      </h2>
+      <Some of={refused} first={5}>
+        {(shown) => shown.map((passage) => <Refusal key={passage.ids} doc={doc} passage={passage} />)}
+      </Some>
+      {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted.")}
+      {passages(kept, "kept", "Kept its place")}
+      {placeless > 0 && <p class="faint">{count(placeless, "edit")} went in, and left no text that is still there.</p>}
+      {alreadyGone > 0 && <p class="faint">{count(alreadyGone, "edit")} deleted text that others had deleted too.</p>}
+    </section>
+  );
+}
+
+function Refusal({ doc, passage: { ids, edits, text } }: { doc: string; passage: Refused }) {
+  const [isBack, setBack] = useState(false);
+  const action = useAction();
+  const mayWrite = useComputed(() => status.value!.state !== "revoked").value;
+  async function putBack() {
+    await ask("POST", `${docPath(doc)}/append`, { id: `put-back-${ids}`, text: `\n${text}\n` });
+    noteSaved();
+    setBack(true);
+  }
+  return (
+    <div class="passage refused">
+      <div class="about">
+        <span class="tag">Refused</span>
+        <span class="faint">
+          {count(edits, "edit")}. {text ? "This text is not in the document." : "What you deleted is still there."}
+        </span>
+        {text && <CopyButton text={text} />}
+        {text && mayWrite && (
+          <button aria-disabled={isBack} onClick={() => isBack || action.run(putBack)}>
+            {isBack ? "Added at the end" : "Add at the end"}
+          </button>
+        )}
+      </div>
+      {action.error && <p class="error">{action.error}</p>}
+      {text && <blockquote class="excerpt">{text}</blockquote>}
+    </div>
+  );
+}

@@ -1,0 +1,21 @@
+// Where the user is. It lives in the address's fragment, so that links, reloads and Back all work.
+
+import { signal } from "@preact/signals";
+
+interface Route {
+  path: string;
+  query: URLSearchParams;
+}
+
+export const route = signal<Route>({ path: "/", query: new URLSearchParams() });
+
+export function followRoute(): void {
+  const [path, query] = location.hash.slice(1).split("?");
+  route.value = { path: path || "/", query: new URLSearchParams(query) };
+}
+
+/** `position` and `length` select a stretch of the text, in code points. */
+export function docLink(name: string, position?: number, length = 0): string {
+  const selection = position === undefined ? "" : `&at=${position}&length=${length}`;
+  return `#/doc?name=${encodeURIComponent(name)}${selection}`;
+}

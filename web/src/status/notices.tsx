@@ -1,0 +1,58 @@
+// The few things worth a line above the page: a removal, a return, a failing disk.
+
+import type { ComponentChildren } from "preact";
+import { count, names, utc } from "../format";
+import { status } from "../peer/status";
+import type { Status } from "../peer/types";
+import { reportsRead } from "../report/reading";
+import { route } from "../route";
+
+export function Notices() {
+  const peer = status.value;
+  if (!peer) return <div />;
+  const unread = peer.reports - reportsRead.value.count;
+  const isBack = peer.state === "member" && peer.stranded === 0;
+  return (
+    <aside class="notices" aria-label="Notices" aria-live="polite">
+      {peer.problem && <Notice tone="grave">{peer.problem}</Notice>}
+      {peer.damaged.length > 0 && (
+        <Notice tone="waiting">
+          This laptop’s disk damaged {names(peer.damaged)}. A good copy is being fetched from other members.
+        </Notice>
+      )}
+      {peer.state === "revoked" && (
+        <Notice tone="grave">
+          <b>This laptop’s access has been revoked{circumstances(peer)}.</b> What it had not sent is in the{" "}
+          <a href="#/report">report</a>, for you to copy. To join again, ask an operator for a new ticket.
+        </Notice>
+      )}
+      {peer.state === "removed" && (
+        <Notice tone="waiting">
+          <b>This laptop was removed from the fleet{circumstances(peer)}.</b> Keep writing: your edits are saved here.
+          It asks to return by itself, and will then tell you where each edit went.
+        </Notice>
+      )}
+      {(peer.state === "rejoining" || (peer.state === "member" && !isBack)) && (
+        <Notice tone="calm">
+          <b>Returning to the fleet.</b> Keep writing.{" "}
+          {peer.stranded > 0 && `${count(peer.stranded, "edit")} will be put in place once this laptop has caught up.`}
+        </Notice>
+      )}
+      {isBack && unread > 0 && route.value.path !== "/report" && (
+        <Notice tone="calm">
+          <b>You are back in the fleet.</b> <a href="#/report">See what became of your {count(unread, "edit")}</a>
+        </Notice>
+      )}
+    </aside>
+  );
+}
+
+function circumstances({ removal }: Status): string {
+  if (!removal) return "";
+  const reason = removal.reason ? ` (“${removal.reason}”)` : "";
+  return ` by ${removal.by ?? "the fleet’s policy"} on ${utc(removal.at)}${reason}`;
+}
+
+function Notice({ tone, children }: { tone: "calm" | "waiting" | "grave"; children: ComponentChildren }) {
+  return <p class={`notice ${tone}`}>{children}</p>;
+}

@@ -1,0 +1,16 @@
+import { defineConfig } from "vitest/config";
+
+// These limits only end a test that hangs. Speed is judged by the benchmark.
+const patient = { testTimeout: 600_000, hookTimeout: 600_000, expect: { poll: { timeout: 180_000, interval: 100 } } };
+
+export default defineConfig({
+  build: { rolldownOptions: { input: ["index.html", "demo.html"] }, chunkSizeWarningLimit: 600 },
+  test: {
+    projects: [
+      { test: { name: "unit", include: ["src/**/*.test.ts"], ...patient } },
+      { test: { name: "browser", include: ["tests/*.test.ts"], ...patient } },
+      { test: { name: "bench", include: ["tests/benchmark.ts"], ...patient } },
+      { test: { name: "screenshots", include: ["tests/screenshots.ts"], ...patient } },
+    ],
+  },
+});

@@ -4,6 +4,7 @@
 //! model, samples [`delay`] along [`paths`], and fills in a [`report`].
 
 pub mod chance;
+pub mod check;
 pub mod delay;
 pub mod heap;
 pub mod link;

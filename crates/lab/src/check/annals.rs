@@ -1,0 +1,105 @@
+//! What is recorded once for the whole fleet. Any thread may add to it, and the result is the same in any order.
+
+use driftline_protocol::change::Index;
+use driftline_protocol::time::Time;
+use driftline_text::{Edit, Id, Version};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const SHARDS: usize = 64;
+
+type Discards = FxHashMap<Arc<str>, BTreeMap<Index, Time>>;
+
+pub struct Annals {
+    /// The edit that wrote each document's first text.
+    pub(super) founding: BTreeMap<Arc<str>, Edit>,
+    chronicle: Mutex<Chronicle>,
+    /// For each document and checkpoint, when any peer first discarded its markers.
+    discards: Vec<Mutex<Discards>>,
+}
+
+#[derive(Default)]
+pub(super) struct Chronicle {
+    pub cuts: BTreeMap<Index, Arc<Version>>,
+    /// The members of each epoch, and when each was last admitted.
+    pub epochs: BTreeMap<u64, Vec<(usize, Index)>>,
+    /// For each checkpoint and epoch, the first peer to allow itself to discard, and when.
+    pub licences: BTreeMap<(Index, u64), (Time, usize)>,
+    pub revoked: BTreeSet<usize>,
+    disagreements: BTreeSet<String>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+impl Annals {
+    /// `documents` are the names and texts that the fleet was founded with, and `first_cut` has their ids, in order.
+    pub fn new(documents: &[(String, String)], first_cut: &Version) -> Annals {
+        let mut next = first_cut.spans().next().map(|span| span.start);
+        let mut founding = BTreeMap::new();
+        for (name, text) in documents {
+            let id: Id = next.expect("the first cut covers the first texts");
+            let edit = match text.as_str() {
+                "" => Edit::Delete { id, targets: Default::default() },
+                text => Edit::Insert { id, anchor: None, clock: 0, text: text.into() },
+            };
+            next = Some(edit.span().end());
+            founding.insert(name.as_str().into(), edit);
+        }
+        Annals { founding, chronicle: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+    }
+
+    /// A peer has read that these are the members of `epoch`, each with its newest admission.
+    pub fn epoch(&self, epoch: u64, mut members: Vec<(usize, Index)>) {
+        members.sort_unstable();
+        let chronicle = &mut *self.chronicle();
+        if *chronicle.epochs.entry(epoch).or_insert_with(|| members.clone()) != members {
+            chronicle.disagreements.insert(format!("peers have read different members for epoch {epoch}"));
+        }
+    }
+
+    /// A peer has read that this one is revoked.
+    pub fn revoked(&self, peer: usize) {
+        self.chronicle().revoked.insert(peer);
+    }
+
+    pub(super) fn cut(&self, checkpoint: Index, cut: &Version) {
+        let first = self.chronicle().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
+        if *first != *cut {
+            self.chronicle().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
+        }
+    }
+
+    pub(super) fn licence(&self, checkpoint: Index, epoch: u64, at: Time, peer: usize) {
+        let chronicle = &mut *self.chronicle();
+        let first = chronicle.licences.entry((checkpoint, epoch)).or_insert((at, peer));
+        *first = (at, peer).min(*first);
+    }
+
+    pub(super) fn discard(&self, doc: &str, checkpoint: Index, at: Time) {
+        let mut shard = self.shard(doc);
+        match shard.get_mut(doc) {
+            Some(firsts) => _ = firsts.entry(checkpoint).and_modify(|first| *first = at.min(*first)).or_insert(at),
+            None => _ = shard.insert(doc.into(), BTreeMap::from([(checkpoint, at)])),
+        }
+    }
+
+    pub(super) fn discards(&self, doc: &str) -> BTreeMap<Index, Time> {
+        self.shard(doc).get(doc).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn disagreements(&self) -> BTreeSet<String> {
+        self.chronicle().disagreements.clone()
+    }
+
+    pub(super) fn chronicle(&self) -> MutexGuard<'_, Chronicle> {
+        lock(&self.chronicle)
+    }
+
+    fn shard(&self, doc: &str) -> MutexGuard<'_, Discards> {
+        lock(&self.discards[FxBuildHasher.hash_one(doc) as usize % SHARDS])
+    }
+}

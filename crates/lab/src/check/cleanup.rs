@@ -1,0 +1,87 @@
+//! Promise 3: no marker goes before every member has acknowledged it. And how long markers take to go.
+
+use super::history::History;
+use super::{Annals, Evidence, seconds};
+use driftline_protocol::change::Index;
+use driftline_protocol::time::Time;
+use driftline_text::{Edit, Version};
+use std::sync::Arc;
+
+/// The founding checkpoint, which every founding member holds without saying so.
+const FIRST: Index = Index(1);
+
+pub struct Cleanup {
+    /// Each checkpoint that any peer allowed itself to discard, in order, with the first time that it or a later one was.
+    discardable: Vec<(Index, Time, Arc<Version>)>,
+    nothing: Version,
+}
+
+impl Cleanup {
+    pub fn new(annals: &Annals) -> Cleanup {
+        let chronicle = annals.chronicle();
+        let (mut discardable, mut first) = (Vec::<(Index, _, _)>::new(), Time::NEVER);
+        for (&(checkpoint, _), &(at, _)) in chronicle.licences.iter().rev() {
+            first = first.min(at);
+            discardable.pop_if(|(later, ..)| *later == checkpoint);
+            discardable.push((checkpoint, first, chronicle.cuts[&checkpoint].clone()));
+        }
+        discardable.reverse();
+        Cleanup { discardable, nothing: Version::default() }
+    }
+
+    /// The deletes whose markers some peer may have discarded by then.
+    pub fn discardable_at(&self, at: Time) -> &Version {
+        let allowed = &self.discardable[..self.discardable.partition_point(|(_, since, _)| *since <= at)];
+        allowed.last().map_or(&self.nothing, |(.., cut)| cut)
+    }
+
+    pub fn failures(&self, evidence: &Evidence) -> Vec<String> {
+        let chronicle = evidence.annals.chronicle();
+        let mut steps = chronicle.cuts.iter().zip(chronicle.cuts.iter().skip(1));
+        let shrinks = steps.find(|((_, earlier), (_, later))| !later.includes(earlier));
+        let shrinks =
+            shrinks.map(|(_, (later, _))| format!("the cut of checkpoint {} is behind an earlier one", later.0));
+
+        let mut licences = chronicle.licences.iter().filter(|((checkpoint, _), _)| *checkpoint > FIRST);
+        let early = licences.find_map(|(&(checkpoint, epoch), &(at, peer))| {
+            let has_acknowledged = |member: usize| {
+                let all = &evidence.records[member].acknowledged;
+                all.get(all.partition_point(|&(_, newest)| newest < checkpoint)).is_some_and(|&(then, _)| then <= at)
+            };
+            let lacking = match chronicle.epochs.get(&epoch) {
+                Some(members) => evidence.name(members.iter().find(|(member, _)| !has_acknowledged(*member))?.0),
+                None => "anyone knows who",
+            };
+            let (at, name, checkpoint) = (seconds(at), evidence.name(peer), checkpoint.0);
+            Some(format!(
+                "at {at}, {name} may discard checkpoint {checkpoint} in epoch {epoch}, before {lacking} has it"
+            ))
+        });
+        shrinks.into_iter().chain(early).collect()
+    }
+
+    /// The longest that a deletion in one document took to have its marker discarded, in seconds.
+    pub fn lag(&self, doc: &str, history: &History, held: &Version, evidence: &Evidence) -> Option<f64> {
+        let mut discards = Vec::from_iter(evidence.annals.discards(doc));
+        for at in (1..discards.len()).rev() {
+            discards[at - 1].1 = discards[at - 1].1.min(discards[at].1);
+        }
+        let is_clean =
+            evidence.looks().any(|(_, look)| look.documents.get(doc).is_some_and(|shown| shown.markers == 0));
+        let deletes = |edit: &Edit| matches!(edit, Edit::Delete { targets, .. } if !targets.is_empty());
+        let lags = history.originals.iter().filter_map(|original| {
+            (history.version(original, Index(u64::MAX)).iter().any(deletes) && held.covers(original.ids))
+                .then_some(())?;
+            let reached = (evidence.next_with_majority)(original.author?, original.entry.at())?;
+            let covering =
+                self.discardable.get(self.discardable.partition_point(|(.., cut)| !cut.covers(original.ids)));
+            let discarded = covering.and_then(|&(checkpoint, allowed, _)| {
+                let discard = discards.get(discards.partition_point(|&(earlier, _)| earlier < checkpoint));
+                // With no discard and no marker left, another delete of the same characters had cleared them.
+                discard.map(|&(_, at)| at).or(is_clean.then_some(allowed))
+            });
+            Some(discarded.unwrap_or(evidence.ends) - reached)
+        });
+        lags.max().map(|lag| lag.as_secs_f64())
+    }
+}

@@ -1,0 +1,164 @@
+//! Promises 2 and 4 for one document: every text that was seen is the right one, and each edit is accounted for once.
+
+use super::cleanup::Cleanup;
+use super::history::{History, Origin, Original};
+use super::replica::Replica;
+use super::survival::Fates;
+use super::{Ask, Digest, Evidence, Findings, LastLook, Shown, edit_id, seconds, show};
+use driftline_protocol::api::{Outcome, Report, State};
+use driftline_protocol::change::Index;
+use driftline_protocol::time::Time;
+use driftline_text::{Edit, Id, Version};
+use std::collections::BTreeMap;
+
+const MAX_FAILURES: usize = 3;
+
+pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -> Findings {
+    let mut findings = Findings::default();
+    let history = History::gather(doc, evidence, &mut findings.failures);
+    let mut held = Version::default();
+    evidence.looks().filter(|(_, look)| look.island.is_some()).for_each(|(_, look)| held.merge(&look.have));
+    let case = Case { doc, evidence, history: &history, held: &held };
+
+    case.check_texts(cleanup, &mut findings.failures);
+    findings.failures.extend(case.uninvited());
+    findings.failures.extend(case.check_reports(fates).err());
+    findings.failures.truncate(MAX_FAILURES);
+    for original in history.originals.iter().filter(|original| matches!(original.entry.origin, Origin::Saved { .. })) {
+        let troubled = |author: usize| fates.was_removed[author] || evidence.records[author].lost_a_disk;
+        let reanchored = history.was_reissued(original);
+        findings.reanchored += u64::from(reanchored);
+        findings.reanchored_in_good_standing += u64::from(reanchored && !original.author.is_some_and(troubled));
+        findings.refused += u64::from(fates.refused.covers(original.ids));
+        findings.destroyed += u64::from(fates.destroyed.covers(original.ids));
+    }
+    findings.cleanup_lag = cleanup.lag(doc, &history, &held, evidence);
+    findings
+}
+
+struct Case<'a> {
+    doc: &'a str,
+    evidence: &'a Evidence<'a>,
+    history: &'a History,
+    /// What any member holds at the end.
+    held: &'a Version,
+}
+
+impl Case<'_> {
+    /// Holds each audit, and each member's last text, against the replica.
+    fn check_texts(&self, cleanup: &Cleanup, failures: &mut Vec<String>) {
+        let Case { doc, evidence, history, .. } = *self;
+        let mut seen: Vec<(Time, usize, &Version, Index, Option<&Shown>)> = Vec::new();
+        for (peer, record) in evidence.records.iter().enumerate() {
+            let audits = record.audits.iter().filter(|audit| *audit.doc == *doc);
+            seen.extend(audits.map(|audit| (audit.at, peer, &audit.holds, audit.read, Some(&audit.shown))));
+        }
+        seen.sort_by_key(|&(at, ..)| at);
+        let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
+        for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look)) {
+            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc)));
+        }
+
+        let (mut case, mut due) = (None, Err(String::new()));
+        for (at, peer, holds, read, shown) in seen {
+            // Peers that agree share one replica.
+            let discardable = cleanup.discardable_at(at);
+            let this = Some((holds, history.newest_claim(read), discardable));
+            if case != this {
+                let replica = Replica::new(history, holds, read, discardable);
+                (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
+            }
+            let what = match (&due, shown) {
+                (Err(impossible), _) => impossible.clone(),
+                (Ok(_), None) if history.originals.iter().any(|o| holds.covers(o.ids)) => "lacks the document".into(),
+                (Ok((text, _)), Some(shown)) if shown.text != *text => format!("shows {} for {text}", shown.text),
+                (Ok((_, markers)), Some(shown)) if shown.markers < *markers => {
+                    format!("has {} markers, where {markers} are not acknowledged by all", shown.markers)
+                }
+                _ => continue,
+            };
+            failures.push(format!("at {}, in {doc}, {} {what}", seconds(at), evidence.name(peer)));
+        }
+    }
+
+    /// A change that took effect with no "saved" must be one whose client never heard anything.
+    fn uninvited(&self) -> Option<String> {
+        let mut waiting: BTreeMap<usize, Vec<&Ask>> = BTreeMap::new();
+        let unanswered = self.history.originals.iter().filter(|original| original.entry.origin == Origin::Unanswered);
+        for Original { author, ids, entry } in unanswered.filter(|original| self.held.touches(original.ids)) {
+            let (author, record) = ((*author)?, &self.evidence.records[(*author)?]);
+            let asks = waiting
+                .entry(author)
+                .or_insert_with(|| record.asked.values().filter(|ask| *ask.doc == *self.doc).collect());
+            let does_nothing =
+                entry.edits.iter().all(|edit| matches!(edit, Edit::Delete { targets, .. } if targets.is_empty()));
+            // An edit with a base fits more changes than one without, so it is used last.
+            match (0..asks.len())
+                .filter(|&ask| asks[ask].is_met_by(&entry.edits))
+                .min_by_key(|&ask| (asks[ask].has_base, asks[ask].deleted))
+            {
+                _ if does_nothing => {}
+                Some(ask) => _ = asks.swap_remove(ask),
+                None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
+            }
+        }
+        None
+    }
+
+    /// Each report must be true and the only one for its edit, and each edit that the fleet lacked must have one.
+    fn check_reports(&self, fates: &Fates) -> Result<(), String> {
+        let Case { doc, evidence, history, held } = *self;
+        let mut reported: BTreeMap<Id, &Report> = BTreeMap::new();
+        for (peer, look) in evidence.looks() {
+            for report in look.reports.iter().filter(|report| report.doc == doc) {
+                let original = history.find(report.ids.start).filter(|original| original.author == Some(peer));
+                let fault = match original {
+                    _ if reported.insert(report.ids.start, report).is_some() => Some("twice"),
+                    Some(original) => self.fault_of(report, original, look),
+                    None => Some("though it made no such edit"),
+                };
+                if let Some(fault) = fault {
+                    return Err(format!("{} reports {report:?} {fault}", evidence.name(peer)));
+                }
+            }
+        }
+        for original @ &Original { author, ids, ref entry } in &history.originals {
+            let (Some(author), Origin::Saved { number, while_removed }) = (author, entry.origin) else { continue };
+            let Some(look) = &evidence.looks[author] else { continue };
+            let is_back = look.island.is_some() && evidence.all_in_contact;
+            let was_lacked = is_back && (while_removed || history.was_reissued(original)) && held.covers(ids);
+            let was_dropped = look.state == State::Revoked && evidence.all_in_contact && !held.covers(ids);
+            let remembers = || evidence.records[author].remembered.covers(ids) && !fates.destroyed.covers(ids);
+            if (was_lacked || was_dropped) && remembers() && !reported.contains_key(&ids.start) {
+                return Err(format!(
+                    "{} has no report for its edit {number}, {} in {doc}",
+                    evidence.name(author),
+                    show(ids)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn fault_of(&self, report: &Report, original: &Original, look: &LastLook) -> Option<&'static str> {
+        let text = |edit: &Edit| if let Edit::Insert { text, .. } = edit { text.to_string() } else { String::new() };
+        let record = &self.evidence.records[original.author?];
+        let is_named = match original.entry.origin {
+            Origin::Saved { number, .. } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
+            _ => true,
+        };
+        let as_made = &original.entry.edits[..];
+        let changed = matches!(report.outcome, Outcome::Moved | Outcome::AlreadyGone);
+        if report.ids != original.ids || !is_named {
+            Some("under the wrong id")
+        } else if report.text != as_made.iter().map(text).collect::<String>() {
+            Some("with the wrong text")
+        } else if changed && !self.history.was_reissued(original) {
+            Some("though it was never issued again")
+        } else if report.outcome != Outcome::Refused && look.island.is_some() && !self.held.covers(original.ids) {
+            Some("though no member holds it")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The checker. It shares types with the protocol and the text engine, and no logic.
+//!
+//! While a fleet runs, its driver keeps a [`Record`] of what each peer was asked and what it said, and those share the
+//! [`Annals`] of what concerns the whole fleet. At the end [`judge`] holds all of that, and a [`LastLook`] at each
+//! peer, against the promises. Nothing that it finds depends on the order in which different peers were recorded.
+
+mod annals;
+mod cleanup;
+mod document;
+mod history;
+mod look;
+mod mirror;
+mod record;
+mod replica;
+mod survival;
+
+pub use annals::Annals;
+pub use look::{Audit, Digest, LastLook, Shown};
+pub use mirror::{Mirror, apply};
+pub use record::{Ask, Backup, Record, edit_id};
+
+use crate::report::Report;
+use driftline_protocol::time::Time;
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// All that there is to judge. Peers are known by their place in `records` and `looks`.
+pub struct Evidence<'a> {
+    pub annals: &'a Annals,
+    pub records: &'a [Record],
+    /// None for a peer that holds nothing, or whose disk cannot be looked at.
+    pub looks: &'a [Option<LastLook>],
+    pub ends: Time,
+    /// Whether all members have paths to each other at the end.
+    pub all_in_contact: bool,
+    /// The first moment, from a given one on, when a peer has paths to the majority.
+    pub next_with_majority: &'a (dyn Fn(usize, Time) -> Option<Time> + Sync),
+}
+
+impl Evidence<'_> {
+    fn name(&self, peer: usize) -> &str {
+        &self.records[peer].name
+    }
+
+    fn looks(&self) -> impl Iterator<Item = (usize, &LastLook)> {
+        self.looks.iter().enumerate().filter_map(|(peer, look)| Some((peer, look.as_ref()?)))
+    }
+}
+
+/// What was found in one part of the evidence.
+#[derive(Default)]
+struct Findings {
+    failures: Vec<String>,
+    reanchored: u64,
+    reanchored_in_good_standing: u64,
+    refused: u64,
+    destroyed: u64,
+    cleanup_lag: Option<f64>,
+}
+
+/// Fails `report` for each broken promise, and fills in its counts of edits and its `cleanup_lag`.
+///
+/// Returns the ids that are refused or destroyed, which make no pairs.
+pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Version {
+    let records = evidence.records;
+    let fates = survival::Fates::new(evidence);
+    let cleanup = cleanup::Cleanup::new(evidence.annals);
+    let mut failures: Vec<String> = records.iter().flat_map(|record| record.failures.iter().cloned()).collect();
+    failures.extend(evidence.annals.disagreements());
+    failures.extend(fates.failures(evidence));
+    failures.extend(cleanup.failures(evidence));
+
+    let mut names: BTreeSet<&Arc<str>> = evidence.annals.founding.keys().collect();
+    names.extend(records.iter().flat_map(Record::documents));
+    names.extend(evidence.looks().flat_map(|(_, look)| look.documents.keys()));
+    let judge_one = |name: &&Arc<str>| document::judge(name, evidence, &fates, &cleanup);
+    let names = Vec::from_iter(names);
+    let saved = records.iter().map(|record| record.saved_count).sum();
+    // Small fleets are judged by the thousand, each on a thread of its own.
+    let parts: Vec<Findings> = match saved {
+        0..10_000 => names.iter().map(judge_one).collect(),
+        _ => names.par_iter().with_max_len(1).map(judge_one).collect(),
+    };
+
+    let figures = &mut report.figures;
+    let sum = |count: fn(&Findings) -> u64| parts.iter().map(count).sum();
+    figures.saved = saved;
+    figures.rejected = records.iter().map(Record::never_saved).sum();
+    figures.reanchored = sum(|part| part.reanchored);
+    figures.reanchored_in_good_standing = Some(sum(|part| part.reanchored_in_good_standing));
+    figures.refused = sum(|part| part.refused);
+    figures.destroyed = sum(|part| part.destroyed);
+    figures.cleanup_lag = parts.iter().filter_map(|part| part.cleanup_lag).reduce(f64::max);
+    failures.into_iter().chain(parts.into_iter().flat_map(|part| part.failures)).for_each(|why| report.fail(why));
+    fates.excused()
+}
+
+fn seconds(at: Time) -> String {
+    format!("{:.3} s", at.micros as f64 / 1e6)
+}
+
+fn show(ids: driftline_text::Span) -> String {
+    format!("{:016x}:{:?}", ids.start.stream.0, ids.counters())
+}

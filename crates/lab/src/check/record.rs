@@ -1,0 +1,247 @@
+//! What one peer was asked and what it said, over all its starts.
+
+use super::history::{Entry, Origin};
+use super::{Annals, Audit, seconds, show};
+use driftline_protocol::api::{Rejection, Witness};
+use driftline_protocol::change::{Change, Index};
+use driftline_protocol::time::Time;
+use driftline_text::{Edit, Id, Span, Version};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const MAX_FAILURES: usize = 5;
+
+/// What a client's edit is meant to do, wherever in the text that is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ask {
+    pub doc: Arc<str>,
+    /// All that its patches insert, in order.
+    pub inserted: String,
+    pub deleted: usize,
+    /// Whether its positions refer to an older text, of which others may have deleted some already.
+    pub has_base: bool,
+}
+
+impl Ask {
+    pub(super) fn is_met_by(&self, edits: &[Edit]) -> bool {
+        let (mut rest, mut deleted) = (Some(self.inserted.as_str()), 0);
+        for edit in edits {
+            match edit {
+                Edit::Insert { text, .. } => rest = rest.and_then(|rest| rest.strip_prefix(text.as_str())),
+                Edit::Delete { targets, .. } => deleted += targets.iter().map(|span| span.len as usize).sum::<usize>(),
+            }
+        }
+        rest == Some("") && (deleted == self.deleted || self.has_base && deleted < self.deleted)
+    }
+}
+
+/// The id under which a client sends the edit that [`Record::ask`] gave this number.
+pub fn edit_id(number: u64) -> String {
+    format!("edit-{number}")
+}
+
+/// What a disk answered for when it was copied.
+#[derive(Clone, Default)]
+pub struct Backup {
+    entrusted: Version,
+    remembered: Version,
+}
+
+pub struct Record {
+    peer: usize,
+    pub(super) name: String,
+    pub(super) failures: Vec<String>,
+    /// For each document, encoded [`Entry`]s.
+    pub(super) histories: FxHashMap<Arc<str>, Vec<u8>>,
+    /// Edits without an answer, by number. They may have taken effect.
+    pub(super) asked: BTreeMap<u64, Ask>,
+    /// Changes that were issued, and for which no client has heard "saved".
+    pub(super) unclaimed: BTreeMap<Id, (Arc<str>, Time, Change)>,
+    next_number: u64,
+    pub(super) saved_count: u64,
+    rejected_count: u64,
+    /// All the ids that it has called saved.
+    pub(super) saved: Version,
+    /// The ids that its present disk is known to have had at some time, so that it answers for them.
+    pub(super) entrusted: Version,
+    /// Those of them that it saved itself on that disk, so that it knows what its clients called them.
+    pub(super) remembered: Version,
+    pub(super) lost_a_disk: bool,
+    /// Removals that it was asked for and confirmed, and the names in all that it was asked for.
+    pub(super) removals_agreed: Vec<String>,
+    pub(super) removals_asked: Vec<String>,
+    /// Both rise.
+    pub(super) acknowledged: Vec<(Time, Index)>,
+    may_discard: Index,
+    pub(super) audits: Vec<Audit>,
+    /// Whether it says that it is removed.
+    pub is_removed: bool,
+}
+
+impl Record {
+    pub fn new(peer: usize, name: &str) -> Record {
+        Record {
+            peer,
+            name: name.to_owned(),
+            failures: Vec::new(),
+            histories: FxHashMap::default(),
+            asked: BTreeMap::new(),
+            unclaimed: BTreeMap::new(),
+            next_number: 0,
+            saved_count: 0,
+            rejected_count: 0,
+            saved: Version::default(),
+            entrusted: Version::default(),
+            remembered: Version::default(),
+            lost_a_disk: false,
+            removals_agreed: Vec::new(),
+            removals_asked: Vec::new(),
+            acknowledged: Vec::new(),
+            may_discard: Index(0),
+            audits: Vec::new(),
+            is_removed: false,
+        }
+    }
+
+    pub fn fail(&mut self, at: Time, what: impl std::fmt::Display) {
+        if self.failures.len() < MAX_FAILURES {
+            self.failures.push(format!("at {}, {} {what}", seconds(at), self.name));
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    /// A client is about to send a new edit. Returns its number. A retry keeps the number, and is not asked again.
+    pub fn ask(&mut self, ask: Ask) -> u64 {
+        self.next_number += 1;
+        self.asked.insert(self.next_number, ask);
+        self.next_number
+    }
+
+    /// The first "saved" for that edit. Its [`Witness::Issued`] must have been recorded.
+    pub fn saved(&mut self, at: Time, number: u64, ids: Span) {
+        let (Some(ask), Some((doc, _, change))) = (self.asked.remove(&number), self.unclaimed.remove(&ids.start))
+        else {
+            return self.fail(at, format!("called edit {number} saved as {}, which it had not just issued", show(ids)));
+        };
+        if doc != ask.doc || change.span() != ids || !ask.is_met_by(&change.edits) {
+            self.fail(at, format!("was asked for {ask:?}, and saved {change:?} in {doc}"));
+        }
+        self.saved_count += 1;
+        self.saved.insert(ids);
+        self.entrusted.insert(ids);
+        self.remembered.insert(ids);
+        let origin = Origin::Saved { number, while_removed: self.is_removed };
+        self.write(&ask.doc, at, origin, &change);
+    }
+
+    /// A valid edit was turned down.
+    pub fn rejected(&mut self, at: Time, number: u64, why: &Rejection) {
+        use Rejection::*;
+        let ask = self.asked.remove(&number);
+        self.rejected_count += 1;
+        let too_old = *why == BaseTooOld && ask.as_ref().is_some_and(|ask| ask.has_base);
+        if !too_old && !matches!(why, Joining | NoSuchDocument | Revoked | Damaged) {
+            self.fail(at, format!("rejected the valid edit {ask:?}: {why}"));
+        }
+    }
+
+    /// Edits that a client would have made, had the peer held their document.
+    pub fn turned_away(&mut self, edits: usize) {
+        self.rejected_count += edits as u64;
+    }
+
+    pub fn witness(&mut self, annals: &Annals, at: Time, witness: &Witness) {
+        match witness {
+            Witness::Issued { doc, change, .. } => {
+                let ids = change.span();
+                let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, change.clone()));
+                if twin.is_some() || self.saved.touches(ids) {
+                    self.fail(at, format!("used the ids {} twice", show(ids)));
+                }
+            }
+            Witness::Reissued { doc, change, claim } => self.write(doc, at, Origin::Reissued { claim: *claim }, change),
+            Witness::Acknowledged { checkpoint, cut } => {
+                annals.cut(*checkpoint, cut);
+                if self.acknowledged.last().is_none_or(|(_, newest)| newest < checkpoint) {
+                    self.acknowledged.push((at, *checkpoint));
+                }
+            }
+            Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
+                annals.cut(*checkpoint, cut);
+                annals.licence(*checkpoint, *epoch, at, self.peer);
+                self.may_discard = *checkpoint;
+            }
+            Witness::Discarded { doc, checkpoint } => {
+                annals.discard(doc, *checkpoint, at);
+                if *checkpoint > self.may_discard {
+                    self.fail(
+                        at,
+                        format!("discarded the markers of checkpoint {} in {doc} without leave", checkpoint.0),
+                    );
+                }
+            }
+            Witness::MayDiscard { .. } | Witness::Withdrawn { .. } | Witness::Grew { .. } => {}
+        }
+    }
+
+    /// It has these ids on disk, or had them before it withdrew them. From now on it may not lose them.
+    pub fn entrust(&mut self, ids: &Version) {
+        self.entrusted.merge(ids);
+    }
+
+    /// What to pass to [`Record::lose_disk`] if a backup made now is ever restored.
+    pub fn backup(&self) -> Backup {
+        Backup { entrusted: self.entrusted.clone(), remembered: self.remembered.clone() }
+    }
+
+    /// Its disk has been swapped for that backup. The default is an empty disk.
+    pub fn lose_disk(&mut self, Backup { entrusted, remembered }: Backup) {
+        (self.entrusted, self.remembered, self.lost_a_disk) = (entrusted, remembered, true);
+    }
+
+    pub fn audit(&mut self, audit: Audit) {
+        self.audits.push(audit);
+    }
+
+    /// An operator here asks that the peer of this name be removed or revoked.
+    pub fn removal_asked(&mut self, name: &str) {
+        self.removals_asked.push(name.to_owned());
+    }
+
+    pub fn removal_agreed(&mut self, name: &str) {
+        self.removals_agreed.push(name.to_owned());
+    }
+
+    /// The newest checkpoint that it has ever acknowledged.
+    pub fn newest_acknowledged(&self) -> Index {
+        self.acknowledged.last().map_or(Index(0), |&(_, checkpoint)| checkpoint)
+    }
+
+    /// The document and the ids of each edit that it has called saved, in no order.
+    pub fn saved_edits(&self) -> impl Iterator<Item = (&Arc<str>, Span)> {
+        self.histories.iter().flat_map(|(doc, bytes)| {
+            let saved = Entry::read_all(bytes).filter(|entry| matches!(entry.origin, Origin::Saved { .. }));
+            saved.map(move |entry| (doc, entry.span()))
+        })
+    }
+
+    pub(super) fn documents(&self) -> impl Iterator<Item = &Arc<str>> {
+        let unclaimed = self.unclaimed.values().map(|(doc, ..)| doc);
+        self.histories.keys().chain(unclaimed).chain(self.audits.iter().map(|audit| &audit.doc))
+    }
+
+    pub(super) fn never_saved(&self) -> u64 {
+        self.rejected_count + self.asked.len() as u64
+    }
+
+    fn write(&mut self, doc: &Arc<str>, at: Time, origin: Origin, change: &Change) {
+        if !self.histories.contains_key(doc) {
+            self.histories.insert(Arc::from(&**doc), Vec::new());
+        }
+        Entry::write(self.histories.get_mut(doc).expect("made above"), at, origin, &change.edits);
+    }
+}

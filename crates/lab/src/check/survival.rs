@@ -1,0 +1,98 @@
+//! Promises 1, 3 and 4 for the fleet as a whole: nothing saved is lost, and no removal is silent.
+
+use super::{Evidence, show};
+use driftline_protocol::api::{Outcome, State};
+use driftline_text::Version;
+use std::collections::BTreeMap;
+
+/// What became of the saved edits.
+pub struct Fates {
+    saved: Version,
+    /// Saved, but every disk that had them was lost.
+    pub destroyed: Version,
+    pub refused: Version,
+    /// Of authors who have been revoked. These alone may die.
+    outlawed: Version,
+    /// For each peer, whether any roster shows that it was ever removed.
+    pub was_removed: Vec<bool>,
+}
+
+impl Fates {
+    pub fn new(evidence: &Evidence) -> Fates {
+        let [mut saved, mut on_some_disk, mut refused, mut outlawed] = Default::default();
+        for record in evidence.records {
+            Version::merge(&mut saved, &record.saved);
+            Version::merge(&mut on_some_disk, &record.entrusted);
+        }
+        let mut removed: Vec<&String> = Vec::new();
+        for (_, look) in evidence.looks() {
+            on_some_disk.merge(&look.have);
+            let refusals = look.reports.iter().filter(|report| report.outcome == Outcome::Refused);
+            Version::extend(&mut refused, refusals.map(|report| report.ids));
+            removed.extend(&look.removals);
+        }
+        for peer in evidence.annals.chronicle().revoked.iter() {
+            Version::merge(&mut outlawed, &evidence.records[*peer].saved);
+        }
+        removed.sort_unstable();
+        let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
+        Fates { destroyed: saved.without(&on_some_disk), saved, refused, outlawed, was_removed }
+    }
+
+    pub fn excused(mut self) -> Version {
+        self.destroyed.merge(&self.refused);
+        self.destroyed
+    }
+
+    pub fn failures(&self, evidence: &Evidence) -> Vec<String> {
+        let mut failures = Vec::new();
+        let mut due: BTreeMap<u32, Version> = BTreeMap::new();
+        for (peer, look) in evidence.looks() {
+            let Some(island) = look.island else { continue };
+            let due = due.entry(island).or_default();
+            due.merge(&evidence.records[peer].entrusted.intersection(&self.saved).without(&self.outlawed));
+            due.merge(&look.have);
+        }
+        for (peer, look) in evidence.looks() {
+            let (name, record) = (evidence.name(peer), &evidence.records[peer]);
+            let own = record.remembered.without(&self.refused);
+            if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {
+                let author = evidence.records.iter().find(|record| record.saved.touches(ids));
+                let author = author.map_or("a peer that never called it saved", |record| &record.name);
+                failures.push(format!("lost: at the end {name} lacks {}, by {author}", show(ids)));
+            }
+            if let Some(ids) = look.island.and_then(|_| self.refused.intersection(&look.have).spans().next()) {
+                failures.push(format!("{name} holds {}, which was refused back to its author", show(ids)));
+            }
+            if look.island.is_some() && evidence.all_in_contact {
+                failures.extend(unsettled(evidence, peer, look));
+            }
+        }
+        if let Some(ids) = self.refused.intersection(&self.saved).without(&self.outlawed).spans().next() {
+            failures.push(format!("{} was refused, though its author was never revoked", show(ids)));
+        }
+        for peer in (0..self.was_removed.len()).filter(|&peer| self.was_removed[peer]) {
+            let name = &evidence.records[peer].name;
+            if !evidence.records.iter().any(|record| record.removals_asked.contains(name)) {
+                failures.push(format!("{name} was removed, and nobody had asked for that"));
+            }
+        }
+        failures
+    }
+}
+
+/// What is amiss with a member at the end, when all are in contact.
+fn unsettled(evidence: &Evidence, peer: usize, look: &super::LastLook) -> Option<String> {
+    let mut agreed = evidence.records.iter().flat_map(|record| &record.removals_agreed);
+    let what = if look.state != State::Member {
+        format!("is still {:?}", look.state)
+    } else if look.stranded > 0 {
+        format!("still has {} stranded edits", look.stranded)
+    } else if let Some(removed) = agreed.find(|name| !look.removals.contains(name)) {
+        format!("does not announce the removal of {removed}")
+    } else {
+        let markers = look.markers.max(look.documents.values().map(|shown| shown.markers).sum());
+        (markers > 0).then(|| format!("still has {markers} markers"))?
+    };
+    Some(format!("at the end, with all in contact, {} {what}", evidence.name(peer)))
+}

@@ -7,5 +7,7 @@ pub mod codec;
 pub mod config;
 pub mod counts;
 pub mod identity;
+#[expect(dead_code, unused_imports, reason = "the council, which proposes and applies entries, follows")]
+pub mod ledger;
 pub mod store;
 pub mod time;

@@ -1,0 +1,95 @@
+//! Epochs: every change to who is a member, with who asked for it, why and when.
+
+use super::{Ledger, Member, Standing};
+use crate::change::Index;
+use crate::identity::{PeerId, Profile};
+use crate::store::encode;
+use crate::time::Wall;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Event {
+    Founded,
+    Joined,
+    Returned,
+    Removed,
+    Revoked,
+    /// An operator gave up on the council, and began a new one. Nobody's standing changed.
+    Restored,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: u64,
+    pub index: Index,
+    pub wall: Wall,
+    pub event: Event,
+    pub peers: Vec<PeerId>,
+    /// The operator behind it. None for the founding, a return, and a removal by policy.
+    pub by: Option<PeerId>,
+    pub reason: String,
+    /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
+    pub(super) follows: Index,
+    /// A hash of this epoch and all before it.
+    pub(super) seal: u64,
+}
+
+impl Ledger {
+    /// Gives a peer its number. The epoch that follows admits it.
+    pub(super) fn enrol(&mut self, profile: Profile, operator: bool) -> PeerId {
+        let id = PeerId(u16::try_from(self.roster.len()).expect("joining checks for room"));
+        let (standing, index, since) = (Standing::Member, self.index(), self.age());
+        self.roster.put(Member { id, profile, operator, standing, admitted: index, epoch: 0, since, changed: index });
+        id
+    }
+
+    pub(super) fn begin_epoch(
+        &mut self,
+        event: Event,
+        peers: Vec<PeerId>,
+        by: Option<PeerId>,
+        reason: String,
+        follows: Index,
+    ) {
+        let (number, index, age) = (self.epoch() + 1, self.index(), self.age());
+        let standing = match event {
+            Event::Founded | Event::Joined | Event::Returned => Some(Standing::Member),
+            Event::Removed => Some(Standing::Removed),
+            Event::Revoked => Some(Standing::Revoked),
+            Event::Restored => None,
+        };
+        if let Some(standing) = standing {
+            for &id in &peers {
+                let peer = self.roster.change(id, index);
+                (peer.standing, peer.epoch, peer.since) = (standing, number, age);
+                if peer.is_member() {
+                    peer.admitted = index;
+                }
+            }
+        }
+        let seal = self.history.last().map_or(self.fleet, |last| last.seal);
+        let mut epoch = Epoch { number, index, wall: self.wall(), event, peers, by, reason, follows, seal };
+        let keys: Vec<_> = epoch.peers.iter().filter_map(|&id| Some(self.roster.get(id)?.profile.key)).collect();
+        epoch.seal = u64::from_le_bytes(digest(&encode(&(&epoch, keys))));
+        self.remember_epoch(epoch);
+    }
+
+    pub(super) fn remember_epoch(&mut self, epoch: Epoch) {
+        if epoch.event == Event::Restored {
+            self.restored = epoch.index;
+        }
+        self.history.push(epoch);
+    }
+
+    /// The epoch that gave `peer` its present standing.
+    pub fn epoch_of(&self, peer: PeerId) -> Option<&Epoch> {
+        self.history.get(usize::try_from(self.roster.get(peer)?.epoch.checked_sub(1)?).ok()?)
+    }
+}
+
+pub(super) fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let mut digest = [0; N];
+    blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
+    digest
+}

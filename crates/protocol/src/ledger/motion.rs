@@ -1,0 +1,292 @@
+//! What peers ask of the council, and who may ask for what.
+//!
+//! A motion is judged when it is applied, against the ledger as it then stands. So it does not matter what its sender
+//! or the leader believed: an operator who has just been removed is refused.
+
+use super::history::digest;
+use super::{Claim, Event, Ledger, Member, Policy, Standing};
+use crate::change::Index;
+use crate::identity::{Invitation, PeerId, Profile};
+use crate::time::Wall;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const MAX_NAME_BYTES: usize = 255;
+const MAX_REASON_BYTES: usize = 1024;
+const MAX_PINNED_VOTERS: usize = 7;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    /// Operators only. The ticket admits `uses` peers, until `expires` has passed by the leader's wall clock.
+    Invite {
+        invitation: Invitation,
+        uses: u32,
+        expires: Duration,
+        operator: bool,
+    },
+    /// Any member may pass this on for a stranger.
+    Join {
+        profile: Profile,
+        invitation: Invitation,
+    },
+    /// Any member may pass this on for a removed peer.
+    Return,
+    SetProfile(Profile),
+    /// Operators only.
+    Remove {
+        peers: Vec<PeerId>,
+        reason: String,
+    },
+    /// Operators only. A revoked key never returns.
+    Revoke {
+        peers: Vec<PeerId>,
+        reason: String,
+    },
+    /// Operators only. An empty list leaves the choice to the leader again.
+    SetVoters(Vec<PeerId>),
+    /// Operators only.
+    SetPolicy(Policy),
+    Claim(Claim),
+    /// Operators only: gives up on a council whose majority is lost for good, and begins a new one on this peer. A
+    /// council that still works refuses it.
+    Restore {
+        reason: String,
+    },
+}
+
+/// Why a motion changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error("this peer is not a member of the fleet")]
+    NotMember,
+    #[error("only an operator can do that")]
+    NotOperator,
+    #[error("the ticket is unknown, expired or used up; ask an operator for a new one")]
+    BadTicket,
+    #[error("another peer has that name")]
+    NameTaken,
+    #[error("there is no such member")]
+    NoSuchPeer,
+    #[error("that peer's key is revoked")]
+    Revoked,
+    #[error("a name, a reason or a number in the request is out of bounds")]
+    Invalid,
+    #[error("that would leave the fleet without a member")]
+    LastMember,
+    #[error("that would leave the fleet without an operator")]
+    LastOperator,
+    #[error("the claim reaches into the newest cut")]
+    InCut,
+    #[error("the claim carries edits of a revoked peer")]
+    RevokedAuthor,
+    #[error("another peer has claimed those edits, and has {wait:?} left to issue them")]
+    LockedOut { wait: Duration },
+    #[error("the council still works, so there is nothing to restore")]
+    CouncilAlive,
+    #[error("this peer does not hold the newest checkpoint; let it catch up, or restore from one that does")]
+    Behind,
+}
+
+/// One peer's undecided motions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Petition {
+    pub from: PeerId,
+    /// How far its sender had read. One that had not read its last decision may be a repeat, and is ignored.
+    pub read: Index,
+    /// Each with a random token to know it by, and the peer on whose behalf it is made.
+    pub motions: Vec<(u32, PeerId, Motion)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Decision {
+    pub index: Index,
+    results: Vec<(u32, Result<(), Denial>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ticket {
+    /// Every peer holds the ledger, so it must not hold the ticket itself.
+    hash: [u8; 16],
+    by: PeerId,
+    uses: u32,
+    expires: Wall,
+    operator: bool,
+}
+
+impl Ledger {
+    /// What became of one of `peer`'s motions, if its last decision says.
+    pub(crate) fn decision(&self, peer: PeerId, token: u32) -> Option<Result<(), Denial>> {
+        let results = &self.decisions.value.get(&peer)?.results;
+        results.iter().find(|result| result.0 == token).map(|result| result.1)
+    }
+
+    pub(crate) fn would_hear(&self, petition: &Petition) -> bool {
+        let decided = self.decisions.value.get(&petition.from).map_or(Index(0), |decision| decision.index);
+        let sender = self.roster.get(petition.from).filter(|sender| sender.is_member());
+        sender.is_some_and(|sender| petition.read >= decided.max(sender.admitted))
+    }
+
+    /// The voters that must give up their seats before a petition can be decided. Removed peers are cut off from the
+    /// rest, so removing voters outright could cost the council its majority.
+    pub(crate) fn unseats<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
+        petition.motions.iter().flat_map(|(_, on_behalf_of, motion)| {
+            let peers = match motion {
+                Motion::Remove { peers, .. } | Motion::Revoke { peers, .. }
+                    if self.check(petition.from, *on_behalf_of, motion).is_ok() =>
+                {
+                    &peers[..]
+                }
+                _ => &[],
+            };
+            peers.iter().copied().filter(|peer| self.voters().contains(peer))
+        })
+    }
+
+    /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.
+    pub(super) fn decide(&mut self, petition: Petition, follows: Index) {
+        if !self.would_hear(&petition) {
+            return;
+        }
+        let (index, mut results) = (self.index(), Vec::new());
+        for (token, on_behalf_of, motion) in petition.motions {
+            let checked = self.check(petition.from, on_behalf_of, &motion);
+            let must_wait = match &motion {
+                Motion::Remove { peers, .. } | Motion::Revoke { peers, .. } => {
+                    peers.iter().any(|peer| self.voters().contains(peer))
+                }
+                Motion::Claim(_) => self.newest_claim() == index,
+                _ => false,
+            };
+            if checked.is_ok() && must_wait {
+                break;
+            }
+            results.push((token, checked.and_then(|()| self.enact(petition.from, on_behalf_of, motion, follows))));
+        }
+        self.decisions.change(index).insert(petition.from, Decision { index, results });
+    }
+
+    /// Whether `from` may ask for this.
+    pub(crate) fn check(&self, from: PeerId, on_behalf_of: PeerId, motion: &Motion) -> Result<(), Denial> {
+        let sender = self.roster.get(from).filter(|sender| sender.is_member()).ok_or(Denial::NotMember)?;
+        let operator = require(sender.operator && on_behalf_of == from, Denial::NotOperator);
+        match motion {
+            Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
+            Motion::Join { profile, invitation } => match self.roster.by_key(&profile.key) {
+                Some(known) => require(known.standing != Standing::Revoked, Denial::Revoked),
+                None => {
+                    self.ticket(invitation).ok_or(Denial::BadTicket)?;
+                    require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
+                    self.check_profile(profile)
+                }
+            },
+            Motion::Return => {
+                let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
+                require(peer.standing != Standing::Revoked, Denial::Revoked)
+            }
+            Motion::SetProfile(profile) => {
+                require(profile.key == sender.profile.key, Denial::Invalid).and(self.check_profile(profile))
+            }
+            Motion::Remove { peers, reason } => operator.and(self.check_removal(peers, reason)),
+            Motion::Revoke { peers, reason } => {
+                operator.and(self.check_removal(peers, reason))?;
+                let stays = |peer: &Member| peer.standing != Standing::Revoked && !peers.contains(&peer.id);
+                require(self.roster.iter().any(|peer| peer.operator && stays(peer)), Denial::LastOperator)
+            }
+            Motion::SetVoters(voters) => {
+                operator.and(require(voters.len() <= MAX_PINNED_VOTERS, Denial::Invalid))?;
+                require(voters.iter().all(|&voter| self.roster.is_member(voter)), Denial::NoSuchPeer)
+            }
+            Motion::SetPolicy(policy) => operator.and(require(policy.is_valid(), Denial::Invalid)),
+            Motion::Claim(claim) => require(claim.by == from, Denial::Invalid),
+            Motion::Restore { reason } => operator.and(require(reason.len() <= MAX_REASON_BYTES, Denial::Invalid)),
+        }
+    }
+
+    fn check_profile(&self, profile: &Profile) -> Result<(), Denial> {
+        let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address);
+        let mut texts = texts.map(|text| (text.len(), text.chars().any(char::is_control)));
+        require(texts.all(|(len, control)| (1..=MAX_NAME_BYTES).contains(&len) && !control), Denial::Invalid)?;
+        let bearer = self.roster.by_name(&profile.name).filter(|bearer| bearer.standing != Standing::Revoked);
+        require(bearer.is_none_or(|bearer| bearer.profile.key == profile.key), Denial::NameTaken)
+    }
+
+    fn check_removal(&self, peers: &[PeerId], reason: &str) -> Result<(), Denial> {
+        require(reason.len() <= MAX_REASON_BYTES && peers.len() <= self.roster.len(), Denial::Invalid)?;
+        require(peers.iter().all(|&peer| self.roster.get(peer).is_some()), Denial::NoSuchPeer)?;
+        require(self.roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)
+    }
+
+    /// A ticket is only as good as the operator who issued it.
+    fn ticket(&self, invitation: &Invitation) -> Option<usize> {
+        let hash = digest(&invitation.0);
+        let honoured = |by| self.roster.get(by).is_some_and(|by| by.standing != Standing::Revoked);
+        self.settings.value.tickets.iter().position(|ticket| ticket.hash == hash && honoured(ticket.by))
+    }
+
+    /// Carries out a motion that has passed `check`. Asking for what is already so succeeds, and changes nothing.
+    fn enact(&mut self, from: PeerId, on_behalf_of: PeerId, motion: Motion, follows: Index) -> Result<(), Denial> {
+        let (index, wall) = (self.index(), self.wall());
+        match motion {
+            Motion::Invite { invitation, uses, expires, operator } => {
+                let expires = Wall { unix_seconds: wall.unix_seconds.saturating_add(expires.as_secs()) };
+                let (hash, tickets) = (digest(&invitation.0), &mut self.settings.change(index).tickets);
+                tickets.retain(|ticket| ticket.expires >= wall && ticket.hash != hash);
+                tickets.push(Ticket { hash, by: from, uses, expires, operator });
+            }
+            Motion::Join { profile, invitation } => match self.roster.by_key(&profile.key) {
+                Some(known) => self.readmit(known.id, follows),
+                None => {
+                    let ticket = self.use_ticket(&invitation)?;
+                    let peer = self.enrol(profile, ticket.operator);
+                    self.begin_epoch(Event::Joined, vec![peer], Some(ticket.by), String::new(), follows);
+                }
+            },
+            Motion::Return => self.readmit(on_behalf_of, follows),
+            Motion::SetProfile(profile) => self.roster.change(from, index).profile = profile,
+            Motion::Remove { peers, reason } => self.expel(Event::Removed, &peers, Some(from), reason, follows),
+            Motion::Revoke { peers, reason } => self.expel(Event::Revoked, &peers, Some(from), reason, follows),
+            Motion::SetVoters(mut voters) => {
+                voters.sort_unstable();
+                voters.dedup();
+                self.settings.change(index).pinned = voters;
+            }
+            Motion::SetPolicy(policy) => self.settings.change(index).policy = policy,
+            Motion::Claim(claim) => self.claim(claim)?,
+            Motion::Restore { .. } => return Err(Denial::CouncilAlive),
+        }
+        Ok(())
+    }
+
+    fn use_ticket(&mut self, invitation: &Invitation) -> Result<Ticket, Denial> {
+        let at = self.ticket(invitation).ok_or(Denial::BadTicket)?;
+        let ticket = self.settings.value.tickets[at].clone();
+        require(self.wall() <= ticket.expires, Denial::BadTicket)?;
+        let tickets = &mut self.settings.change(self.head.position.index).tickets;
+        tickets[at].uses = ticket.uses.saturating_sub(1);
+        tickets.retain(|ticket| ticket.uses > 0);
+        Ok(ticket)
+    }
+
+    fn readmit(&mut self, peer: PeerId, follows: Index) {
+        if !self.roster.is_member(peer) {
+            self.begin_epoch(Event::Returned, vec![peer], None, String::new(), follows);
+        }
+    }
+
+    pub(super) fn expel(&mut self, event: Event, peers: &[PeerId], by: Option<PeerId>, reason: String, follows: Index) {
+        let changes = |peer: &&Member| match peer.standing {
+            Standing::Member => true,
+            Standing::Removed => event == Event::Revoked,
+            Standing::Revoked => false,
+        };
+        let named = self.roster.iter().filter(|peer| peers.contains(&peer.id));
+        let peers: Vec<PeerId> = named.filter(changes).map(|peer| peer.id).collect();
+        if !peers.is_empty() {
+            self.begin_epoch(event, peers, by, reason, follows);
+        }
+    }
+}
+
+fn require(condition: bool, otherwise: Denial) -> Result<(), Denial> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,150 @@
+//! How long cleanup waits: for silent members, and after a removal.
+//!
+//! Silence means not acknowledging. It is measured in the fleet's [`Age`], so no wall clock can get anyone removed.
+
+use super::{Age, Event, Ledger, Member, Standing};
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::time::Wall;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// A member is named as holding up cleanup once it has had this long to acknowledge.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
+
+/// The longest that cleanup waits for members to hand in what they hold of a removed peer's edits.
+const HAND_IN: Duration = HOUR.saturating_mul(48);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub warn_after: Duration,
+    /// None leaves every removal to operators.
+    pub remove_after: Option<Duration>,
+}
+
+impl Policy {
+    pub const NEVER_REMOVE: Policy = Policy { warn_after: HOUR.saturating_mul(48), remove_after: None };
+
+    pub fn is_valid(&self) -> bool {
+        !self.warn_after.is_zero() && self.remove_after.is_none_or(|remove_after| remove_after > self.warn_after)
+    }
+}
+
+impl Default for Policy {
+    fn default() -> Policy {
+        Policy { remove_after: Some(HOUR * 24 * 7), ..Policy::NEVER_REMOVE }
+    }
+}
+
+/// A member that holds up cleanup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blocker {
+    pub peer: PeerId,
+    pub acknowledged: Index,
+    pub since: Wall,
+    /// How long it had been silent at the ledger's newest entry.
+    pub silent_for: Duration,
+    pub warned: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Warning {
+    peer: PeerId,
+    age: Age,
+}
+
+impl Ledger {
+    /// The longest silent first.
+    pub fn blockers(&self) -> Vec<Blocker> {
+        let late = self.behind().filter(|&(_, since)| self.table.age.since(since) >= TIME_TO_ANSWER);
+        let blockers = late.map(|(peer, since)| {
+            let silent_for = self.age().since(since);
+            let since = Wall { unix_seconds: self.wall().unix_seconds.saturating_sub(silent_for.as_secs()) };
+            Blocker { peer, acknowledged: self.row(peer), since, silent_for, warned: self.warning(peer).is_some() }
+        });
+        let mut blockers: Vec<Blocker> = blockers.collect();
+        blockers.sort_by_key(|blocker| blocker.since);
+        blockers
+    }
+
+    /// Whether the table shows a member that has had time to answer by `age`, and that `blockers` does not name yet.
+    pub(crate) fn hides_blockers(&self, age: Age) -> bool {
+        let unnamed = |since| self.table.age.since(since) < TIME_TO_ANSWER && age.since(since) >= TIME_TO_ANSWER;
+        self.behind().any(|(_, since)| unnamed(since))
+    }
+
+    /// The members that have news to acknowledge, and since when.
+    pub(crate) fn behind(&self) -> impl Iterator<Item = (PeerId, Age)> + '_ {
+        let members = self.roster.iter().zip(self.table.marks()).filter(|(peer, _)| peer.is_member());
+        members.filter_map(|(member, mark)| Some((member.id, mark.behind_since?.max(member.since))))
+    }
+
+    /// The newest checkpoint that may be called stable, given everyone's `rows`.
+    ///
+    /// Safety asks only for the least row of any member. As a courtesy a removed peer's row goes on counting until all
+    /// members have acknowledged its removal, and so handed in its edits that they hold, or until its time is up.
+    pub(crate) fn stable_limit(&self, rows: &[Index], age: Age) -> Index {
+        let rows = || self.roster.iter().zip(rows.iter().copied());
+        let least = rows().filter(|(peer, _)| peer.is_member()).map(|(_, row)| row).min().unwrap_or_default();
+        let awaited = |peer: &Member| {
+            age.since(peer.since) < HAND_IN && self.epoch_of(peer.id).is_some_and(|removal| least < removal.index)
+        };
+        rows().filter(|(peer, _)| !peer.is_member() && awaited(peer)).map(|(_, row)| row).fold(least, Index::min)
+    }
+
+    /// The members that the policy warns at `age`.
+    pub(crate) fn to_warn(&self, age: Age) -> Vec<PeerId> {
+        let silent = self.behind().filter(|&(_, since)| age.since(since) >= self.policy().warn_after);
+        silent.map(|(peer, _)| peer).filter(|&peer| self.warning(peer).is_none()).collect()
+    }
+
+    /// The members that the policy removes at `age`. However late a warning came, it stands for its full time.
+    pub(crate) fn to_remove(&self, age: Age) -> Vec<PeerId> {
+        let Policy { warn_after, remove_after: Some(remove_after) } = self.policy() else { return Vec::new() };
+        let notice = remove_after.saturating_sub(warn_after);
+        let warned = |peer| self.warning(peer).is_some_and(|warning| age.since(warning.age) >= notice);
+        let overdue = self.behind().filter(|&(peer, since)| age.since(since) >= remove_after && warned(peer));
+        let mut overdue: Vec<(PeerId, Age)> = overdue.collect();
+        if overdue.is_empty() {
+            return Vec::new();
+        }
+        overdue.sort_by_key(|&(_, since)| since);
+        // When much of the fleet is silent, the fault is more likely with those who are counting.
+        let by_policy = |peer: &&Member| {
+            peer.standing == Standing::Removed && self.epoch_of(peer.id).is_some_and(|epoch| epoch.by.is_none())
+        };
+        let removed = self.roster.iter().filter(by_policy).count();
+        let room = ((self.roster.members().count() + removed) / 4).saturating_sub(removed);
+        overdue.into_iter().take(room).map(|(peer, _)| peer).collect()
+    }
+
+    pub(super) fn review(&mut self, follows: Index) {
+        let (index, age) = (self.index(), self.age());
+        let mut overdue = self.to_remove(age);
+        overdue.retain(|peer| !self.voters().contains(peer));
+        let reason = format!("silent for {} hours", self.policy().remove_after.unwrap_or_default().as_secs() / 3600);
+        self.expel(Event::Removed, &overdue, None, reason, follows);
+        for peer in self.to_warn(age) {
+            self.settings.change(index).warnings.push(Warning { peer, age });
+        }
+    }
+
+    /// Lifts the warnings of those who have acknowledged something since, or are no longer members.
+    pub(super) fn lift_warnings(&mut self) {
+        let warnings = &self.settings.value.warnings;
+        let stands = |warning: &&Warning| {
+            self.behind()
+                .any(|(peer, since)| peer == warning.peer && self.age().since(since) >= self.policy().warn_after)
+        };
+        let standing: Vec<Warning> = warnings.iter().filter(stands).copied().collect();
+        if standing.len() < warnings.len() {
+            self.settings.change(self.head.position.index).warnings = standing;
+        }
+    }
+
+    fn warning(&self, peer: PeerId) -> Option<&Warning> {
+        self.settings.value.warnings.iter().find(|warning| warning.peer == peer)
+    }
+}

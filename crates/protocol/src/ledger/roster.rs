@@ -1,0 +1,131 @@
+//! Everyone who has ever been admitted, and which of them make the best council.
+
+use super::Age;
+use crate::change::Index;
+use crate::identity::{Key, PeerId, Profile};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+pub(super) const COUNCIL_SIZE: usize = 5;
+
+/// A voter keeps its seat against a link up to this many times faster.
+const INCUMBENCY: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    Member,
+    /// It is admitted again when it asks.
+    Removed,
+    Revoked,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: PeerId,
+    pub profile: Profile,
+    pub operator: bool,
+    pub standing: Standing,
+    /// Its newest admission.
+    pub admitted: Index,
+    /// The epoch that gave it its standing.
+    pub epoch: u64,
+    /// When that epoch began.
+    pub(super) since: Age,
+    pub(super) changed: Index,
+}
+
+impl Member {
+    pub fn is_member(&self) -> bool {
+        self.standing == Standing::Member
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    peers: Vec<Member>,
+    keys: FxHashMap<Key, PeerId>,
+    changed: Index,
+}
+
+impl Roster {
+    pub fn get(&self, peer: PeerId) -> Option<&Member> {
+        self.peers.get(usize::from(peer.0))
+    }
+
+    pub fn by_key(&self, key: &Key) -> Option<&Member> {
+        self.get(*self.keys.get(key)?)
+    }
+
+    /// A revoked peer's name may be given out again, so this finds its newest bearer.
+    pub fn by_name(&self, name: &str) -> Option<&Member> {
+        let bearers = self.peers.iter().filter(|peer| peer.profile.name == name);
+        bearers.max_by_key(|peer| peer.standing != Standing::Revoked)
+    }
+
+    /// Members, removed and revoked peers alike, by number.
+    pub fn iter(&self) -> std::slice::Iter<'_, Member> {
+        self.peers.iter()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.peers.iter().filter(|peer| peer.is_member())
+    }
+
+    pub fn is_member(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(Member::is_member)
+    }
+
+    /// Counts removed and revoked peers too.
+    pub fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    pub(super) fn changed(&self) -> Index {
+        self.changed
+    }
+
+    /// Replaces a peer's line, or adds the next one.
+    pub(super) fn put(&mut self, peer: Member) {
+        self.changed = self.changed.max(peer.changed);
+        self.keys.insert(peer.profile.key, peer.id);
+        match self.peers.get_mut(usize::from(peer.id.0)) {
+            Some(line) => *line = peer,
+            None => self.peers.push(peer),
+        }
+    }
+
+    pub(super) fn change(&mut self, peer: PeerId, index: Index) -> &mut Member {
+        self.changed = index;
+        let peer = &mut self.peers[usize::from(peer.0)];
+        peer.changed = index;
+        peer
+    }
+}
+
+/// Up to five candidates, best first. A site gets a second seat only when every site has one, so that no one link or
+/// power cut takes the majority; after that, faster links win.
+pub(super) fn choose_voters<'a>(
+    candidates: impl Iterator<Item = &'a Member> + Clone,
+    incumbents: &[PeerId],
+) -> Vec<PeerId> {
+    let mut chosen: Vec<&Member> = Vec::new();
+    while chosen.len() < COUNCIL_SIZE {
+        let merit = |peer: &&Member| {
+            let site_mates = chosen.iter().filter(|voter| voter.profile.site == peer.profile.site).count();
+            let kbit = u64::from(peer.profile.up_kbit.min(peer.profile.down_kbit));
+            let incumbent = incumbents.contains(&peer.id);
+            let speed = if incumbent { kbit * INCUMBENCY } else { kbit };
+            (Reverse(site_mates), speed, incumbent, peer.profile.address.is_some(), Reverse(peer.id))
+        };
+        let rest = candidates.clone().filter(|peer| chosen.iter().all(|voter| voter.id != peer.id));
+        let Some(best) = rest.max_by_key(merit) else { break };
+        chosen.push(best);
+    }
+    chosen.iter().map(|voter| voter.id).collect()
+}

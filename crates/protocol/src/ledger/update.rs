@@ -1,0 +1,160 @@
+//! How the ledger spreads: as state, so that a peer that was away for weeks reads one update.
+
+use super::entry::is_council;
+use super::{Checkpoint, Claimed, Dated, Decision, Epoch, Head, Ledger, Member, Settings, Table};
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::store::encode;
+use serde::{Deserialize, Serialize};
+
+/// The two checkpoints stand apart, so that a link can code their cuts against those that it has already carried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    pub newest: Checkpoint,
+    pub stable: Checkpoint,
+    pub rest: Vec<u8>,
+}
+
+/// Why an update changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadUpdate {
+    #[error("the ledger update is malformed")]
+    Malformed,
+    #[error("the ledger update starts beyond what this peer has read")]
+    Gap,
+    #[error("the ledger belongs to another fleet")]
+    OtherFleet,
+    #[error("the two ledgers have forked: one of them went on under a council that the other has given up")]
+    Fork,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Rest {
+    #[serde(with = "postcard::fixint::le")]
+    fleet: u64,
+    since: Index,
+    head: Head,
+    /// The number and seal of the newest epoch that `epochs` leaves out.
+    epoch: usize,
+    #[serde(with = "postcard::fixint::le")]
+    seal: u64,
+    epochs: Vec<Epoch>,
+    peers: Vec<Member>,
+    table: Option<Table>,
+    claims: Vec<Claimed>,
+    voters: Option<Dated<Vec<PeerId>>>,
+    settings: Option<Dated<Settings>>,
+    decisions: Vec<(PeerId, Decision)>,
+}
+
+impl Ledger {
+    /// All that a peer lacks which has read as far as `since`. Zero gives the whole ledger.
+    pub fn update_since(&self, since: Index) -> Update {
+        let epoch = self.history.partition_point(|epoch| epoch.index <= since);
+        let peers = self.roster.iter().take(if self.roster_index() > since { usize::MAX } else { 0 });
+        let decisions = self.decisions.value.iter().take(if self.decisions.changed > since { usize::MAX } else { 0 });
+        let decisions = decisions.filter(|(_, decision)| decision.index > since);
+        let rest = Rest {
+            fleet: self.fleet,
+            since,
+            head: self.head,
+            epoch,
+            seal: self.history[..epoch].last().map_or(0, |epoch| epoch.seal),
+            epochs: self.history[epoch..].to_vec(),
+            peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
+            table: (self.newest.index > since).then(|| self.table.clone()),
+            claims: self.claimed_after(since).to_vec(),
+            voters: self.voters.after(since),
+            settings: self.settings.after(since),
+            decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
+        };
+        Update { newest: self.newest.clone(), stable: self.stable.clone(), rest: encode(&rest) }
+    }
+
+    /// A ledger from an update since zero.
+    pub fn from_update(update: &Update) -> Result<Ledger, BadUpdate> {
+        let mut ledger = Ledger::default();
+        if ledger.learn(update)? { Ok(ledger) } else { Err(BadUpdate::Malformed) }
+    }
+
+    /// Whether the update had anything new. One that fails leaves the ledger as it was.
+    pub fn learn(&mut self, update: &Update) -> Result<bool, BadUpdate> {
+        let rest: Rest = postcard::from_bytes(&update.rest).map_err(|_| BadUpdate::Malformed)?;
+        if rest.fleet != self.fleet && !self.history.is_empty() {
+            return Err(BadUpdate::OtherFleet);
+        }
+        if rest.since > self.index() {
+            return Err(BadUpdate::Gap);
+        }
+        if self.has_forked_from(update, &rest) {
+            return Err(BadUpdate::Fork);
+        }
+        if rest.head.position.index <= self.index() {
+            return Ok(false);
+        }
+        if !self.is_sound(update, &rest) {
+            return Err(BadUpdate::Malformed);
+        }
+        self.absorb(update, rest);
+        Ok(true)
+    }
+
+    /// Two ledgers agree if one is a past state of the other.
+    fn has_forked_from(&self, update: &Update, rest: &Rest) -> bool {
+        let Some((before, since)) = self.history.split_at_checked(rest.epoch) else { return true };
+        let (ours, theirs) = (self.position(), rest.head.position);
+        let they_missed = since.get(rest.epochs.len()).is_some_and(|epoch| theirs.index > epoch.follows);
+        let we_missed = rest.epochs.get(since.len()).is_some_and(|epoch| ours.index > epoch.follows);
+        let goes_back = theirs.term < ours.term
+            || update.newest.index < self.newest.index
+            || update.stable.index < self.stable.index;
+        before.last().is_some_and(|epoch| epoch.seal != rest.seal)
+            || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
+            || they_missed
+            || we_missed
+            || (theirs.index > ours.index && goes_back)
+            || (theirs.index == ours.index && rest.head != self.head)
+    }
+
+    /// Checks what the rest of the code relies on in order not to panic.
+    fn is_sound(&self, update: &Update, rest: &Rest) -> bool {
+        let position = rest.head.position;
+        let mut peers = self.roster.len();
+        let numbered = rest.peers.iter().all(|peer| {
+            peers += usize::from(usize::from(peer.id.0) == peers);
+            usize::from(peer.id.0) < peers
+        });
+        let voters = rest.voters.as_ref().unwrap_or(&self.voters);
+        numbered
+            && position.is_sane()
+            && position.term > 0
+            && (Index(1)..=update.newest.index).contains(&update.stable.index)
+            && update.newest.index <= position.index
+            && rest.epoch + rest.epochs.len() > 0
+            && rest.claims.is_sorted_by(|a, b| a.index < b.index)
+            && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
+            && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
+    }
+
+    fn absorb(&mut self, update: &Update, rest: Rest) {
+        let (read, known_epochs) = (self.index(), self.history.len() - rest.epoch);
+        (self.fleet, self.head) = (rest.fleet, rest.head);
+        (self.newest, self.stable) = (update.newest.clone(), update.stable.clone());
+        rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| self.remember_epoch(epoch));
+        rest.peers.into_iter().for_each(|peer| self.roster.put(peer));
+        self.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
+        replace(&mut self.table, rest.table);
+        replace(&mut self.voters, rest.voters);
+        replace(&mut self.settings, rest.settings);
+        for (peer, decision) in rest.decisions {
+            self.decisions.change(decision.index.max(self.decisions.changed)).insert(peer, decision);
+        }
+        self.derive();
+    }
+}
+
+fn replace<T>(part: &mut T, newer: Option<T>) {
+    if let Some(newer) = newer {
+        *part = newer;
+    }
+}

@@ -9,5 +9,6 @@ pub mod counts;
 pub mod identity;
 #[expect(dead_code, unused_imports, reason = "the council, which proposes and applies entries, follows")]
 pub mod ledger;
+pub mod network;
 pub mod store;
 pub mod time;

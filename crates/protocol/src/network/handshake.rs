@@ -1,0 +1,243 @@
+//! How links begin and end: a knock and its answer, a join and its welcome, a reset.
+//!
+//! The joiner's nonce ties a welcome to this attempt, and the session's id is the acceptor's own. So however old or
+//! repeated a packet is, two ends that share a session have seen both its streams from their start.
+
+use super::links::Link;
+use super::overlay::{Heard, Lineage, Offer, Teller, Tree};
+use super::session::{Session, Terms};
+use super::wire::{Call, End, SessionId};
+use super::{Event, LinkId, Network};
+use crate::identity::{Key, PeerSet};
+use crate::time::Time;
+use rand::Rng;
+use std::time::Duration;
+
+/// Sessions with peers that are not members. They take a slot each, and nothing else that is not bounded.
+const MAX_GUESTS: usize = 32;
+const LOCAL_KBIT: u32 = 90_000;
+/// An answer that took longer sat out a pause or an outage.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
+const JOIN_GAP: Duration = Duration::from_millis(300);
+
+/// A join that has been neither welcomed nor refused.
+pub struct Joining {
+    pub key: Key,
+    call: Call,
+    nonce: u32,
+    lineage: Lineage,
+    rtt: Duration,
+    was_adrift: bool,
+    repeat_at: Time,
+    gives_up_at: Time,
+}
+
+impl Network {
+    pub(super) fn handle_call(&mut self, now: Time, from: Key, call: Call) {
+        match call {
+            Call::Knock { sent_micros, tree, adrift } => self.answer(now, from, sent_micros, tree, adrift),
+            Call::Answer { sent_micros, offer } => {
+                let rtt = now - Time { micros: sent_micros };
+                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP && self.atlas.may_be_parent(&from) {
+                    self.offers.hear(now, from, offer, rtt);
+                    self.think_at = now;
+                }
+            }
+            Call::Join { nonce, end, rtt_micros, insists } => {
+                let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
+                let session = self.accept(now, from, nonce, end, rtt, insists);
+                let end = self.end;
+                self.call(
+                    from,
+                    &session.map_or(Call::Refuse { nonce }, |session| Call::Welcome { nonce, session, end }),
+                );
+            }
+            Call::Welcome { nonce, session, end } => self.handle_welcome(now, from, nonce, session, end),
+            Call::Refuse { nonce } => {
+                if self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce)).is_some() {
+                    self.counts.bump("join refused");
+                    self.shun(now, from);
+                }
+            }
+            Call::Reset { session } => {
+                if let Some(id) = self.links.by_session(&from, session).map(|link| link.id) {
+                    self.counts.bump("link reset");
+                    self.forget_link(id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn knock(&mut self, now: Time, key: Key) {
+        let place = self.place();
+        let (tree, adrift) = (self.atlas.me().map(|_| place.lineage().tree), place.is_adrift());
+        self.call(key, &Call::Knock { sent_micros: now.micros, tree, adrift });
+    }
+
+    fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, adrift: bool) {
+        let (place, caller) = (self.place(), self.atlas.member(&from));
+        let (ours, is_member) = (place.lineage().tree, self.atlas.me().is_some());
+        // It may be able to dial us when we cannot dial it, so a knock is also an invitation to knock back.
+        let is_tempting = theirs.is_some_and(|theirs| if is_member { theirs.beats(ours) } else { place.is_adrift() });
+        let shares_our_parent =
+            adrift && !place.is_gateway() && caller.is_some_and(|caller| self.atlas.is_mate(caller));
+        if is_member {
+            let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
+            let offer = Offer {
+                lineage: Lineage { tree: ours, path },
+                is_settled: self.branch.is_settled(now) && !self.is_behind,
+                is_full: self.is_full(),
+                crew: place.is_gateway().then(|| place.crew()),
+            };
+            self.call(from, &Call::Answer { sent_micros, offer });
+        }
+        if is_tempting && self.atlas.may_be_parent(&from) && !self.offers.has_heard(now, &from) {
+            self.knock(now, from);
+        }
+        if let Some(parent) = self.parent.filter(|_| shares_our_parent).and_then(|id| self.links.get_mut(id)) {
+            parent.session.doubt(now);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let remote_children = self.links.iter().filter(|link| link.is_branch() && !link.session.is_local());
+        remote_children.count() >= self.atlas.max_remote_children()
+    }
+
+    fn accept(
+        &mut self,
+        now: Time,
+        from: Key,
+        nonce: u32,
+        end: End,
+        rtt: Duration,
+        insists: bool,
+    ) -> Option<SessionId> {
+        match self.links.by_key(&from) {
+            Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
+            Some(link) => self.end_link(link.id),
+            None => {}
+        }
+        self.refresh_branch(now);
+        let peer = self.atlas.member(&from).map(|member| member.id);
+        let makes_cycle = self.place().lineage().is_cycle_for(peer)
+            || self.joining.as_ref().is_some_and(|joining| joining.key == from);
+        let is_one_too_many = match peer {
+            Some(_) => end.site != self.end.site && !insists && self.is_full(),
+            None => !self.make_space_for_guest(),
+        };
+        if self.atlas.me().is_none() || makes_cycle || is_one_too_many {
+            return None;
+        }
+        let session = SessionId(self.rng.random());
+        self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
+        Some(session)
+    }
+
+    /// A guest that has fallen silent gives way to a new one.
+    fn make_space_for_guest(&mut self) -> bool {
+        let guests = || self.links.iter().filter(|link| link.is_guest());
+        if guests().count() < MAX_GUESTS {
+            return true;
+        }
+        self.counts.bump("guests at their limit");
+        let silent = guests().filter(|link| link.session.is_stalled()).min_by_key(|link| link.session.heard_at());
+        silent.map(|link| link.id).map(|id| self.end_link(id)).is_some()
+    }
+
+    /// Asks the maker of an offer to be our parent. The old one stays until it agrees.
+    pub(super) fn join(&mut self, now: Time, Heard { key, offer, rtt, .. }: Heard) {
+        if let Some(stale) = self.links.by_key(&key) {
+            self.end_link(stale.id);
+        }
+        let nonce = self.rng.random();
+        self.joining = Some(Joining {
+            key,
+            call: Call::Join { nonce, end: self.end, rtt_micros: rtt.as_micros() as u32, insists: offer.is_full },
+            nonce,
+            lineage: offer.lineage,
+            rtt,
+            was_adrift: self.place().is_adrift(),
+            repeat_at: now,
+            gives_up_at: now + (2 * rtt + 4 * JOIN_GAP),
+        });
+    }
+
+    /// Repeats the join or gives it up, and returns when to call again.
+    pub(super) fn pursue_join(&mut self, now: Time) -> Time {
+        if let Some(joining) = self.joining.take_if(|joining| now >= joining.gives_up_at) {
+            self.counts.bump("join unanswered");
+            self.shun(now, joining.key);
+        }
+        let Some(joining) = &mut self.joining else { return Time::NEVER };
+        let is_due = now >= joining.repeat_at;
+        if is_due {
+            joining.repeat_at = now + JOIN_GAP;
+        }
+        let (key, call, wake_at) = (joining.key, joining.call.clone(), joining.repeat_at);
+        if is_due {
+            self.call(key, &call);
+        }
+        wake_at
+    }
+
+    fn handle_welcome(&mut self, now: Time, from: Key, nonce: u32, session: SessionId, end: End) {
+        if self.links.by_session(&from, session).is_some() {
+            return;
+        }
+        self.refresh_branch(now);
+        let joining = self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce));
+        // If the old parent has come back meanwhile, its session is worth more than a new one.
+        let is_needed = |joining: &Joining| !joining.was_adrift || self.place().is_adrift();
+        let Some(joining) = joining.filter(|joining| is_needed(joining) && self.atlas.may_be_parent(&from)) else {
+            return self.call(from, &Call::Reset { session });
+        };
+        if let Some(old) = self.parent {
+            self.counts.bump(if joining.was_adrift { "parent replaced" } else { "parent bettered" });
+            self.end_link(old);
+        }
+        self.parent = Some(self.open_link(now, from, true, nonce, self.terms(session, true, end, joining.rtt)));
+        self.branch.set_above(Some((joining.lineage, PeerSet::default())));
+        self.offers.note_attached(now, self.atlas.member(&from).map(|member| member.id));
+        self.scout.note_moved(now);
+    }
+
+    fn terms(&self, id: SessionId, upward: bool, theirs: End, rtt: Duration) -> Terms {
+        let local = theirs.site == self.end.site;
+        let kbit = if local { LOCAL_KBIT } else { self.up_kbit.min(theirs.down_kbit) };
+        Terms { id, local, dials: upward || !(local || self.atlas.has_address()), kbit, rtt }
+    }
+
+    fn open_link(&mut self, now: Time, key: Key, upward: bool, nonce: u32, terms: Terms) -> LinkId {
+        let (id, peer) = (self.links.next_id(), self.atlas.member(&key).map(|member| member.id));
+        let (session, beneath, teller) = (Session::new(now, &terms), PeerSet::default(), Teller::default());
+        self.links.add(Link { id, key, peer, upward, session, nonce, beneath, teller, wants_room: false });
+        self.events.push_back(Event::Up { link: id, key, local: terms.local, upward });
+        self.note_reshaped();
+        id
+    }
+
+    /// Ends a link, and tells the other end. If that is lost, its next packet gets the same reply.
+    pub(super) fn end_link(&mut self, id: LinkId) {
+        if let Some(link) = self.forget_link(id) {
+            self.call(link.key, &Call::Reset { session: link.session.id() });
+        }
+    }
+
+    pub(super) fn forget_link(&mut self, id: LinkId) -> Option<Box<Link>> {
+        let link = self.links.remove(id)?;
+        if link.upward {
+            self.parent = None;
+            self.branch.set_above(None);
+        }
+        self.events.push_back(Event::Down { link: id });
+        self.note_reshaped();
+        Some(link)
+    }
+
+    /// For a random while, so that two peers that chose each other do not do so again.
+    pub(super) fn shun(&mut self, now: Time, key: Key) {
+        self.offers.shun(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
+        self.think_at = now;
+    }
+}

@@ -1,0 +1,168 @@
+//! The table of links. A hub has dozens and is polled for every packet, so it keeps each link's next deadline in one
+//! short array, and looks into a link only when that has come.
+
+use super::overlay::Teller;
+use super::session::{Pacer, Session};
+use super::wire::SessionId;
+use super::{LinkId, Traffic};
+use crate::identity::{Key, PeerId, PeerSet};
+use crate::time::Time;
+
+pub struct Link {
+    pub id: LinkId,
+    pub key: Key,
+    /// `None` unless it is a member by our roster.
+    pub peer: Option<PeerId>,
+    /// It is our parent.
+    pub upward: bool,
+    pub session: Session,
+    /// Of the join that opened it, to tell a repeat of that from a new one.
+    pub nonce: u32,
+    /// What a child has reported.
+    pub beneath: PeerSet,
+    pub teller: Teller,
+    pub wants_room: bool,
+}
+
+impl Link {
+    pub fn is_guest(&self) -> bool {
+        !self.upward && self.peer.is_none()
+    }
+
+    /// A child through which the members beneath it can be reached.
+    pub fn is_branch(&self) -> bool {
+        !self.upward && self.peer.is_some() && !self.session.is_stalled()
+    }
+
+    /// What the overlay acts on.
+    pub fn health(&self) -> (bool, bool) {
+        (self.session.is_suspect(), self.session.is_stalled())
+    }
+}
+
+struct Slot {
+    id: LinkId,
+    session: SessionId,
+    /// Never later than the link's next timer or packet. Touching the link sets it to zero.
+    due_at: Time,
+    link: Box<Link>,
+}
+
+pub struct Links {
+    /// In the order of their ids.
+    slots: Vec<Slot>,
+    last_id: u32,
+    due_at: Time,
+    /// The site's link, which all sessions with other sites share.
+    uplink: Pacer,
+    /// Each backlogged session's part of it.
+    share_bytes_per_second: u64,
+    /// Where the next round of sending starts, so that a busy uplink is shared fairly.
+    turn: usize,
+}
+
+impl Links {
+    pub fn new(up_kbit: u32) -> Links {
+        let uplink = Pacer::for_link(up_kbit);
+        let share_bytes_per_second = uplink.bytes_per_second();
+        Links { slots: Vec::new(), last_id: 0, due_at: Time::NEVER, uplink, share_bytes_per_second, turn: 0 }
+    }
+
+    pub fn next_id(&mut self) -> LinkId {
+        self.last_id += 1;
+        LinkId(self.last_id)
+    }
+
+    pub fn add(&mut self, link: Link) {
+        self.due_at = Time::default();
+        self.slots.push(Slot { id: link.id, session: link.session.id(), due_at: self.due_at, link: Box::new(link) });
+    }
+
+    pub fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
+        Some(self.slots.remove(self.position(id)?).link)
+    }
+
+    fn position(&self, id: LinkId) -> Option<usize> {
+        self.slots.binary_search_by_key(&id, |slot| slot.id).ok()
+    }
+
+    pub fn get(&self, id: LinkId) -> Option<&Link> {
+        Some(&self.slots[self.position(id)?].link)
+    }
+
+    pub fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        Some(self.touch(self.position(id)?))
+    }
+
+    pub fn by_session(&mut self, key: &Key, session: SessionId) -> Option<&mut Link> {
+        Some(self.touch(self.slots.iter().position(|slot| slot.session == session && slot.link.key == *key)?))
+    }
+
+    pub fn by_key(&self, key: &Key) -> Option<&Link> {
+        self.iter().find(|link| link.key == *key)
+    }
+
+    fn touch(&mut self, at: usize) -> &mut Link {
+        self.due_at = Time::default();
+        self.slots[at].due_at = self.due_at;
+        &mut self.slots[at].link
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.slots.iter().map(|slot| &*slot.link)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.due_at = Time::default();
+        self.slots.iter_mut().map(|slot| {
+            slot.due_at = Time::default();
+            &mut *slot.link
+        })
+    }
+
+    /// The links that may have a timer to run.
+    pub fn due(&mut self, now: Time) -> impl Iterator<Item = &mut Link> {
+        self.slots.iter_mut().filter(move |slot| now >= slot.due_at).map(|slot| &mut *slot.link)
+    }
+
+    pub fn due_at(&self) -> Time {
+        self.due_at
+    }
+
+    pub fn room(&self, link: &Link) -> usize {
+        link.session.room(self.share_bytes_per_second)
+    }
+
+    pub fn transmit(&mut self, now: Time, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
+        // One packet from each link in turn, until none has more.
+        let mut has_more = true;
+        while std::mem::take(&mut has_more) {
+            let first = self.turn.min(self.slots.len());
+            for at in (first..self.slots.len()).chain(0..first) {
+                let Slot { due_at, link, .. } = &mut self.slots[at];
+                if now < *due_at {
+                    continue;
+                }
+                let was_free = now >= self.uplink.free_at();
+                if let Some(packet) = link.session.next_packet(now, &mut self.uplink, traffic) {
+                    out(link.key, packet);
+                }
+                if was_free && now < self.uplink.free_at() {
+                    self.turn = at + 1;
+                }
+                let packet_at = link.session.packet_at(&self.uplink);
+                has_more |= now >= packet_at;
+                *due_at = packet_at.min(link.session.deadline());
+                if link.wants_room && link.session.has_room() {
+                    *due_at = now;
+                }
+            }
+        }
+        self.due_at = self.slots.iter().map(|slot| slot.due_at).min().unwrap_or(Time::NEVER);
+        self.share_bytes_per_second = self.uplink.bytes_per_second();
+        if now < self.uplink.free_at() {
+            let is_waiting = |link: &&Link| !link.session.is_local() && link.session.is_backlogged();
+            self.share_bytes_per_second /= self.iter().filter(is_waiting).count().max(1) as u64;
+        }
+    }
+}

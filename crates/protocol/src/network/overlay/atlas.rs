@@ -1,0 +1,191 @@
+//! What the roster means for this peer: who may be its parent, and whom it would rather have.
+
+use super::Rank;
+use super::plan::{Plan, Site};
+use crate::config::Config;
+use crate::identity::{Key, PeerId, Profile};
+use crate::ledger::{Roster, Standing};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+/// How many peers of another site are tried by name. The rest are left to the search for absent members.
+const PEERS_PER_UPLINK: usize = 5;
+const FASTEST_KBIT: u32 = (1 << 28) - 1;
+
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub id: PeerId,
+    pub key: Key,
+    pub rank: Rank,
+    /// Its site's position, best first.
+    pub site: usize,
+    pub has_address: bool,
+}
+
+pub struct Atlas {
+    profile: Profile,
+    contacts: Vec<Key>,
+    me: Option<Entry>,
+    /// Best first.
+    members: Vec<Entry>,
+    /// A position in `members`, or `None` for a peer that was removed or revoked.
+    by_key: FxHashMap<Key, Option<usize>>,
+    site: usize,
+    hubs: usize,
+    /// The members at this site, best first, without this peer.
+    mates: Vec<Entry>,
+    uplink_sites: Vec<usize>,
+    /// The members of those sites that can be dialled, in the order to try them.
+    uplinks: Vec<Entry>,
+    capacity: usize,
+}
+
+/// A site as the roster has it. One whose peers were all removed keeps its place, so that the others need not move.
+struct Crew<'a> {
+    first: PeerId,
+    link: Site,
+    members: Vec<(PeerId, &'a Profile)>,
+}
+
+impl Atlas {
+    pub fn new(config: &Config) -> Atlas {
+        Atlas {
+            profile: config.profile.clone(),
+            contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
+            me: None,
+            members: Vec::new(),
+            by_key: FxHashMap::default(),
+            site: 0,
+            hubs: 0,
+            mates: Vec::new(),
+            uplink_sites: Vec::new(),
+            uplinks: Vec::new(),
+            capacity: 0,
+        }
+    }
+
+    pub fn read(&mut self, roster: &Roster) {
+        let crew = |first, profile: &Profile| Crew {
+            first,
+            link: Site { can_be_dialled: false, up_kbit: profile.up_kbit, down_kbit: profile.down_kbit },
+            members: Vec::new(),
+        };
+        let mut crews = BTreeMap::new();
+        for peer in roster.iter() {
+            let profile = &peer.profile;
+            let crew = crews.entry(profile.site.as_str()).or_insert_with(|| crew(peer.id, profile));
+            if peer.standing == Standing::Member {
+                if crew.members.is_empty() {
+                    (crew.link.up_kbit, crew.link.down_kbit) = (profile.up_kbit, profile.down_kbit);
+                }
+                crew.members.push((peer.id, profile));
+            }
+            crew.link.can_be_dialled |= profile.address.is_some();
+        }
+        let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
+        crews.entry(&home.site).or_insert_with(|| crew(PeerId(u16::MAX), home));
+        let mut crews: Vec<_> = crews.into_iter().collect();
+        crews.sort_by_key(|(_, crew)| crew.rank());
+        self.site = crews.iter().position(|(name, _)| *name == home.site).expect("it was just added");
+
+        self.members.clear();
+        for (site, (_, crew)) in crews.iter().enumerate() {
+            self.members.extend(crew.members.iter().map(|&(id, profile)| {
+                let has_address = profile.address.is_some();
+                let rank = Rank(crew.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
+                Entry { id, key: profile.key, rank, site, has_address }
+            }));
+        }
+        self.members.sort_by_key(|member| member.rank);
+        self.by_key = roster.iter().map(|peer| (peer.profile.key, None)).collect();
+        self.by_key.extend(self.members.iter().enumerate().map(|(at, member)| (member.key, Some(at))));
+        self.me = self.member(&self.profile.key).copied();
+
+        let sites: Vec<Site> = crews.iter().map(|(_, crew)| crew.link).collect();
+        self.follow(&Plan::new(&sites));
+    }
+
+    fn follow(&mut self, plan: &Plan<'_>) {
+        (self.hubs, self.capacity, self.uplink_sites) = (plan.hubs, plan.capacity(self.site), plan.uplinks(self.site));
+        let at = |site| self.members.iter().filter(move |member| member.site == site);
+        self.mates = at(self.site).filter(|mate| mate.key != self.profile.key).copied().collect();
+        // A whole site fails about as often as its gateway does, so the next site and the standby take turns.
+        let mut uplinks = Vec::new();
+        for (choice, &site) in self.uplink_sites.iter().enumerate() {
+            let dialled = at(site).filter(|member| member.has_address).take(PEERS_PER_UPLINK);
+            uplinks.extend(dialled.enumerate().map(|(turn, member)| (2 * choice + 3 * turn, *member)));
+        }
+        uplinks.sort_by_key(|&(order, _)| order);
+        self.uplinks = uplinks.into_iter().map(|(_, member)| member).collect();
+    }
+
+    /// `None` for a guest: a peer that has no roster, or is not a member by it.
+    pub fn me(&self) -> Option<PeerId> {
+        self.me.map(|me| me.id)
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.me.map_or(Rank(u64::MAX), |me| me.rank)
+    }
+
+    pub fn has_address(&self) -> bool {
+        self.profile.address.is_some()
+    }
+
+    pub fn member(&self, key: &Key) -> Option<&Entry> {
+        self.by_key.get(key)?.map(|at| &self.members[at])
+    }
+
+    pub fn members(&self) -> &[Entry] {
+        &self.members
+    }
+
+    pub fn mates(&self) -> &[Entry] {
+        &self.mates
+    }
+
+    pub fn uplinks(&self) -> &[Entry] {
+        &self.uplinks
+    }
+
+    /// The contacts that the roster does not know, which are all of them while there is none.
+    pub fn strange_contacts(&self) -> impl Iterator<Item = Key> + Clone + '_ {
+        self.contacts.iter().copied().filter(|key| !self.by_key.contains_key(key))
+    }
+
+    pub fn may_be_parent(&self, key: &Key) -> bool {
+        *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), Option::is_some)
+    }
+
+    pub fn is_mate(&self, member: &Entry) -> bool {
+        member.site == self.site
+    }
+
+    pub fn can_dial(&self, member: &Entry) -> bool {
+        member.key != self.profile.key && (member.has_address || self.is_mate(member))
+    }
+
+    /// Lower is better, and `None` is not in the plan at all. To a hub, one hub is as good as another.
+    pub fn preference(&self, parent: &Entry) -> Option<usize> {
+        let choice = self.uplink_sites.iter().position(|&site| site == parent.site)?;
+        Some(if self.site < self.hubs { 0 } else { choice })
+    }
+
+    /// Whether the plan has this peer's site above that one.
+    pub fn outranks(&self, other: &Entry) -> bool {
+        self.site < other.site && other.site >= self.hubs
+    }
+
+    /// How many children at other sites this peer takes before it sends callers elsewhere. It is more than the plan
+    /// gives it, to leave space for the children of a site that has failed.
+    pub fn max_remote_children(&self) -> usize {
+        self.capacity * 3 / 2
+    }
+}
+
+impl Crew<'_> {
+    fn rank(&self) -> u64 {
+        let slowness = FASTEST_KBIT - self.link.up_kbit.min(FASTEST_KBIT);
+        u64::from(!self.link.can_be_dialled) << 44 | u64::from(slowness) << 16 | u64::from(self.first.0)
+    }
+}

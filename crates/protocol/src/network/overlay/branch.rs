@@ -1,0 +1,238 @@
+//! Where this peer is in the tree, and the news that keeps its neighbours' idea of that current.
+//!
+//! Each child says who is beneath it, which is all that routing needs. Each parent says what is above: the path from the
+//! root, which shows up a cycle, and who is in contact. Both are states, not events, so news that a silent link has
+//! missed is never queued: the newest is sent when it comes back.
+
+use super::{Atlas, Lineage, Tree};
+use crate::identity::{PeerId, PeerSet};
+use crate::time::Time;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How long after its start, or its return to the fleet, a peer is taken to have caught up.
+const SETTLES_IN: Duration = Duration::from_secs(60);
+/// A shorter absence from the fleet leaves a peer hardly behind.
+const UNSETTLED_BY: Duration = Duration::from_secs(15);
+/// Between sites, news that can ride on other traffic is sent this often, and news that cannot, this rarely.
+const BUSY_NEWS_GAP: Duration = Duration::from_secs(1);
+const IDLE_NEWS_GAP: Duration = Duration::from_secs(24);
+const IDLE_NEWS_BURST: u32 = 4;
+
+#[derive(Serialize, Deserialize)]
+pub enum News {
+    Above { lineage: Lineage, contact: Runs },
+    Beneath(Runs),
+}
+
+/// A set of peers as the lengths of its runs, absent and present by turns. Sites come and go whole, so there are few.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Runs(Vec<u32>);
+
+impl Runs {
+    fn of(peers: &PeerSet) -> Runs {
+        let (mut runs, mut end) = (Vec::new(), 0);
+        for peer in peers.iter().map(|peer| u32::from(peer.0)) {
+            match runs.last_mut() {
+                Some(present) if peer == end => *present += 1,
+                _ => runs.extend([peer - end, 1]),
+            }
+            end = peer + 1;
+        }
+        Runs(runs)
+    }
+
+    pub fn peers(&self) -> PeerSet {
+        let mut numbers = (0..=u16::MAX).map(PeerId);
+        let mut peers = PeerSet::default();
+        for (at, &length) in self.0.iter().enumerate() {
+            numbers.by_ref().take(length as usize).filter(|_| at % 2 == 1).for_each(|peer| peers.insert(peer));
+        }
+        peers
+    }
+}
+
+/// Counts the changes to one side's news.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Edition {
+    /// Changes that routing or the choice of parents depends on.
+    pressing: u64,
+    other: u64,
+}
+
+/// What one neighbour has been told, and when.
+#[derive(Default)]
+pub struct Teller {
+    told: Option<Edition>,
+    told_at: Time,
+    /// Runs ahead of the clock by one idle gap for each piece of news.
+    spent_until: Time,
+}
+
+impl Teller {
+    pub fn start_over(&mut self) {
+        self.told = None;
+    }
+}
+
+pub struct Branch {
+    /// The parent's last word, which is kept through a stall.
+    above: Option<(Lineage, PeerSet)>,
+    lineage: Lineage,
+    as_root: Lineage,
+    beneath: PeerSet,
+    contact: PeerSet,
+    contact_runs: Runs,
+    spans_sites: bool,
+    upward: Edition,
+    downward: Edition,
+    minority_since: Option<Time>,
+    settles_at: Time,
+}
+
+impl Branch {
+    pub fn new(now: Time, atlas: &Atlas) -> Branch {
+        let lineage = Lineage { tree: Tree { lacks_majority: true, root: atlas.rank() }, path: Vec::new() };
+        Branch {
+            above: None,
+            as_root: lineage.clone(),
+            lineage,
+            beneath: PeerSet::default(),
+            contact: PeerSet::default(),
+            contact_runs: Runs::default(),
+            spans_sites: false,
+            upward: Edition::default(),
+            downward: Edition::default(),
+            minority_since: Some(now),
+            settles_at: now + SETTLES_IN,
+        }
+    }
+
+    /// Takes effect at the next [`Self::update`].
+    pub fn set_above(&mut self, above: Option<(Lineage, PeerSet)>) {
+        self.above = above;
+    }
+
+    /// `children` are the members beneath each child that answers, and whether it is at another site.
+    pub fn update<'a>(
+        &mut self,
+        now: Time,
+        atlas: &Atlas,
+        parent_answers: bool,
+        children: impl Iterator<Item = (&'a PeerSet, bool)>,
+    ) {
+        let mut beneath: PeerSet = atlas.me().into_iter().collect();
+        let mut has_remote_child = false;
+        for (peers, is_remote) in children {
+            beneath.merge(peers);
+            has_remote_child |= is_remote;
+        }
+        let count = beneath.len();
+        self.spans_sites = has_remote_child || count > atlas.mates().len() + 1;
+        let tree = Tree { lacks_majority: 2 * count <= atlas.members().len(), root: atlas.rank() };
+        self.as_root = Lineage { tree, path: atlas.me().into_iter().collect() };
+
+        let (mut lineage, mut contact) = (self.as_root.clone(), beneath.clone());
+        match self.above.as_ref().filter(|_| parent_answers) {
+            Some((above, _)) if atlas.me().is_none() => lineage.tree = above.tree,
+            Some((above, others)) if !above.path.is_empty() => {
+                lineage = Lineage { tree: above.tree, path: [&above.path[..], &lineage.path].concat() };
+                contact.merge(others);
+            }
+            _ => {}
+        }
+
+        if beneath != self.beneath {
+            // Nothing can be routed to a newcomer until its ancestors know of it.
+            self.beneath.merge(&beneath);
+            self.upward.pressing += u64::from(self.beneath.len() == count);
+            self.upward.other += 1;
+            self.beneath = beneath;
+        }
+        if contact != self.contact {
+            (self.contact_runs, self.contact) = (Runs::of(&contact), contact);
+            self.downward.other += 1;
+        }
+        if lineage != self.lineage {
+            self.lineage = lineage;
+            self.downward.pressing += 1;
+        }
+        if self.lineage.tree.lacks_majority {
+            self.minority_since.get_or_insert(now);
+        } else if self.minority_since.take().is_some_and(|since| now - since > UNSETTLED_BY) {
+            self.settles_at = now + SETTLES_IN;
+        }
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// The lineage that this peer would have with no parent.
+    pub fn as_root(&self) -> &Lineage {
+        &self.as_root
+    }
+
+    pub fn has_ancestors(&self) -> bool {
+        self.lineage.path.len() > 1
+    }
+
+    /// Includes this peer.
+    pub fn beneath(&self) -> &PeerSet {
+        &self.beneath
+    }
+
+    pub fn contact(&self) -> &PeerSet {
+        &self.contact
+    }
+
+    /// Some other site is beneath this peer, which proves that its own site's link works.
+    pub fn spans_sites(&self) -> bool {
+        self.spans_sites
+    }
+
+    /// Most of the fleet is beneath this peer, so it is for the rest to find it.
+    pub fn carries_the_fleet(&self) -> bool {
+        self.spans_sites && !self.as_root.tree.lacks_majority
+    }
+
+    pub fn minority_since(&self) -> Option<Time> {
+        self.minority_since
+    }
+
+    pub fn is_settled(&self, now: Time) -> bool {
+        now >= self.settles_at && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
+    }
+
+    /// When a neighbour should next be told. `is_cheap` if the news costs no packet that anyone pays for.
+    pub fn news_at(&self, teller: &Teller, upward: bool, is_local: bool, is_cheap: bool) -> Time {
+        let edition = if upward { self.upward } else { self.downward };
+        match teller.told {
+            Some(told) if told == edition => Time::NEVER,
+            None => Time::default(),
+            Some(_) if is_local => Time::default(),
+            Some(told) if told.pressing != edition.pressing => teller.told_at + BUSY_NEWS_GAP / 4,
+            Some(_) if is_cheap => teller.told_at + BUSY_NEWS_GAP,
+            Some(_) => {
+                let burst_micros = (IDLE_NEWS_GAP * IDLE_NEWS_BURST).as_micros() as u64;
+                (teller.told_at + BUSY_NEWS_GAP)
+                    .max(Time { micros: teller.spent_until.micros.saturating_sub(burst_micros) })
+            }
+        }
+    }
+
+    /// A guest is told only which tree this is.
+    pub fn tell(&self, now: Time, teller: &mut Teller, upward: bool, is_guest: bool) -> News {
+        teller.told = Some(if upward { self.upward } else { self.downward });
+        teller.spent_until =
+            (teller.spent_until.max(now) + IDLE_NEWS_GAP).min(now + IDLE_NEWS_GAP * (IDLE_NEWS_BURST + 1));
+        teller.told_at = now;
+        match (upward, is_guest) {
+            (true, _) => News::Beneath(Runs::of(&self.beneath)),
+            (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },
+            (false, true) => {
+                News::Above { lineage: Lineage { tree: self.lineage.tree, path: Vec::new() }, contact: Runs::default() }
+            }
+        }
+    }
+}

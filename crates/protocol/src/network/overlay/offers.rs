@@ -1,0 +1,171 @@
+//! Which answer to a knock to take, and when.
+//!
+//! Every flaw of an offer is a time to wait. A flawless one is taken at once; a poor one only if it still stands after
+//! the better ones have had time to arrive. So the plan is followed while it can be, and any parent beats none.
+
+use super::{Offer, Place};
+use crate::identity::{Key, PeerId};
+use crate::time::Time;
+use std::time::Duration;
+
+const MAX_OFFERS: usize = 32;
+/// An offer that is not repeated lapses this long after its round trip.
+const STANDS_FOR: Duration = Duration::from_millis(1500);
+
+/// Long enough for every peer of the site to answer.
+const MATE: Duration = Duration::from_millis(30);
+/// For each step down the plan's list of sites.
+const LESSER_CHOICE: Duration = Duration::from_millis(100);
+const UNSETTLED: Duration = Duration::from_millis(600);
+/// A better-ranked peer of this site is up, and should be the one to dial out.
+const OUT_OF_TURN: Duration = Duration::from_millis(1500);
+const UNPLANNED: Duration = Duration::from_secs(2);
+/// The offer's path runs through the parent that we lost. Either that is stale, or only our own link to it is broken.
+const THROUGH_THE_LOST: Duration = Duration::from_secs(2);
+/// The parent answers. If its tree is cut off, its root gets this long to find the way back first.
+const DESERTION: Duration = Duration::from_secs(3);
+/// It does not take us for a member: we were removed, or its roster is old.
+const AS_A_GUEST: Duration = Duration::from_secs(2);
+const FULL: Duration = Duration::from_secs(4);
+/// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
+const GUEST_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub struct Heard {
+    pub key: Key,
+    pub offer: Offer,
+    pub rtt: Duration,
+    pub first_at: Time,
+    lapses_at: Time,
+}
+
+#[derive(Default)]
+pub struct Offers {
+    heard: Vec<Heard>,
+    shunned: Vec<(Key, Time)>,
+    adrift_since: Option<Time>,
+    attached_at: Time,
+    /// The parent that has fallen silent or gone away.
+    lost: Option<PeerId>,
+}
+
+impl Offers {
+    pub fn hear(&mut self, now: Time, key: Key, offer: Offer, rtt: Duration) {
+        self.heard.retain(|heard| now < heard.lapses_at);
+        let earlier = self.heard.iter().position(|heard| heard.key == key).map(|at| self.heard.remove(at));
+        if self.heard.len() < MAX_OFFERS {
+            let first_at = earlier.map_or(now, |earlier| earlier.first_at);
+            self.heard.push(Heard { key, offer, rtt, first_at, lapses_at: now + (rtt + STANDS_FOR) });
+        }
+    }
+
+    pub fn has_heard(&self, now: Time, key: &Key) -> bool {
+        self.heard.iter().any(|heard| heard.key == *key && now < heard.lapses_at)
+    }
+
+    /// Takes no offer of this peer's for a while.
+    pub fn shun(&mut self, key: Key, until: Time) {
+        self.heard.retain(|heard| heard.key != key);
+        self.shunned.push((key, until));
+    }
+
+    /// What was offered before says nothing about the new place.
+    pub fn note_attached(&mut self, now: Time, parent: Option<PeerId>) {
+        (self.attached_at, self.lost) = (now, parent);
+        self.heard.clear();
+    }
+
+    pub fn note_place(&mut self, now: Time, place: &Place<'_>) {
+        self.adrift_since = place.is_adrift().then(|| self.adrift_since.unwrap_or(now));
+        self.heard.retain(|heard| now < heard.lapses_at);
+        self.shunned.retain(|&(_, until)| now < until);
+    }
+
+    pub fn adrift_since(&self) -> Option<Time> {
+        self.adrift_since
+    }
+
+    /// Whether a better-ranked peer of this site has answered, and is not beneath us.
+    pub fn has_senior_mate(&self, place: &Place<'_>) -> bool {
+        let atlas = place.atlas;
+        self.heard.iter().filter(|heard| !heard.offer.lineage.is_cycle_for(atlas.me())).any(|heard| {
+            atlas.member(&heard.key).is_some_and(|member| atlas.is_mate(member) && member.rank < atlas.rank())
+        })
+    }
+
+    /// The best offer, and when it may be taken if it still stands.
+    pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&Heard, Time)> {
+        let open = self.heard.iter().filter(|heard| {
+            !heard.offer.lineage.is_cycle_for(place.atlas.me())
+                && place.atlas.may_be_parent(&heard.key)
+                && place.parent.is_none_or(|parent| parent.key != heard.key)
+                && self.shunned.iter().all(|&(key, _)| key != heard.key)
+        });
+        let (heard, wait) = open
+            .filter_map(|heard| Some((heard, self.wait(now, place, heard)?)))
+            .min_by_key(|&(heard, wait)| (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len()))?;
+        // A site cannot tell whose link has failed. The answer shows that its own worked when it knocked, so the parent
+        // gets as long as its probes from then on would take.
+        let grace = match (self.adrift_since, place.parent) {
+            (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(heard.rtt),
+            _ => Duration::ZERO,
+        };
+        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + (wait + grace)))
+    }
+
+    /// `None` if the offer is no improvement.
+    fn wait(&self, now: Time, place: &Place<'_>, heard: &Heard) -> Option<Duration> {
+        let (Offer { lineage, .. }, ours) = (&heard.offer, place.lineage().tree);
+        let is_adrift = self.adrift_since.is_some();
+        let has_waited = now - self.attached_at > GUEST_PATIENCE;
+        let wait = if place.atlas.me().is_none() {
+            let may_move = is_adrift || (ours.lacks_majority && has_waited);
+            may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
+        } else if lineage.path.is_empty() {
+            // Nobody else may be in reach, or we may have been removed. Only a link will tell.
+            let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
+            let is_worth_it = !lineage.tree.lacks_majority || ours.lacks_majority;
+            match is_adrift {
+                true => (is_alone && is_worth_it).then_some(AS_A_GUEST)?,
+                false => (ours.lacks_majority && !lineage.tree.lacks_majority).then_some(AS_A_GUEST + DESERTION)?,
+            }
+        } else if lineage.tree.beats(ours) {
+            let mut ancestors = lineage.path.iter().rev().skip(1);
+            let is_through_lost = is_adrift && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
+            flaw(is_through_lost, THROUGH_THE_LOST) + flaw(!is_adrift && place.parent.is_some(), DESERTION)
+        } else {
+            return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
+        };
+        Some(wait + self.flaws(place, heard))
+    }
+
+    fn flaws(&self, place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> Duration {
+        let Some(member) = place.atlas.member(key) else { return LESSER_CHOICE };
+        if place.atlas.is_mate(member) {
+            return MATE;
+        }
+        place.atlas.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
+            + flaw(!offer.is_settled, UNSETTLED)
+            + flaw(offer.is_full, FULL)
+            + flaw(self.has_senior_mate(place), OUT_OF_TURN)
+    }
+}
+
+fn flaw(applies: bool, wait: Duration) -> Duration {
+    if applies { wait } else { Duration::ZERO }
+}
+
+/// Within one tree only a gateway moves: beneath another gateway of its site, or to a site that the plan prefers.
+fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool {
+    let atlas = place.atlas;
+    let parent = place.parent.filter(|_| place.is_gateway());
+    let (Some(parent), Some(member)) = (parent, atlas.member(key)) else { return false };
+    if atlas.is_mate(member) {
+        // The larger crew stays, so a gateway that wakes from a pause, alone and far behind, gives way.
+        let is_larger = |crew| (crew, atlas.rank()) > (place.crew(), member.rank);
+        return place.lineage().path.contains(&member.id) || offer.crew.is_some_and(is_larger);
+    }
+    let order = |choice: Option<usize>| choice.unwrap_or(usize::MAX);
+    let present = atlas.member(&parent.key).and_then(|parent| atlas.preference(parent));
+    offer.is_settled && !offer.is_full && order(atlas.preference(member)) < order(present)
+}

@@ -1,0 +1,63 @@
+//! Messages between any two members, for the council: down the tree if the target is beneath a child, and otherwise up.
+//! They are dropped rather than queued where the way is blocked, so their senders repeat them.
+
+use super::session::{Garbled, Lane};
+use super::{Event, LinkId, Network};
+use crate::identity::PeerId;
+
+/// Ends a message that goes round while a cycle is being broken.
+const MAX_HOPS: u8 = u8::MAX;
+
+struct Envelope {
+    from: PeerId,
+    to: PeerId,
+    hops: u8,
+}
+
+impl Envelope {
+    const BYTES: usize = 5;
+
+    /// It goes at the end, so that neither a relay nor the receiver has to move the message.
+    fn seal(&self, message: &mut Vec<u8>) {
+        message.extend(self.from.0.to_le_bytes().into_iter().chain(self.to.0.to_le_bytes()).chain([self.hops]));
+    }
+
+    fn open(message: &mut Vec<u8>) -> Option<Envelope> {
+        let &[a, b, c, d, hops] = message.last_chunk()?;
+        message.truncate(message.len() - Envelope::BYTES);
+        Some(Envelope { from: PeerId(u16::from_le_bytes([a, b])), to: PeerId(u16::from_le_bytes([c, d])), hops })
+    }
+}
+
+impl Network {
+    /// Best effort, and only between members.
+    pub fn route(&mut self, to: PeerId, bytes: Vec<u8>) {
+        if let Some(from) = self.atlas.me() {
+            self.forward(Envelope { from, to, hops: 0 }, bytes, None);
+        }
+    }
+
+    pub(super) fn handle_routed(&mut self, id: LinkId, mut bytes: Vec<u8>) -> Result<(), Garbled> {
+        let envelope = Envelope::open(&mut bytes).ok_or(Garbled)?;
+        if self.atlas.me().is_some() && self.links.get(id).is_some_and(|link| link.peer.is_some()) {
+            self.forward(envelope, bytes, Some(id));
+        }
+        Ok(())
+    }
+
+    fn forward(&mut self, Envelope { from, to, hops }: Envelope, mut bytes: Vec<u8>, came_by: Option<LinkId>) {
+        if self.atlas.me() == Some(to) {
+            return self.events.push_back(Event::Routed { from, bytes });
+        }
+        let child = self.links.iter().find(|link| link.beneath.contains(to) && link.is_branch());
+        let parent = self.parent.filter(|_| self.branch.has_ancestors());
+        let next = child.map(|link| link.id).or(parent).filter(|&id| Some(id) != came_by && hops < MAX_HOPS);
+        match next.and_then(|id| self.links.get_mut(id)) {
+            Some(link) if !link.session.is_stalled() && !link.session.is_swamped() => {
+                Envelope { from, to, hops: hops + 1 }.seal(&mut bytes);
+                link.session.send(Lane::Routed, &bytes, &mut self.traffic);
+            }
+            _ => self.counts.bump("routed message dropped"),
+        }
+    }
+}

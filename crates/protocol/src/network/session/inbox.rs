@@ -1,0 +1,179 @@
+//! The receiving half of a session: it puts bytes in order, cuts them into messages, and decides when to acknowledge.
+
+use super::Lane;
+use crate::network::wire::{Ack, Data, MAX_ISLANDS, Urgency};
+use crate::time::Time;
+use std::mem;
+use std::time::Duration;
+
+/// No sender goes further than this beyond the first byte that we lack.
+pub const MAX_AHEAD_BYTES: u64 = 4 << 20;
+/// During a transfer, this much earns an acknowledgement at once.
+const ACK_EVERY_BYTES: usize = 24 << 10;
+/// How many packets a sign of reordering is remembered for.
+const REORDER_MEMORY: u64 = 256;
+
+/// The other end broke the framing, which only a faulty peer does.
+#[derive(Debug)]
+pub struct Garbled;
+
+pub struct Inbox {
+    through: u64,
+    /// Bytes beyond a gap, by offset. They never touch each other.
+    islands: Vec<(u64, Vec<u8>)>,
+    framer: Framer,
+    newest: u64,
+    newest_at: Time,
+    reordered_until: u64,
+    ack_delay: Duration,
+    ack_at: Time,
+    unacknowledged_bytes: usize,
+}
+
+impl Inbox {
+    pub fn new(now: Time, ack_delay: Duration) -> Inbox {
+        Inbox {
+            through: 0,
+            islands: Vec::new(),
+            framer: Framer::default(),
+            newest: 0,
+            newest_at: now,
+            reordered_until: 0,
+            ack_delay,
+            ack_at: Time::NEVER,
+            unacknowledged_bytes: 0,
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        data: &Data<'_>,
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<(), Garbled> {
+        let skipped = data.number > self.newest + 1;
+        if data.number > self.newest {
+            (self.newest, self.newest_at) = (data.number, now);
+        } else if data.number < self.newest {
+            self.reordered_until = self.newest + REORDER_MEMORY;
+        }
+        let end = data.offset + data.bytes.len() as u64;
+        if end > self.through + MAX_AHEAD_BYTES {
+            return Err(Garbled);
+        } else if data.offset > self.through {
+            self.strand(data.offset, data.bytes);
+        } else {
+            self.accept(data.offset, data.bytes, max_message_bytes, deliver)?;
+            while self.islands.first().is_some_and(|&(offset, _)| offset <= self.through) {
+                let (offset, bytes) = self.islands.remove(0);
+                self.accept(offset, &bytes, max_message_bytes, deliver)?;
+            }
+        }
+
+        self.unacknowledged_bytes += data.bytes.len();
+        let has_gap = !self.islands.is_empty();
+        let is_pressing =
+            (skipped && has_gap) || data.urgency != Urgency::Ordinary || self.unacknowledged_bytes >= ACK_EVERY_BYTES;
+        self.ack_at = self.ack_at.min(match (is_pressing, has_gap) {
+            (true, _) => now,
+            // The report of the gap may itself be lost.
+            (false, true) => now + self.ack_delay / 4,
+            (false, false) => now + self.ack_delay,
+        });
+        Ok(())
+    }
+
+    fn accept(
+        &mut self,
+        offset: u64,
+        bytes: &[u8],
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<(), Garbled> {
+        let fresh = bytes.get((self.through - offset) as usize..).unwrap_or_default();
+        self.through += fresh.len() as u64;
+        self.framer.feed(fresh, max_message_bytes, deliver)
+    }
+
+    /// Keeps bytes that lie beyond a gap. If there are too many gaps they are dropped, and will be sent again.
+    fn strand(&mut self, offset: u64, bytes: &[u8]) {
+        let mut at = self.islands.partition_point(|&(start, _)| start <= offset);
+        if at > 0 && extend(&mut self.islands[at - 1], offset, bytes) {
+            at -= 1;
+        } else if bytes.is_empty() || self.islands.len() == MAX_ISLANDS {
+            return;
+        } else {
+            self.islands.insert(at, (offset, bytes.to_vec()));
+        }
+        while let [island, (next, bytes), ..] = &mut self.islands[at..]
+            && extend(island, *next, bytes)
+        {
+            self.islands.remove(at + 1);
+        }
+    }
+
+    pub fn ack_at(&self) -> Time {
+        self.ack_at
+    }
+
+    /// Every packet carries one.
+    pub fn acknowledge(&mut self, now: Time) -> Ack {
+        (self.ack_at, self.unacknowledged_bytes) = (Time::NEVER, 0);
+        Ack {
+            number: self.newest,
+            delay_micros: now.micros.saturating_sub(self.newest_at.micros),
+            through: self.through,
+            islands: self.islands.iter().map(|(start, bytes)| *start..start + bytes.len() as u64).collect(),
+            reordered: self.newest < self.reordered_until,
+        }
+    }
+}
+
+/// Adds bytes that start at or after the island's start. False if they do not touch it.
+fn extend((start, held): &mut (u64, Vec<u8>), offset: u64, bytes: &[u8]) -> bool {
+    let Some(overlap) = (*start + held.len() as u64).checked_sub(offset) else { return false };
+    held.extend_from_slice(bytes.get(overlap as usize..).unwrap_or_default());
+    true
+}
+
+/// Cuts the stream into messages. Each starts with a number that holds its length and its lane.
+#[derive(Default)]
+struct Framer {
+    header: u64,
+    header_bits: u32,
+    awaited: Option<(Lane, usize)>,
+    message: Vec<u8>,
+}
+
+impl Framer {
+    fn feed(
+        &mut self,
+        mut bytes: &[u8],
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<(), Garbled> {
+        loop {
+            if let Some((lane, length)) = self.awaited {
+                let (part, rest) = bytes.split_at(bytes.len().min(length - self.message.len()));
+                self.message.extend_from_slice(part);
+                if self.message.len() < length {
+                    return Ok(());
+                }
+                deliver(lane, mem::take(&mut self.message));
+                (self.awaited, bytes) = (None, rest);
+            }
+            let Some((&byte, rest)) = bytes.split_first() else { return Ok(()) };
+            bytes = rest;
+            self.header |= u64::from(byte & 0x7f) << self.header_bits;
+            self.header_bits += 7;
+            if byte < 0x80 {
+                self.header_bits = 0;
+                let header = Lane::of_header(mem::take(&mut self.header));
+                self.awaited = Some(header.filter(|&(_, length)| length <= max_message_bytes).ok_or(Garbled)?);
+            } else if self.header_bits >= 28 {
+                return Err(Garbled);
+            }
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! A session gives two neighbours one reliable, ordered stream of messages each way.
+//!
+//! It survives any outage: nothing times out, and since [`Session::room`] closes when acknowledgements stop, little is
+//! held meanwhile. It ends only when one end says so, or restarts.
+
+mod inbox;
+mod outbox;
+mod pace;
+mod pulse;
+
+pub use inbox::Garbled;
+pub use pace::Pacer;
+
+use super::Traffic;
+use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Segment, SessionId, Urgency};
+use crate::counts::Counts;
+use crate::time::Time;
+use inbox::Inbox;
+use outbox::Outbox;
+use pace::{Pace, Rtt};
+use pulse::{Lapse, Pulse};
+use std::time::Duration;
+
+/// An acknowledgement of its own costs as much as some twenty edits, so it waits for a packet to ride on.
+const ACK_DELAY: Duration = Duration::from_millis(400);
+const LOCAL_ACK_DELAY: Duration = Duration::from_millis(200);
+/// A socket's buffer has to hold what a neighbour on the same network sends in one go.
+const LOCAL_WINDOW_BYTES: u64 = 128 << 10;
+/// A fifth of a second of the link's rate is worth queueing, within these bounds.
+const QUEUE_BYTES: (u64, u64) = (1200, 256 << 10);
+/// A probe carries bytes that are waiting only if it is cheap to lose: an outage swallows thousands.
+const TAIL_BYTES: u64 = 1200;
+const SWAMPED_BYTES: u64 = 512 << 10;
+const HEADER_ROOM_BYTES: usize = 40;
+
+/// Whom a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// The neighbour's replication.
+    Payload,
+    /// Some peer, by way of the tree.
+    Routed,
+    /// The neighbour's overlay.
+    Tree,
+}
+
+impl Lane {
+    fn header(self, length: usize) -> u64 {
+        (length as u64) << 2 | self as u64
+    }
+
+    fn of_header(header: u64) -> Option<(Lane, usize)> {
+        let lane = [Lane::Payload, Lane::Routed, Lane::Tree].get(header as usize & 3)?;
+        Some((*lane, (header >> 2) as usize))
+    }
+}
+
+/// What the handshake settled.
+pub struct Terms {
+    pub id: SessionId,
+    pub local: bool,
+    /// This end can reach the other whenever it likes, and so does the probing.
+    pub dials: bool,
+    pub kbit: u32,
+    pub rtt: Duration,
+}
+
+pub struct Session {
+    id: SessionId,
+    local: bool,
+    inbox: Inbox,
+    outbox: Outbox,
+    pace: Pace,
+    rtt: Rtt,
+    pulse: Pulse,
+    window_bytes: u64,
+    /// Headers included.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl Session {
+    pub fn new(now: Time, terms: &Terms) -> Session {
+        let mut session = Session {
+            id: terms.id,
+            local: terms.local,
+            inbox: Inbox::new(now, ack_delay(terms.local)),
+            outbox: Outbox::default(),
+            pace: Pace::new(now, terms.kbit),
+            rtt: Rtt::new(terms.rtt),
+            pulse: Pulse::new(now, terms.dials, terms.local),
+            window_bytes: 0,
+            sent_bytes: 0,
+            received_bytes: 0,
+        };
+        session.size_window();
+        session
+    }
+
+    fn size_window(&mut self) {
+        let window_bytes = self.pace.window_bytes(&self.rtt, ack_delay(self.local));
+        self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.local
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.pulse.is_stalled()
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.pulse.is_suspect()
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.outbox.is_delivered()
+    }
+
+    pub fn heard_at(&self) -> Time {
+        self.pulse.heard_at()
+    }
+
+    pub fn rtt(&self) -> Duration {
+        self.rtt.usual()
+    }
+
+    pub fn bytes_per_second(&self) -> u64 {
+        self.pace.pacer.bytes_per_second()
+    }
+
+    pub fn queued_bytes(&self) -> u64 {
+        self.outbox.queued_bytes()
+    }
+
+    /// If the other end could be reached at some moment, two probes would have been answered this long after it.
+    pub fn patience(&self, now: Time) -> Duration {
+        self.rtt.longest() + 2 * self.pulse.probe_interval(now)
+    }
+
+    /// Somebody else has missed the other end.
+    pub fn doubt(&mut self, now: Time) {
+        if now - self.pulse.heard_at() > self.rtt.longest() {
+            self.pulse.doubt(now);
+        }
+    }
+
+    /// Whether packets pass so often that a little more can ride on them.
+    pub fn is_busy(&self) -> bool {
+        self.pulse.is_busy()
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        !self.pulse.is_stalled() && self.outbox.ready_at(self.window_bytes) != Time::NEVER
+    }
+
+    /// So much is waiting that messages which can be repeated later should not join it.
+    pub fn is_swamped(&self) -> bool {
+        self.outbox.queued_bytes() > SWAMPED_BYTES
+    }
+
+    pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {
+        let framed_bytes = self.outbox.push(lane, message);
+        if !self.local {
+            *match lane {
+                Lane::Payload => &mut traffic.payload,
+                Lane::Routed => &mut traffic.routed,
+                Lane::Tree => &mut traffic.tree,
+            } += framed_bytes;
+        }
+    }
+
+    /// It opens only when the queue is down to its last packet, so that messages are not cut small.
+    pub fn has_room(&self) -> bool {
+        let is_doubtful = self.pulse.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
+        !self.pulse.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < MAX_PACKET_BYTES as u64
+    }
+
+    /// Bytes worth queueing, given this session's share of the site's link.
+    pub fn room(&self, share_bytes_per_second: u64) -> usize {
+        let rate =
+            if self.local { self.bytes_per_second() } else { self.bytes_per_second().min(share_bytes_per_second) };
+        if self.has_room() { (rate / 5).clamp(QUEUE_BYTES.0, QUEUE_BYTES.1) as usize } else { 0 }
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        segment: &Segment<'_>,
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<(), Garbled> {
+        let was_stalled = self.pulse.is_stalled();
+        let resumes = self.pulse.hear(now);
+        if let Some(progress) = self.outbox.acknowledge(now, &segment.ack, self.rtt.usual()) {
+            // An acknowledgement that sat out an outage says nothing about the round trip.
+            let is_timely = segment.ack.delay_micros <= 2 * ACK_DELAY.as_micros() as u64;
+            let rtt_micros = (progress.sent_at.filter(|_| is_timely))
+                .map(|sent_at| now.micros.saturating_sub(sent_at.micros + segment.ack.delay_micros))
+                .filter(|&micros| !was_stalled || micros < self.pulse.probe_interval(now).as_micros() as u64 * 16);
+            if let Some(micros) = rtt_micros {
+                self.rtt.sample(now, micros);
+            }
+            self.pace.observe(now, &progress, rtt_micros, &self.rtt);
+            self.size_window();
+            let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
+            self.pulse.confirm(overdue_at.max(now) + ack_delay(self.local));
+        }
+        if was_stalled && (resumes || !self.pulse.is_stalled()) {
+            self.outbox.presume_lost(u64::MAX);
+            self.pace.forget_round(now);
+            self.pulse.doubt(now);
+        }
+        let Some(data) = &segment.data else { return Ok(()) };
+        if data.urgency == Urgency::Stalled {
+            self.pulse.doubt(now);
+        }
+        self.inbox.receive(now, data, max_message_bytes, deliver)
+    }
+
+    pub fn advance(&mut self, now: Time, counts: &mut Counts) {
+        match self.pulse.advance(now, &self.rtt) {
+            Lapse::Nothing => {}
+            // If the last packet was lost, no later one will show the gap. So the first probe repeats it.
+            Lapse::Overdue if self.outbox.flight_bytes() <= TAIL_BYTES => self.outbox.presume_lost(TAIL_BYTES),
+            Lapse::Overdue => {}
+            Lapse::Stalled => counts.bump("link stalled"),
+        }
+    }
+
+    /// When [`Self::advance`] has work.
+    pub fn deadline(&self) -> Time {
+        self.pulse.deadline()
+    }
+
+    fn data_at(&self, uplink: &Pacer) -> Time {
+        let ready_at = if self.pulse.is_stalled() { Time::NEVER } else { self.outbox.ready_at(self.window_bytes) };
+        let free_at = self.pace.pacer.free_at();
+        ready_at.max(if self.local { free_at } else { free_at.max(uplink.free_at()) })
+    }
+
+    /// When [`Self::next_packet`] has one.
+    pub fn packet_at(&self, uplink: &Pacer) -> Time {
+        self.data_at(uplink).min(self.pulse.probe_at()).min(self.inbox.ack_at())
+    }
+
+    /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes and
+    /// acknowledgements wait for neither.
+    pub fn next_packet(&mut self, now: Time, uplink: &mut Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
+        let has_data = now >= self.data_at(uplink);
+        let urgency = self.pulse.take_urgency(now);
+        let is_numbered = has_data || urgency != Urgency::Ordinary;
+        if !is_numbered && now < self.inbox.ack_at() {
+            return None;
+        }
+        let offset = if has_data { self.outbox.next_offset(now) } else { self.outbox.fresh_offset() };
+        let data = is_numbered.then(|| Data { urgency, number: self.outbox.next_number(), offset, bytes: &[] });
+        let waiting = if has_data { self.outbox.queued_bytes() as usize } else { 0 };
+        let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting));
+        Segment { session: self.id, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
+
+        let header_bytes = packet.len();
+        let mut resent_bytes = 0;
+        if has_data {
+            resent_bytes = self.outbox.fill(now, &mut packet, MAX_PACKET_BYTES - header_bytes);
+        } else if is_numbered {
+            self.outbox.record_ping(now);
+        }
+        let cost = packet.len() + CARRIER_BYTES;
+        self.sent_bytes += cost as u64;
+        self.pace.pacer.charge(now, cost);
+        if is_numbered {
+            let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
+            self.pulse.expect(now + (self.rtt.longest() + held_for + self.pace.crossing(cost)));
+        }
+        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
+            self.pace.note_backlog();
+        }
+        if !self.local {
+            uplink.charge(now, cost);
+            let overhead = if has_data { &mut traffic.headers } else { &mut traffic.keepalive };
+            *overhead += (header_bytes + CARRIER_BYTES) as u64;
+            traffic.resent += resent_bytes as u64;
+        }
+        Some(packet)
+    }
+}
+
+fn ack_delay(local: bool) -> Duration {
+    if local { LOCAL_ACK_DELAY } else { ACK_DELAY }
+}

@@ -1,0 +1,230 @@
+//! The sending half of a session: it keeps every byte until it is acknowledged, and knows which to send next.
+//!
+//! A packet is lost once a later one has been acknowledged and its bytes have not. Lost bytes go out again under a new
+//! number, packed together, so a run of small packets lost to an outage comes back as a few full ones.
+
+use super::Lane;
+use super::inbox::MAX_AHEAD_BYTES;
+use crate::network::wire::{Ack, CARRIER_BYTES, put_number};
+use crate::time::Time;
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+/// An outage of days sends a million pings. Only the last few can still be answered.
+const REMEMBERED_PINGS: usize = 8;
+/// The buffer gives back what it grew by for a large message.
+const RESTING_CAPACITY_BYTES: usize = 16 << 10;
+
+struct Sent {
+    number: u64,
+    at: Time,
+    bytes: Range<u64>,
+}
+
+/// What one acknowledgement taught us.
+#[derive(Default)]
+pub struct Progress {
+    /// When the newest packet that it names was sent, if we remember.
+    pub sent_at: Option<Time>,
+    /// As the link counts them, with headers.
+    pub delivered_bytes: u64,
+    pub delivered_packets: u32,
+    pub lost_packets: u32,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    /// The stream from `through` on.
+    buffer: VecDeque<u8>,
+    through: u64,
+    /// The first byte that was never sent.
+    fresh: u64,
+    last_number: u64,
+    acknowledged_number: u64,
+    flight: VecDeque<Sent>,
+    flight_bytes: u64,
+    pings: VecDeque<(u64, Time)>,
+    /// Sorted and apart.
+    lost: VecDeque<Range<u64>>,
+    /// While packets overtake each other, what looks lost gets until then to turn up.
+    resend_at: Time,
+    islands: SmallVec<[Range<u64>; 2]>,
+}
+
+impl Outbox {
+    /// Returns the bytes that it takes in the stream.
+    pub fn push(&mut self, lane: Lane, message: &[u8]) -> u64 {
+        let start = self.end();
+        put_number(&mut self.buffer, lane.header(message.len()));
+        self.buffer.extend(message);
+        self.end() - start
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.buffer.is_empty()
+    }
+
+    /// What waits for its turn, whether for the first time or again.
+    pub fn queued_bytes(&self) -> u64 {
+        self.end() - self.fresh + self.lost.iter().map(|bytes| bytes.end - bytes.start).sum::<u64>()
+    }
+
+    pub fn flight_bytes(&self) -> u64 {
+        self.flight_bytes
+    }
+
+    pub fn oldest_in_flight(&self) -> Option<Time> {
+        self.flight.front().map(|sent| sent.at)
+    }
+
+    fn end(&self) -> u64 {
+        self.through + self.buffer.len() as u64
+    }
+
+    fn has_fresh(&self, window_bytes: u64) -> bool {
+        self.fresh < self.end().min(self.through + MAX_AHEAD_BYTES / 2) && self.flight_bytes < window_bytes
+    }
+
+    /// When there will be bytes to send.
+    pub fn ready_at(&self, window_bytes: u64) -> Time {
+        match (self.has_fresh(window_bytes), self.lost.is_empty()) {
+            (true, _) => Time::default(),
+            (false, false) => self.resend_at,
+            (false, true) => Time::NEVER,
+        }
+    }
+
+    /// Where the next packet's bytes start, once [`Self::ready_at`] has come.
+    pub fn next_offset(&self, now: Time) -> u64 {
+        self.lost.front().filter(|_| now >= self.resend_at).map_or(self.fresh, |bytes| bytes.start)
+    }
+
+    /// Where the bytes that were never sent start. A ping names this offset.
+    pub fn fresh_offset(&self) -> u64 {
+        self.fresh
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.last_number + 1
+    }
+
+    /// Appends bytes from [`Self::next_offset`] to a packet. Returns how many of them had been sent before.
+    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, space: usize) -> usize {
+        let (start, was_fresh) = (self.next_offset(now), self.fresh);
+        let mut end = self.end().min(start + space as u64);
+        if start < was_fresh {
+            let lost = &mut self.lost[0];
+            if lost.end < was_fresh {
+                end = end.min(lost.end);
+            }
+            lost.start = end;
+            if lost.is_empty() {
+                self.lost.pop_front();
+            }
+        }
+        self.fresh = was_fresh.max(end);
+        self.last_number += 1;
+        self.flight.push_back(Sent { number: self.last_number, at: now, bytes: start..end });
+        self.flight_bytes += end - start;
+        self.copy(start..end, packet);
+        (end.min(was_fresh) - start) as usize
+    }
+
+    fn copy(&self, bytes: Range<u64>, packet: &mut Vec<u8>) {
+        let (start, end) = ((bytes.start - self.through) as usize, (bytes.end - self.through) as usize);
+        let (front, back) = self.buffer.as_slices();
+        packet.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
+        packet.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
+    }
+
+    pub fn record_ping(&mut self, now: Time) {
+        self.last_number += 1;
+        if self.pings.len() == REMEMBERED_PINGS {
+            self.pings.pop_front();
+        }
+        self.pings.push_back((self.last_number, now));
+    }
+
+    /// `None` if it names no newer packet than those before it.
+    pub fn acknowledge(&mut self, now: Time, ack: &Ack, rtt: Duration) -> Option<Progress> {
+        let is_sound = ack.number <= self.last_number && ack.through <= self.fresh;
+        if !is_sound || ack.number < self.acknowledged_number || ack.through < self.through {
+            return None;
+        }
+        if ack.through > self.through {
+            self.buffer.drain(..(ack.through - self.through) as usize);
+            self.through = ack.through;
+            if self.buffer.capacity() > RESTING_CAPACITY_BYTES.max(4 * self.buffer.len()) {
+                self.buffer.shrink_to(RESTING_CAPACITY_BYTES.max(2 * self.buffer.len()));
+            }
+        }
+        self.islands.clone_from(&ack.islands);
+        if !self.lost.is_empty() {
+            self.lost = self.lost.iter().filter_map(|bytes| self.missing(bytes)).collect();
+        }
+        if ack.number == self.acknowledged_number {
+            return None;
+        }
+        self.acknowledged_number = ack.number;
+
+        let mut progress = Progress::default();
+        while let Some((number, at)) = self.pings.pop_front_if(|(number, _)| *number <= ack.number) {
+            progress.sent_at = Some(at).filter(|_| number == ack.number);
+        }
+        while let Some(sent) = self.flight.pop_front_if(|sent| sent.number <= ack.number) {
+            if sent.number == ack.number {
+                progress.sent_at = Some(sent.at);
+            }
+            if ack.reordered && self.lost.is_empty() {
+                self.resend_at = now + rtt / 4;
+            }
+            if self.land(&sent) {
+                progress.delivered_packets += 1;
+                progress.delivered_bytes += sent.bytes.end - sent.bytes.start + CARRIER_BYTES as u64;
+            } else {
+                progress.lost_packets += 1;
+            }
+        }
+        Some(progress)
+    }
+
+    /// Gives up on the oldest packets in flight, until about this many bytes wait to be sent again.
+    pub fn presume_lost(&mut self, bytes: u64) {
+        let keep = self.flight_bytes.saturating_sub(bytes);
+        while let Some(sent) = self.flight.pop_front_if(|_| self.flight_bytes > keep) {
+            self.land(&sent);
+        }
+        self.resend_at = Time::default();
+    }
+
+    /// Takes a packet out of flight. False if some of it has to be sent again.
+    fn land(&mut self, sent: &Sent) -> bool {
+        self.flight_bytes -= sent.bytes.end - sent.bytes.start;
+        let Some(mut missing) = self.missing(&sent.bytes) else { return true };
+        let at = self.lost.partition_point(|lost| lost.end < missing.start);
+        while let Some(lost) = self.lost.get(at).filter(|lost| lost.start <= missing.end) {
+            missing = missing.start.min(lost.start)..missing.end.max(lost.end);
+            self.lost.remove(at);
+        }
+        self.lost.insert(at, missing);
+        false
+    }
+
+    /// Trims from both ends what the receiver holds.
+    fn missing(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        let mut missing = bytes.start.max(self.through)..bytes.end;
+        for island in &self.islands {
+            if island.contains(&missing.start) {
+                missing.start = island.end;
+            } else if island.contains(&(missing.end - 1)) {
+                missing.end = island.start;
+            }
+            if missing.is_empty() {
+                break;
+            }
+        }
+        Some(missing).filter(|missing| !missing.is_empty())
+    }
+}

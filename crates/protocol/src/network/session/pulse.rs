@@ -1,0 +1,206 @@
+//! Whether the other end is there, and when to ask.
+//!
+//! Liveness follows from traffic. A link that carries a packet every 200 ms is missed within a second, at no extra
+//! cost, and an idle one is asked after only now and then. A silent link is probed at a steady rate, with no backoff,
+//! because the wait for the next probe is added to every edit that an outage held up.
+
+use super::pace::Rtt;
+use crate::network::wire::Urgency;
+use crate::time::Time;
+use std::time::Duration;
+
+/// Short enough to keep the mapping in a NAT alive.
+const KEEPALIVE: Duration = Duration::from_secs(25);
+const LOCAL_KEEPALIVE: Duration = Duration::from_secs(10);
+/// A silence of this many ordinary gaps between packets is worth a ping.
+const SUSPICIOUS_GAPS: u64 = 5;
+const SHORTEST_SILENCE_MICROS: u64 = 600_000;
+/// With shorter gaps than this, a suspicious silence is nearly always a failure.
+const STREAMING_GAP_MICROS: u64 = 300_000;
+/// With shorter gaps than this, people are likely to be waiting when the link comes back.
+const BUSY_GAP_MICROS: u64 = 3_000_000;
+const BRISK_PROBE: Duration = Duration::from_millis(200);
+const BRISK_FOR: Duration = Duration::from_secs(3600);
+const STEADY_PROBE: Duration = Duration::from_secs(1);
+/// The end that did not dial joins in for the length of a stall. After that it only checks that it is still wanted.
+const ACCEPTOR_PROBES_FOR: Duration = Duration::from_secs(90);
+const RARE_PROBE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Alive,
+    /// An acknowledgement is late. One lost packet is enough for that.
+    Overdue {
+        stalls_at: Time,
+    },
+    Stalled {
+        since: Time,
+    },
+}
+
+/// What the passing of time has changed.
+#[derive(PartialEq, Eq)]
+pub enum Lapse {
+    Nothing,
+    Overdue,
+    Stalled,
+}
+
+pub struct Pulse {
+    state: State,
+    /// This end has to notice a failure, and get through again afterwards.
+    dials: bool,
+    keepalive: Duration,
+    heard_at: Time,
+    mean_gap_micros: u64,
+    /// A steady stream of packets has stopped. That is known a round trip before any acknowledgement is late.
+    is_hushed: bool,
+    overdue_at: Time,
+    probe_at: Time,
+    /// Whether a packet that acknowledges nothing new may end a stall. It must not keep doing so if only one way works.
+    may_resume_on_trust: bool,
+}
+
+impl Pulse {
+    pub fn new(now: Time, dials: bool, local: bool) -> Pulse {
+        let keepalive = if local { LOCAL_KEEPALIVE } else { KEEPALIVE };
+        Pulse {
+            state: State::Alive,
+            dials,
+            keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
+            heard_at: now,
+            mean_gap_micros: BUSY_GAP_MICROS / 2,
+            is_hushed: false,
+            overdue_at: Time::NEVER,
+            probe_at: Time::NEVER,
+            may_resume_on_trust: true,
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        matches!(self.state, State::Stalled { .. })
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.state != State::Alive
+    }
+
+    /// Enough reason to look for another parent, though not yet to take one.
+    pub fn is_suspect(&self) -> bool {
+        self.is_hushed || self.is_stalled()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.mean_gap_micros < BUSY_GAP_MICROS
+    }
+
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
+    }
+
+    pub fn probe_at(&self) -> Time {
+        self.probe_at
+    }
+
+    /// Any packet has arrived. True if that ends a stall: its sender has been probing, so the link is probably back, and
+    /// waiting a round trip for proof would delay everything by as much.
+    pub fn hear(&mut self, now: Time) -> bool {
+        let gap = now - self.heard_at;
+        self.heard_at = now;
+        if !self.is_suspect() {
+            self.mean_gap_micros = (15 * self.mean_gap_micros + gap.min(self.keepalive).as_micros() as u64) / 16;
+        } else if self.state == State::Alive {
+            // A false alarm. Make the next less likely.
+            (self.mean_gap_micros, self.probe_at) = (2 * self.mean_gap_micros, Time::NEVER);
+        }
+        self.is_hushed = false;
+        let longest_between_probes = if self.dials { RARE_PROBE } else { STEADY_PROBE };
+        let resumes = self.is_stalled() && (self.may_resume_on_trust || gap > 3 * longest_between_probes);
+        if resumes {
+            self.confirm(Time::NEVER);
+            self.may_resume_on_trust = false;
+        }
+        resumes
+    }
+
+    /// A new packet of ours has been acknowledged. The next acknowledgement is late at `overdue_at`.
+    pub fn confirm(&mut self, overdue_at: Time) {
+        (self.state, self.may_resume_on_trust) = (State::Alive, true);
+        (self.overdue_at, self.probe_at) = (overdue_at, Time::NEVER);
+    }
+
+    /// We sent a packet that should be acknowledged by then.
+    pub fn expect(&mut self, overdue_at: Time) {
+        if self.state == State::Alive {
+            self.overdue_at = self.overdue_at.min(overdue_at);
+        }
+    }
+
+    /// Asks now, unless an answer is on its way already.
+    pub fn doubt(&mut self, now: Time) {
+        if self.state == State::Alive && self.overdue_at == Time::NEVER {
+            self.probe_at = self.probe_at.min(now);
+        }
+    }
+
+    fn quiet_at(&self) -> Time {
+        let is_streaming = self.dials && self.mean_gap_micros < STREAMING_GAP_MICROS;
+        let is_asking = self.overdue_at != Time::NEVER || self.probe_at != Time::NEVER;
+        if self.is_suspect() || (is_asking && !is_streaming) {
+            return Time::NEVER;
+        }
+        let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(SHORTEST_SILENCE_MICROS));
+        self.heard_at + if self.dials { silence.min(self.keepalive) } else { self.keepalive }
+    }
+
+    /// When [`Self::advance`] has work.
+    pub fn deadline(&self) -> Time {
+        self.quiet_at().min(match self.state {
+            State::Alive => self.overdue_at,
+            State::Overdue { stalls_at } => stalls_at,
+            State::Stalled { .. } => Time::NEVER,
+        })
+    }
+
+    pub fn advance(&mut self, now: Time, rtt: &Rtt) -> Lapse {
+        if now >= self.quiet_at() {
+            self.is_hushed = self.dials && self.mean_gap_micros < STREAMING_GAP_MICROS;
+            self.probe_at = now;
+        }
+        match self.state {
+            State::Alive if now >= self.overdue_at => {
+                self.state = State::Overdue { stalls_at: now + rtt.longest() + 2 * self.probe_interval(now) };
+                self.probe_at = now;
+                Lapse::Overdue
+            }
+            State::Overdue { stalls_at } if now >= stalls_at => {
+                self.state = State::Stalled { since: now };
+                Lapse::Stalled
+            }
+            _ => Lapse::Nothing,
+        }
+    }
+
+    pub fn probe_interval(&self, now: Time) -> Duration {
+        let stalled_for = if let State::Stalled { since } = self.state { now - since } else { Duration::ZERO };
+        if !self.dials && stalled_for > ACCEPTOR_PROBES_FOR {
+            RARE_PROBE
+        } else if self.is_busy() && stalled_for < BRISK_FOR {
+            BRISK_PROBE
+        } else if self.is_stalled() {
+            STEADY_PROBE
+        } else {
+            STEADY_PROBE / 2
+        }
+    }
+
+    /// Turns the next packet into a probe, if one is due.
+    pub fn take_urgency(&mut self, now: Time) -> Urgency {
+        if now < self.probe_at {
+            return Urgency::Ordinary;
+        }
+        let keeps_probing = self.is_hushed || self.is_overdue();
+        self.probe_at = if keeps_probing { now + self.probe_interval(now) } else { Time::NEVER };
+        if self.is_stalled() { Urgency::Stalled } else { Urgency::Probe }
+    }
+}

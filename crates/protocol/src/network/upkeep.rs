@@ -1,0 +1,116 @@
+//! Keeps the tree in shape. It runs when a link, the roster or a neighbour's news has changed, or one of its own timers
+//! has come, and never for an ordinary packet.
+
+use super::overlay::{News, Parent, Place};
+use super::session::{Garbled, Lane};
+use super::{LinkId, Network};
+use crate::time::Time;
+use std::time::Duration;
+
+/// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
+const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
+
+impl Network {
+    pub(super) fn place(&self) -> Place<'_> {
+        let parent = self.parent.and_then(|id| self.links.get(id));
+        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
+        Place { atlas: &self.atlas, branch: &self.branch, parent }
+    }
+
+    pub(super) fn note_reshaped(&mut self) {
+        (self.is_reshaped, self.think_at) = (true, Time::default());
+    }
+
+    pub(super) fn refresh_branch(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_reshaped) {
+            let parent_answers = self.place().parent.is_some_and(|parent| !parent.session.is_stalled());
+            let children = self.links.iter().filter(|link| link.is_branch());
+            let children = children.map(|link| (&link.beneath, !link.session.is_local()));
+            self.branch.update(now, &self.atlas, parent_answers, children);
+        }
+    }
+
+    pub(super) fn handle_news(&mut self, now: Time, id: LinkId, bytes: &[u8]) -> Result<(), Garbled> {
+        let Some(link) = self.links.get_mut(id) else { return Ok(()) };
+        match (postcard::from_bytes(bytes).map_err(|_| Garbled)?, link.upward) {
+            (News::Beneath(runs), false) => link.beneath = runs.peers(),
+            (News::Above { lineage, .. }, true) if lineage.is_cycle_for(self.atlas.me()) => {
+                let key = link.key;
+                self.counts.bump("cycle broken");
+                self.end_link(id);
+                self.shun(now, key);
+            }
+            (News::Above { lineage, contact }, true) => self.branch.set_above(Some((lineage, contact.peers()))),
+            _ => return Err(Garbled),
+        }
+        self.note_reshaped();
+        Ok(())
+    }
+
+    pub(super) fn think(&mut self, now: Time) {
+        self.refresh_branch(now);
+        let leaves_at = self.leaves_parent_at();
+        if let Some(parent) = self.parent.filter(|_| now >= leaves_at) {
+            self.counts.bump("root taken over");
+            self.end_link(parent);
+            return self.think(now);
+        }
+        let seeks_at = self.seek(now);
+        self.refresh_branch(now);
+        self.think_at = seeks_at.min(leaves_at).min(self.spread_news(now));
+    }
+
+    /// A peer that has most of the fleet beneath it becomes the root, if its parent is gone or belongs beneath it.
+    fn leaves_parent_at(&self) -> Time {
+        match self.place().parent.filter(|_| self.branch.carries_the_fleet()) {
+            Some(parent) if parent.session.is_stalled() => parent.session.heard_at() + OUTLIVES_PARENT_BY,
+            Some(parent) if self.atlas.member(&parent.key).is_some_and(|parent| self.atlas.outranks(parent)) => {
+                Time::default()
+            }
+            _ => Time::NEVER,
+        }
+    }
+
+    /// Knocks, and takes the best offer once it has stood long enough. Returns when to call again.
+    fn seek(&mut self, now: Time) -> Time {
+        let joins_at = self.pursue_join(now);
+        if self.joining.is_some() {
+            return joins_at;
+        }
+        let parent = self.parent.and_then(|id| self.links.get(id));
+        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
+        let place = Place { atlas: &self.atlas, branch: &self.branch, parent };
+        self.offers.note_place(now, &place);
+        let best = self.offers.best(now, &place);
+        let ripe_at = best.map_or(Time::NEVER, |(_, ripe_at)| ripe_at);
+        if let Some((heard, _)) = best.filter(|_| now >= ripe_at) {
+            self.join(now, heard.clone());
+            return self.pursue_join(now);
+        }
+        let mut knocks = Vec::new();
+        let knocks_at = self.scout.plan(now, &place, &self.offers, &mut knocks);
+        knocks.sort_unstable();
+        knocks.dedup();
+        knocks.into_iter().for_each(|key| self.knock(now, key));
+        knocks_at.min(ripe_at)
+    }
+
+    fn spread_news(&mut self, now: Time) -> Time {
+        let mut next_at = Time::NEVER;
+        // A guest has nobody beneath it, and no children to tell.
+        for link in self.links.iter_mut().filter(|link| self.atlas.me().is_some() && !link.session.is_suspect()) {
+            let (session, is_guest) = (&mut link.session, link.peer.is_none());
+            let news_at = self.branch.news_at(&link.teller, link.upward, session.is_local(), session.is_busy());
+            if now < news_at {
+                next_at = next_at.min(news_at);
+            } else if session.is_swamped() {
+                next_at = next_at.min(now + Duration::from_secs(1));
+            } else {
+                let news = self.branch.tell(now, &mut link.teller, link.upward, is_guest);
+                let bytes = postcard::to_allocvec(&news).expect("news can be coded");
+                session.send(Lane::Tree, &bytes, &mut self.traffic);
+            }
+        }
+        next_at
+    }
+}

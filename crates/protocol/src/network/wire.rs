@@ -1,0 +1,207 @@
+//! What travels in a packet. The first byte holds the protocol's version and the packet's kind.
+//!
+//! A [`Segment`] belongs to a session and is coded by hand, because nearly every packet is one. A [`Call`] stands
+//! alone: it asks after a parent, or opens or ends a session.
+
+use super::overlay::Offer;
+use super::overlay::Tree;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// Fits a QUIC datagram inside 1,400 bytes of UDP payload.
+pub const MAX_PACKET_BYTES: usize = 1350;
+/// What QUIC, UDP and IP add to each packet.
+pub const CARRIER_BYTES: usize = 75;
+/// The most runs of bytes that a receiver keeps beyond a gap. An acknowledgement names them all.
+pub const MAX_ISLANDS: usize = 48;
+
+const VERSION: u8 = 1;
+const CALL: u8 = 0;
+const ACK_ONLY: u8 = 1;
+const ACK_DELAY_UNIT_MICROS: u64 = 4_000;
+const REORDERED: u8 = 0x80;
+
+/// Drawn at random by the end that accepts a session, so that no packet outlives a restart of either end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionId(pub u32);
+
+#[derive(Debug, PartialEq)]
+pub enum Packet<'a> {
+    Segment(Segment<'a>),
+    Call(Call),
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Segment<'a> {
+    pub session: SessionId,
+    pub ack: Ack,
+    /// A segment without data is never acknowledged.
+    pub data: Option<Data<'a>>,
+}
+
+/// All that the receiver holds, so that a lost acknowledgement costs nothing once the next arrives.
+#[derive(Debug, PartialEq)]
+pub struct Ack {
+    /// The highest packet number seen. They start at 1.
+    pub number: u64,
+    /// How long ago that packet arrived.
+    pub delay_micros: u64,
+    /// Every byte before this offset has arrived.
+    pub through: u64,
+    pub islands: SmallVec<[Range<u64>; 2]>,
+    /// Packets have lately overtaken each other, so a gap may not be a loss.
+    pub reordered: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Data<'a> {
+    pub urgency: Urgency,
+    /// Never used twice, even for the same bytes.
+    pub number: u64,
+    pub offset: u64,
+    /// Empty in a ping.
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// The acknowledgement may wait for company.
+    Ordinary = 2,
+    /// Acknowledge at once.
+    Probe = 3,
+    /// The sender hears no acknowledgements. The receiver should find out whether it is heard itself.
+    Stalled = 4,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// "Would you be my parent?" It commits nobody, and keeps the transport's connection warm.
+    Knock {
+        /// The sender's clock, echoed in the answer.
+        sent_micros: u64,
+        /// The sender's own tree, if it is a member: the receiver may find it the better one.
+        tree: Option<Tree>,
+        /// The sender's parent has fallen silent.
+        adrift: bool,
+    },
+    Answer {
+        sent_micros: u64,
+        offer: Offer,
+    },
+    Join {
+        nonce: u32,
+        end: End,
+        rtt_micros: u32,
+        /// The sender knows that the receiver has children enough, and has found nobody else.
+        insists: bool,
+    },
+    Welcome {
+        nonce: u32,
+        session: SessionId,
+        end: End,
+    },
+    Refuse {
+        nonce: u32,
+    },
+    /// The sender has no such session, or has just ended it.
+    Reset {
+        session: SessionId,
+    },
+}
+
+/// What each end of a new session needs to know of the other, even of a guest that no roster names.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct End {
+    /// A hash of its site's name.
+    pub site: [u8; 8],
+    pub down_kbit: u32,
+}
+
+impl Call {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION << 4 | CALL]).expect("a call can be coded")
+    }
+}
+
+impl Segment<'_> {
+    /// The caller may go on appending data, which runs to the end of the packet.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let Segment { session, ack, data } = self;
+        out.push(VERSION << 4 | data.as_ref().map_or(ACK_ONLY, |data| data.urgency as u8));
+        out.extend_from_slice(&session.0.to_le_bytes());
+        out.push((ack.delay_micros / ACK_DELAY_UNIT_MICROS).min(u8::MAX.into()) as u8);
+        out.push(ack.islands.len() as u8 | if ack.reordered { REORDERED } else { 0 });
+        put_number(out, ack.number);
+        put_number(out, ack.through);
+        let mut at = ack.through;
+        for island in &ack.islands {
+            put_number(out, island.start - at);
+            put_number(out, island.end - island.start);
+            at = island.end;
+        }
+        if let Some(data) = data {
+            put_number(out, data.number);
+            put_number(out, data.offset);
+            out.extend_from_slice(data.bytes);
+        }
+    }
+}
+
+impl Packet<'_> {
+    /// `None` for garbage, and for another version of the protocol.
+    pub fn decode(bytes: &[u8]) -> Option<Packet<'_>> {
+        let (&first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_PACKET_BYTES)?;
+        let urgency = match (first >> 4, first & 0xf) {
+            (VERSION, CALL) => return postcard::from_bytes(rest).ok().map(Packet::Call),
+            (VERSION, ACK_ONLY) => None,
+            (VERSION, 2) => Some(Urgency::Ordinary),
+            (VERSION, 3) => Some(Urgency::Probe),
+            (VERSION, 4) => Some(Urgency::Stalled),
+            _ => return None,
+        };
+        let (&[a, b, c, d, delay, islands], mut rest) = rest.split_first_chunk()?;
+        let mut ack = Ack {
+            number: take_number(&mut rest)?,
+            delay_micros: u64::from(delay) * ACK_DELAY_UNIT_MICROS,
+            through: take_number(&mut rest)?,
+            islands: SmallVec::new(),
+            reordered: islands & REORDERED != 0,
+        };
+        let mut at = ack.through;
+        for _ in 0..islands & !REORDERED {
+            let start = at.checked_add(take_number(&mut rest)?)?;
+            at = start.checked_add(take_number(&mut rest)?)?;
+            ack.islands.push(start..at);
+        }
+        let data = match urgency {
+            Some(urgency) => {
+                Some(Data { urgency, number: take_number(&mut rest)?, offset: take_number(&mut rest)?, bytes: rest })
+            }
+            None => None,
+        };
+        Some(Packet::Segment(Segment { session: SessionId(u32::from_le_bytes([a, b, c, d])), ack, data }))
+    }
+}
+
+/// Seven bits a byte, lowest first.
+pub fn put_number(out: &mut impl Extend<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.extend([number as u8 | 0x80]);
+        number >>= 7;
+    }
+    out.extend([number as u8]);
+}
+
+/// Reads at most 56 bits, so that sums of a few of these cannot overflow.
+pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for (at, &byte) in bytes.iter().take(8).enumerate() {
+        number |= u64::from(byte & 0x7f) << (7 * at);
+        if byte < 0x80 {
+            *bytes = &bytes[at + 1..];
+            return Some(number);
+        }
+    }
+    None
+}

@@ -5,6 +5,7 @@
 
 pub mod chance;
 pub mod check;
+pub mod coding;
 pub mod delay;
 pub mod heap;
 pub mod link;

@@ -27,6 +27,12 @@ enum Command {
         #[arg(long)]
         report: Option<PathBuf>,
     },
+    /// Codes the changes of a scenario or a trace as a link would, and reports what each costs.
+    Coding {
+        file: PathBuf,
+        #[arg(long)]
+        report: Option<PathBuf>,
+    },
     /// Edits 100 KB of text millions of times, with words from a trace, and reports its memory along the way.
     Churn {
         trace: PathBuf,
@@ -53,6 +59,7 @@ fn execute(command: Command) -> Result<bool> {
             publish(&measured, report)?;
             Ok(measured.matches)
         }
+        Command::Coding { file, report } => publish(&driftline_lab::coding::measure(&file)?, report).map(|()| true),
         Command::Churn { trace, authors, edits, report } => {
             let prose = Trace::read(&trace)?.end_text;
             let runs = authors.iter().map(|&authors| trace::churn::measure(&prose, authors, edits, 1_000_000));

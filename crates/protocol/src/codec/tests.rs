@@ -157,6 +157,47 @@ fn a_damaged_batch_is_refused_or_sound() {
     }
 }
 
+/// `authors` take turns to type `text`, each in a document of their own.
+fn typing(authors: u32, text: impl Iterator<Item = char>) -> Vec<(DocId, Change)> {
+    let key = |(counter, key): (u64, char), author: u32| {
+        let stream = StreamId(author.into());
+        let anchor = counter.checked_sub(1).map(|counter| Id { stream, counter });
+        let edit =
+            Edit::Insert { id: Id { stream, counter }, anchor, clock: counter + 1, text: [key].iter().collect() };
+        (DocId(author), Change { basis: Index(1), edits: [edit].into() })
+    };
+    (0..).zip(text).flat_map(|typed| (0..authors).map(move |author| key(typed, author))).collect()
+}
+
+fn coded(changes: &[(DocId, Change)]) -> Vec<u8> {
+    let (mut encoder, mut decoded) = (ChangeEncoder::new(true), Vec::new());
+    changes.iter().for_each(|(doc, change)| encoder.push(*doc, &doc.0.to_string(), change));
+    let bytes = encoder.finish();
+    ChangeDecoder::new().decode(&bytes, doc_of, &mut decoded).unwrap();
+    assert!(decoded == changes);
+    bytes
+}
+
+#[test]
+fn interleaved_typing_costs_little_more_than_its_letters() {
+    let mut rng = SmallRng::seed_from_u64(6);
+    let mut changes = typing(200, std::iter::repeat_n('a', 200));
+    for (_, change) in &mut changes {
+        let Edit::Insert { text, .. } = &mut change.edits[0] else { unreachable!() };
+        *text = [rng.random_range('a'..='p')].iter().collect();
+    }
+    assert!(coded(&changes).len() * 8 < changes.len() * 5, "four bits a letter, and less than one for the rest");
+}
+
+#[test]
+fn a_few_bytes_cannot_unpack_to_much_memory() {
+    let changes = typing(1, std::iter::repeat_n('a', 200_000));
+    let bytes = coded(&changes);
+    let unpadded = &bytes[..=bytes.iter().rposition(|&byte| byte != 0).unwrap()];
+    assert!(unpadded.len() < 100);
+    assert_eq!(ChangeDecoder::new().decode(unpadded, doc_of, &mut Vec::new()), Err(Malformed));
+}
+
 fn version_near(rng: &mut SmallRng, old: &Version) -> Version {
     let mut some_ids = || -> Version {
         let span = |_| {

@@ -1,6 +1,6 @@
 //! What was typed. Each byte is guessed from the same author's last few, however many others typed in between.
 //!
-//! A table remembers which byte last followed each run of four, and of two. Only when both guesses are wrong is the
+//! A table remembers which byte last followed each run of five, and of three. Only when both guesses are wrong is the
 //! byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
 use super::range::{Coder, Odds, Table};
@@ -69,7 +69,7 @@ impl Letters {
 
     #[inline]
     fn byte(&mut self, coder: &mut impl Coder, typed: &mut Typed, known: u8) -> u8 {
-        let (long, short) = (self.guess(typed.0 & 0xffff_ffff), self.guess(typed.0 & 0xffff | 1 << 32));
+        let (long, short) = (self.guess(typed.0 & 0xff_ffff_ffff), self.guess(typed.0 & 0xff_ffff | 1 << 60));
         let last = typed.0 as u8;
         let (agree, in_word) = (long.trust > 0 && long.byte == short.byte, usize::from(last > b'@'));
         let long_odds = &mut self.long_is_right[long.trust][short.trust][usize::from(agree)][in_word];

@@ -3,23 +3,26 @@
 //! Every function here serves both ends. The writer passes what is `known`; the reader passes nothing, and gets it
 //! back. Guesses affect only the cost, so whatever is written is read back exactly.
 
+mod edits;
 mod letters;
 mod places;
 mod range;
+mod seats;
 mod streams;
 
 pub use range::{Coder, Reader, Writer};
 
-use super::bytes::text_of;
 use super::{Malformed, require};
-use crate::change::{Change, Index, MAX_CHANGE_BYTES};
+use crate::change::{Change, Index, MAX_NAME_BYTES};
 use compact_str::CompactString;
-use driftline_text::{Edit, Id, Span};
-use letters::{LONG_TEXT_BYTES, Letters, Typed};
-use places::{Bearings, Landmarks, NOWHERE, Places, Purpose};
+use driftline_text::Id;
+use edits::{ARRIVED, EditOdds, TYPE_ELSEWHERE};
+use letters::{Letters, Typed};
+use places::{Cursor, Landmarks, Places};
 use range::{Magnitudes, Odds, Offsets, Table};
-use smallvec::{SmallVec, smallvec};
-use streams::{Stream, Streams};
+use seats::{Seat, Seats, Turn};
+use smallvec::SmallVec;
+use streams::Streams;
 
 /// A change with its document, which a link numbers from 1 in the order of first mention.
 #[derive(Clone, Copy)]
@@ -43,12 +46,14 @@ pub struct Context {
     /// are no bound.
     pub allowance: u64,
     streams: Streams,
+    seats: Seats,
     docs: Vec<Doc>,
     last_doc: u32,
     last_basis: u64,
     places: Places,
     letters: Letters,
     odds: ChangeOdds,
+    edit_odds: EditOdds,
     scratch: Vec<u8>,
 }
 
@@ -61,65 +66,43 @@ struct Doc {
 
 #[derive(Default)]
 struct ChangeOdds {
-    goes_on: [Odds; 5],
-    doc: [Table<3>; 2],
+    doc: Table<3>,
     doc_number: Magnitudes,
-    counter_goes_on: [Odds; 3],
-    counter: [Offsets; 2],
-    basis_is_last: Odds,
+    name_len: Magnitudes,
+    skips: [Odds; 3],
+    counter: [Offsets; 3],
+    is_usual: [Odds; 2],
+    basis_is_last: [Odds; 2],
     basis: Offsets,
     more_edits: Magnitudes,
-    moves: [[Table<6>; 8]; 8],
-    anchored: Odds,
-    targets: Magnitudes,
-    clock: [[Table<3>; 8]; 3],
-    clock_from_own: Magnitudes,
-    clock_from_doc: [Offsets; 2],
-    text_len: Magnitudes,
-    sizes: Magnitudes,
 }
-
-/// The kinds of edit, the commonest first.
-const TYPE: u8 = 0;
-const BACKSPACE: u8 = 1;
-const TYPE_ELSEWHERE: u8 = 2;
-const RANGE: u8 = 3;
-const PASSAGE: u8 = 4;
-const ERASE_ELSEWHERE: u8 = 5;
-const LONG_TEXT: u8 = 6;
-/// Not an edit: the author has come to another document.
-const ARRIVED: u8 = 7;
 
 impl Context {
     /// One change, or `None` for the end of the batch.
     pub fn code(&mut self, coder: &mut impl Coder, known: Option<Known>) -> Result<Option<Coded>, Malformed> {
-        let first = known.map(|known| known.change.edits[0].id());
-        let Some(turn) = self.streams.turn(coder, first.map(|id| id.stream))? else { return Ok(None) };
-        let mut author = self.streams.slots[turn.slot];
-        let goes_on = known.zip(first).is_some_and(|(Known { doc, change, .. }, id)| {
-            (doc, id.counter, change.basis.0, change.edits.len()) == (author.doc, author.next, author.basis, 1)
-                && doc > 0
-        });
-        let (mut name, mut more_edits) = (None, 0);
-        let before = (author.doc, author.next);
-        if !coder.flag(&mut self.odds.goes_on[turn.how], goes_on) {
-            name = self.document(coder, &mut author, known)?;
-            self.counter(coder, &mut author, before.0, first);
-            self.basis(coder, &mut author, known.map_or(0, |known| known.change.basis.0));
-            more_edits = known.map_or(0, |known| known.change.edits.len() as u64 - 1);
-            more_edits = coder.number(&mut self.odds.more_edits, more_edits);
+        let (first, change) = (known.map(|known| known.change.edits[0].id()), known.map(|known| known.change));
+        let (depth, (mut seat, name)) =
+            match self.seats.turn(coder, first.zip(known).map(|(id, known)| (id.stream, known.doc)))? {
+                Turn::Seated { depth, seat } => (Some(depth), (seat, None)),
+                Turn::Newcomer => (None, self.newcomer(coder, known)?),
+                Turn::EndOfBatch => return Ok(None),
+            };
+        let count = self.heading(coder, &mut seat, change);
+        self.spend(count, size_of::<Change>())?;
+        let mut edits = SmallVec::with_capacity(count as usize);
+        for at in 0..count as usize {
+            edits.push(self.edit(coder, &mut seat, change.map(|change| &change.edits[at]))?);
         }
-        require(author.doc > 0)?;
-        let went_on = before == (author.doc, author.next);
-        self.last_doc = author.doc;
 
-        self.spend(more_edits.saturating_add(1), size_of::<Change>())?;
-        let mut edits = SmallVec::with_capacity(more_edits as usize + 1);
-        for at in 0..=more_edits as usize {
-            edits.push(self.edit(coder, &mut author, known.map(|known| &known.change.edits[at]))?);
+        self.last_doc = seat.doc;
+        if let Some(stream) = self.streams.at(seat.stream_slot.into(), seat.next.stream) {
+            (stream.next, stream.doc) = (seat.next.counter, seat.doc);
         }
-        self.streams.end_turn(turn, author, went_on);
-        Ok(Some(Coded { doc: author.doc, name, change: Change { basis: Index(author.basis), edits } }))
+        match depth {
+            Some(depth) => self.seats.put_back(depth, seat, seat.moves[0] != TYPE_ELSEWHERE),
+            None => self.seats.add(seat, known.is_some()),
+        }
+        Ok(Some(Coded { doc: seat.doc, name, change: Change { basis: Index(seat.basis), edits } }))
     }
 
     fn spend(&mut self, count: u64, size: usize) -> Result<(), Malformed> {
@@ -127,215 +110,69 @@ impl Context {
         Ok(())
     }
 
-    fn document(
+    /// A new seat, and its document's name if that is new too.
+    fn newcomer(
         &mut self,
         coder: &mut impl Coder,
-        author: &mut Stream,
         known: Option<Known>,
-    ) -> Result<Option<CompactString>, Malformed> {
-        let (wanted, mut name) = (known.map_or(0, |known| known.doc), None);
-        let how = [0, author.doc, self.last_doc].iter().position(|&doc| doc == wanted).unwrap_or(3);
-        author.doc = match coder.choice(&mut self.odds.doc[usize::from(author.doc == self.last_doc)], how) {
+    ) -> Result<(Seat, Option<CompactString>), Malformed> {
+        let slot = self.streams.code(coder, known.map(|known| known.change.edits[0].id().stream))?;
+        let (stream, wanted, mut name) = (self.streams.slots[slot], known.map_or(0, |known| known.doc), None);
+        let how = [0, self.last_doc, stream.doc].iter().position(|&doc| doc == wanted).unwrap_or(3);
+        let doc = match coder.choice(&mut self.odds.doc, how) {
             0 => {
                 let known = known.map_or("", |known| known.name);
-                let count = coder.bits(known.chars().count() as u64, 8);
-                name = Some(self.text(coder, &mut Typed::default(), known, count)?);
-                require(name.as_ref().is_some_and(|name| name.len() <= crate::change::MAX_NAME_BYTES))?;
-                self.docs.push(Doc::default());
+                let count = coder.number(&mut self.odds.name_len, known.chars().count() as u64);
+                let text = self.text(coder, &mut Typed::default(), known, count)?;
+                require(name.insert(text).len() <= MAX_NAME_BYTES)?;
+                push_sparingly(&mut self.docs, Doc::default());
                 self.docs.len() as u32
             }
-            1 => author.doc,
-            2 => self.last_doc,
+            1 => self.last_doc,
+            2 => stream.doc,
             _ => coder.number(&mut self.odds.doc_number, wanted.into()) as u32,
         };
-        require(author.doc as usize <= self.docs.len()).map(|()| name)
+        let seat = Seat {
+            next: Id { stream: stream.id, counter: stream.next },
+            doc,
+            stream_slot: slot as u16,
+            basis: self.last_basis,
+            clock: self.docs.get((doc as usize).wrapping_sub(1)).ok_or(Malformed)?.clock,
+            cursor: Cursor::default(),
+            typed: Typed::default(),
+            moves: [ARRIVED; 2],
+            skipped: false,
+        };
+        Ok((seat, name))
     }
 
-    fn counter(&mut self, coder: &mut impl Coder, author: &mut Stream, old_doc: u32, known: Option<Id>) {
-        let (old, wanted) = (author.next, known.map_or(0, |id| id.counter));
-        let moved = author.doc != old_doc;
-        let odds = &mut self.odds.counter_goes_on[usize::from(moved) + usize::from(old_doc == 0)];
-        if !coder.flag(odds, wanted == old) {
-            author.next = coder.offset(&mut self.odds.counter[usize::from(moved)], old, wanted);
-        }
-        if moved || author.next != old {
-            let next = Id { stream: author.id, counter: old };
-            author.cursor.jump(next, NOWHERE);
-            author.moves = [ARRIVED; 2];
-        }
-    }
-
-    fn basis(&mut self, coder: &mut impl Coder, author: &mut Stream, known: u64) {
-        if !coder.flag(&mut self.odds.basis_is_last, known == self.last_basis) {
-            self.last_basis = coder.offset(&mut self.odds.basis, self.last_basis, known);
-        }
-        author.basis = self.last_basis;
-    }
-
+    /// The change's first counter and its basis go into `seat`. Gives the number of its edits.
     #[inline]
-    fn edit(&mut self, coder: &mut impl Coder, author: &mut Stream, known: Option<&Edit>) -> Result<Edit, Malformed> {
-        let id = Id { stream: author.id, counter: author.next };
-        let cursor = author.cursor.at(id);
-        let [last, before_last] = author.moves;
-        let odds = &mut self.odds.moves[usize::from(last)][usize::from(before_last)];
-        let kind = coder.choice(odds, known.map_or(0, |edit| kind_of(edit, cursor)).into()) as u8;
-        let (edit, ids) = if matches!(kind, BACKSPACE | ERASE_ELSEWHERE | RANGE) {
-            let known = if let Some(Edit::Delete { targets, .. }) = known { &targets[..] } else { &[] };
-            (Edit::Delete { id, targets: self.delete(coder, author, kind, known)? }, 1)
-        } else {
-            self.insert(coder, author, kind, known)?
-        };
-        author.cursor.advance(id, ids, matches!(edit, Edit::Insert { .. }));
-        author.next = id.counter.checked_add(ids).ok_or(Malformed)?;
-        author.moves = [kind, last];
-        Ok(edit)
-    }
-
-    #[inline]
-    fn delete(
-        &mut self,
-        coder: &mut impl Coder,
-        author: &mut Stream,
-        kind: u8,
-        known: &[Span],
-    ) -> Result<SmallVec<[Span; 1]>, Malformed> {
-        let id = Id { stream: author.id, counter: author.next };
-        let count = if kind == RANGE { coder.number(&mut self.odds.targets, known.len() as u64) } else { 1 };
-        self.spend(count, size_of::<Span>())?;
-        let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
-        let (mood, bearings) = (mood(author), &mut Bearings { author, landmarks, streams: &mut self.streams });
-        let targets: SmallVec<_> = match kind {
-            BACKSPACE => SmallVec::from_buf([author.cursor.at(id).into()]),
-            RANGE => self.places.targets(coder, bearings, mood, count, known)?,
-            _ => smallvec![
-                self.places.place(coder, bearings, (Purpose::Erase, mood), known.first().map(|t| t.start))?.into()
-            ],
-        };
-        if let Some(first) = targets.first() {
-            require(first.start.counter < u64::MAX || first.len == 0)?;
-            if kind == BACKSPACE {
-                author.typed.backspace();
-            } else {
-                author.cursor.jump(id, first.start);
-            }
-            author.cursor.backspace();
+    fn heading(&mut self, coder: &mut impl Coder, seat: &mut Seat, known: Option<&Change>) -> u64 {
+        let stream = self.streams.at(seat.stream_slot.into(), seat.next.stream);
+        let (expected, odds) = (stream.map_or(seat.next.counter, |stream| stream.next), &mut self.odds);
+        let (counter, basis, count) =
+            known.map_or((0, 0, 0), |change| (change.edits[0].id().counter, change.basis.0, change.edits.len() as u64));
+        let mood = if seat.moves[0] == ARRIVED { 2 } else { usize::from(seat.skipped) };
+        seat.skipped = coder.flag(&mut odds.skips[mood], counter != expected);
+        seat.next.counter =
+            if seat.skipped { coder.offset(&mut odds.counter[mood], seat.next.counter, counter) } else { expected };
+        let is_behind = usize::from(seat.basis != self.last_basis);
+        if coder.flag(&mut odds.is_usual[is_behind], (basis, count) == (seat.basis, 1)) {
+            return 1;
         }
-        Ok(targets)
-    }
-
-    /// Also gives the number of ids that it takes.
-    #[inline]
-    fn insert(
-        &mut self,
-        coder: &mut impl Coder,
-        author: &mut Stream,
-        kind: u8,
-        known: Option<&Edit>,
-    ) -> Result<(Edit, u64), Malformed> {
-        let id = Id { stream: author.id, counter: author.next };
-        let (anchor, clock, text) = match known {
-            Some(Edit::Insert { anchor, clock, text, .. }) => (*anchor, *clock, text.as_str()),
-            _ => (None, 0, ""),
-        };
-        let (doc, cursor) = (author.doc as usize - 1, author.cursor.at(id));
-        let anchor = if kind == TYPE {
-            Some(cursor)
-        } else if coder.flag(&mut self.odds.anchored, anchor.is_some()) {
-            let purpose = (if kind == TYPE_ELSEWHERE { Purpose::Keystroke } else { Purpose::Passage }, mood(author));
-            let bearings =
-                &mut Bearings { author, landmarks: &mut self.docs[doc].landmarks, streams: &mut self.streams };
-            Some(self.places.place(coder, bearings, purpose, anchor)?)
-        } else {
-            None
-        };
-        let clock = self.clock(coder, author, clock);
-        let (text, count) = match kind {
-            LONG_TEXT => self.long_text(coder, text)?,
-            PASSAGE => {
-                let count = coder.number(&mut self.odds.text_len, text.chars().count() as u64);
-                (self.text(coder, &mut author.typed, text, count)?, count)
-            }
-            _ => (self.text(coder, &mut author.typed, text, 1)?, 1),
-        };
-        author.clock = clock.checked_add(count).filter(|_| count > 0).ok_or(Malformed)?;
-        let doc = &mut self.docs[doc];
-        doc.clock = doc.clock.max(author.clock);
-        if anchor != Some(cursor) {
-            author.cursor.jump(id, anchor.unwrap_or(NOWHERE));
-            if count > 1 {
-                doc.landmarks.passage = id.plus(count - 1);
-            }
+        if !coder.flag(&mut odds.basis_is_last[is_behind], basis == self.last_basis) {
+            self.last_basis = coder.offset(&mut odds.basis, self.last_basis, basis);
         }
-        Ok((Edit::Insert { id, anchor, clock, text }, count))
-    }
-
-    /// An author's clock goes on from their last insert, unless they have since seen a later one of someone else's.
-    #[inline]
-    fn clock(&mut self, coder: &mut impl Coder, author: &Stream, known: u64) -> u64 {
-        let (own, doc) = (author.clock, self.docs[author.doc as usize - 1].clock);
-        let lag = doc.checked_sub(own).map_or(7, |lag| (u64::BITS - lag.leading_zeros()).min(6) as usize);
-        let how = match known {
-            _ if known == own => 0,
-            _ if known == doc => 1,
-            _ if known > own && known - own < known.abs_diff(doc) => 2,
-            _ => 3,
-        };
-        let arrived = author.moves.iter().filter(|&&kind| kind == ARRIVED).count();
-        match coder.choice(&mut self.odds.clock[arrived][lag], how) {
-            0 => own,
-            1 => doc,
-            2 => own.wrapping_add(coder.number(&mut self.odds.clock_from_own, known.wrapping_sub(own))),
-            _ => coder.offset(&mut self.odds.clock_from_doc[arrived.min(1)], doc, known),
-        }
-    }
-
-    #[inline]
-    fn text(
-        &mut self,
-        coder: &mut impl Coder,
-        typed: &mut Typed,
-        known: &str,
-        count: u64,
-    ) -> Result<CompactString, Malformed> {
-        require(count <= LONG_TEXT_BYTES as u64)?;
-        self.scratch.clear();
-        self.letters.code(coder, typed, known.as_bytes(), count, &mut self.scratch);
-        self.spend(self.scratch.len() as u64, 1)?;
-        text_of(&self.scratch).map(CompactString::from)
-    }
-
-    fn long_text(&mut self, coder: &mut impl Coder, known: &str) -> Result<(CompactString, u64), Malformed> {
-        let packed = if known.is_empty() { Vec::new() } else { letters::compress(known) };
-        let [len, packed_len] = [known.len(), packed.len()].map(|len| coder.number(&mut self.odds.sizes, len as u64));
-        require(len <= MAX_CHANGE_BYTES as u64)?;
-        self.spend(len.saturating_add(packed_len), 1)?;
-        let byte = |at| coder.few_bits(packed.get(at).copied().unwrap_or(0).into(), 8) as u8;
-        let text = letters::decompress(&(0..packed_len as usize).map(byte).collect::<Vec<u8>>(), len as usize)?;
-        let text = text_of(&text)?;
-        Ok((text.into(), text.chars().count() as u64))
+        seat.basis = self.last_basis;
+        coder.number(&mut odds.more_edits, count.wrapping_sub(1)).saturating_add(1)
     }
 }
 
-fn kind_of(edit: &Edit, cursor: Id) -> u8 {
-    match edit {
-        Edit::Insert { text, .. } if text.len() > LONG_TEXT_BYTES => LONG_TEXT,
-        Edit::Insert { text, .. } if text.len() > 1 && text.chars().nth(1).is_some() => PASSAGE,
-        Edit::Insert { anchor, .. } if *anchor == Some(cursor) => TYPE,
-        Edit::Insert { .. } => TYPE_ELSEWHERE,
-        Edit::Delete { targets, .. } => match targets[..] {
-            [Span { start, len: 1 }] if start == cursor => BACKSPACE,
-            [Span { len: 1, .. }] => ERASE_ELSEWHERE,
-            _ => RANGE,
-        },
+/// A hub keeps dozens of contexts, and doubling would waste a quarter of each.
+fn push_sparingly<T>(items: &mut Vec<T>, item: T) {
+    if items.len() == items.capacity() {
+        items.reserve_exact(items.len() / 8 + 4);
     }
-}
-
-/// What the author's last edit says about where the next one will be.
-fn mood(author: &Stream) -> usize {
-    match author.moves[0] {
-        ARRIVED => 0,
-        PASSAGE => 1,
-        RANGE | ERASE_ELSEWHERE => 2,
-        _ => 3,
-    }
+    items.push(item);
 }

@@ -1,7 +1,8 @@
 //! Where an edit is: at its author's cursor if we can guess that, else near something that both ends know.
 
 use super::range::{Coder, Magnitudes, Offsets, Table};
-use super::streams::{Stream, Streams};
+use super::seats::Seat;
+use super::streams::Streams;
 use crate::codec::Malformed;
 use driftline_text::{Id, Span, StreamId};
 use smallvec::SmallVec;
@@ -14,29 +15,32 @@ const DISTANT: u64 = 1 << 16;
 /// A guess at the character left of an author's cursor, made without the document.
 #[derive(Clone, Copy)]
 pub struct Cursor {
-    /// Which of the stream's last 64 ids were typed here and not taken back, the newest lowest.
+    /// Which of the author's 64 counters below `end` were typed here and not taken back, the newest lowest.
     trail: u64,
+    end: u64,
     /// What is left of the trail.
     origin: Id,
     /// Where it was before it last jumped.
-    pub earlier: Id,
+    earlier: Id,
 }
 
 impl Default for Cursor {
     fn default() -> Cursor {
-        Cursor { trail: 0, origin: NOWHERE, earlier: NOWHERE }
+        Cursor { trail: 0, end: 0, origin: NOWHERE, earlier: NOWHERE }
     }
 }
 
 impl Cursor {
-    /// `next` is the id of the stream's next edit, here and below.
     #[inline]
-    pub fn at(&self, next: Id) -> Id {
-        if self.trail == 0 { self.origin } else { back(next, 1 + u64::from(self.trail.trailing_zeros())) }
+    pub fn at(&self, stream: StreamId) -> Id {
+        match self.trail {
+            0 => self.origin,
+            trail => back(Id { stream, counter: self.end }, 1 + u64::from(trail.trailing_zeros())),
+        }
     }
 
-    pub fn jump(&mut self, next: Id, to: Id) {
-        *self = Cursor { trail: 0, origin: to, earlier: self.at(next) };
+    pub fn jump(&mut self, stream: StreamId, to: Id) {
+        *self = Cursor { trail: 0, end: 0, origin: to, earlier: self.at(stream) };
     }
 
     #[inline]
@@ -47,14 +51,15 @@ impl Cursor {
         }
     }
 
-    /// The stream used up `count` ids, for characters or for a delete.
     #[inline]
-    pub fn advance(&mut self, next: Id, count: u64, typed: bool) {
-        if count > self.trail.leading_zeros().into() {
-            self.origin = back(next.plus(count), 65);
+    pub fn type_on(&mut self, typed: Span) {
+        let shift = typed.end().counter.wrapping_sub(self.end).min(64) as u32;
+        let lost = self.trail & !u64::MAX.unbounded_shr(shift);
+        if lost != 0 {
+            self.origin = Cursor { trail: lost, ..*self }.at(typed.start.stream);
         }
-        let shift = count.min(64) as u32;
-        self.trail = self.trail.unbounded_shl(shift) | if typed { !u64::MAX.unbounded_shl(shift) } else { 0 };
+        self.trail = self.trail.unbounded_shl(shift) | !u64::MAX.unbounded_shl(typed.len.min(64) as u32);
+        self.end = typed.end().counter;
     }
 }
 
@@ -62,19 +67,27 @@ fn back(id: Id, by: u64) -> Id {
     Id { counter: id.counter.wrapping_sub(by), ..id }
 }
 
-/// The places that one document remembers.
-#[derive(Clone, Copy)]
-pub struct Landmarks {
-    /// The end of the last passage put in away from a cursor. In a log, the next one follows it.
-    pub passage: Id,
-    /// Somewhere in its old text, such as the file that it was imported from.
-    old: Id,
+/// A stream's slot and 48 bits of a counter. If either is out of date, it is merely a bad guess.
+#[derive(Clone, Copy, Default)]
+pub struct Landmark(u64);
+
+impl Landmark {
+    pub fn new(stream_slot: u16, counter: u64) -> Landmark {
+        Landmark(counter << 16 | u64::from(stream_slot))
+    }
+
+    fn id(self, streams: &Streams) -> Id {
+        Id { stream: streams.slots[usize::from(self.0 as u16)].id, counter: self.0 >> 16 }
+    }
 }
 
-impl Default for Landmarks {
-    fn default() -> Landmarks {
-        Landmarks { passage: NOWHERE, old: NOWHERE }
-    }
+/// The places that one document remembers.
+#[derive(Clone, Copy, Default)]
+pub struct Landmarks {
+    /// The end of the last passage put in away from a cursor. In a log, the next one follows it.
+    pub passage: Landmark,
+    /// Somewhere in its old text, such as the file that it was imported from.
+    old: Landmark,
 }
 
 /// Why a place is named. Each has its own odds.
@@ -110,7 +123,7 @@ const OWN: usize = 6;
 
 /// All that a place may be given relative to.
 pub struct Bearings<'a> {
-    pub author: &'a Stream,
+    pub author: &'a Seat,
     pub landmarks: &'a mut Landmarks,
     pub streams: &'a mut Streams,
 }
@@ -124,15 +137,15 @@ impl Places {
         (purpose, mood): (Purpose, usize),
         known: Option<Id>,
     ) -> Result<Id, Malformed> {
-        let own = Id { stream: author.id, counter: author.next };
-        let cursor = author.cursor.at(own);
+        let (own, cursor) = (author.next, author.cursor.at(author.next.stream));
+        let (passage, old) = (landmarks.passage.id(streams), landmarks.old.id(streams));
         let how = known.map_or(0, |id| match id {
             _ if id == cursor => CURSOR,
             _ if id == author.cursor.earlier => EARLIER,
-            _ if id == landmarks.passage => PASSAGE,
+            _ if id == passage => PASSAGE,
             _ => {
-                let other = streams.next_of(id.stream).map_or(u64::MAX - 1, |next| next.abs_diff(id.counter));
-                let ways = [(NEAR_CURSOR, cursor), (OWN, own), (NEAR_OLD, landmarks.old)];
+                let other = streams.get(id.stream).map_or(u64::MAX, |other| other.next.abs_diff(id.counter));
+                let ways = [(NEAR_CURSOR, cursor), (OWN, own), (NEAR_OLD, old)];
                 let ways = ways.map(|(how, origin)| (distance(id, origin), how));
                 // Naming another stream costs about as much as a distance 256 times as great.
                 ways.into_iter().chain([(other.saturating_mul(256).min(u64::MAX - 1), OTHER)]).min().expect("four").1
@@ -141,17 +154,17 @@ impl Places {
         let (origin, odds) = match coder.choice(&mut self.how[purpose as usize][mood], how) {
             CURSOR => return Ok(cursor),
             EARLIER => return Ok(author.cursor.earlier),
-            PASSAGE => return Ok(landmarks.passage),
+            PASSAGE => return Ok(passage),
             NEAR_CURSOR => (cursor, &mut self.near_cursor[usize::from(matches!(purpose, Purpose::Erase))]),
-            NEAR_OLD => (landmarks.old, &mut self.near_old),
+            NEAR_OLD => (old, &mut self.near_old),
             OWN => (own, &mut self.near_own),
             _ => {
-                let slot = streams.name(coder, known.map(|id| id.stream))?;
+                let slot = streams.code(coder, known.map(|id| id.stream))?;
                 let other = &mut streams.slots[slot];
                 let counter = coder.offset(&mut self.near_other, other.next, known.map_or(0, |id| id.counter));
                 let id = Id { stream: other.id, counter };
                 if counter.abs_diff(other.next) >= DISTANT {
-                    landmarks.old = id;
+                    landmarks.old = Landmark::new(slot as u16, counter);
                 }
                 if other.doc == 0 {
                     other.next = other.next.max(counter);

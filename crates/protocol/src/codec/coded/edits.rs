@@ -1,0 +1,211 @@
+//! One edit: what kind of move it is, and then whatever that leaves open. A backspace leaves nothing.
+
+use super::Context;
+use super::letters::{self, LONG_TEXT_BYTES, Typed};
+use super::places::{Bearings, Landmark, NOWHERE, Purpose};
+use super::range::{Coder, Magnitudes, Odds, Offsets, Table};
+use super::seats::Seat;
+use crate::change::MAX_CHANGE_BYTES;
+use crate::codec::bytes::text_of;
+use crate::codec::{Malformed, require};
+use compact_str::CompactString;
+use driftline_text::{Edit, Id, Span};
+use smallvec::{SmallVec, smallvec};
+
+/// The moves, the commonest first.
+const TYPE: u8 = 0;
+const BACKSPACE: u8 = 1;
+pub const TYPE_ELSEWHERE: u8 = 2;
+const RANGE: u8 = 3;
+const PASSAGE: u8 = 4;
+const ERASE_ELSEWHERE: u8 = 5;
+const LONG_TEXT: u8 = 6;
+/// Not an edit: the author has only just taken a seat.
+pub const ARRIVED: u8 = 7;
+
+#[derive(Default)]
+pub struct EditOdds {
+    moves: [[Table<6>; 8]; 8],
+    anchored: Odds,
+    targets: Magnitudes,
+    clock: [[Table<3>; 8]; 3],
+    clock_from_own: Magnitudes,
+    clock_from_doc: [Offsets; 2],
+    text_len: Magnitudes,
+    sizes: Magnitudes,
+}
+
+impl Context {
+    #[inline]
+    pub(super) fn edit(
+        &mut self,
+        coder: &mut impl Coder,
+        author: &mut Seat,
+        known: Option<&Edit>,
+    ) -> Result<Edit, Malformed> {
+        let id = author.next;
+        let cursor = author.cursor.at(id.stream);
+        let [last, before_last] = author.moves;
+        let odds = &mut self.edit_odds.moves[usize::from(last)][usize::from(before_last)];
+        let kind = coder.choice(odds, known.map_or(0, |edit| kind_of(edit, cursor)).into()) as u8;
+        let (edit, ids) = if matches!(kind, BACKSPACE | ERASE_ELSEWHERE | RANGE) {
+            let known = if let Some(Edit::Delete { targets, .. }) = known { &targets[..] } else { &[] };
+            (Edit::Delete { id, targets: self.delete(coder, author, kind, known)? }, 1)
+        } else {
+            self.insert(coder, author, kind, known)?
+        };
+        author.next.counter = id.counter.checked_add(ids).ok_or(Malformed)?;
+        author.moves = [kind, last];
+        Ok(edit)
+    }
+
+    #[inline]
+    fn delete(
+        &mut self,
+        coder: &mut impl Coder,
+        author: &mut Seat,
+        kind: u8,
+        known: &[Span],
+    ) -> Result<SmallVec<[Span; 1]>, Malformed> {
+        let id = author.next;
+        let count = if kind == RANGE { coder.number(&mut self.edit_odds.targets, known.len() as u64) } else { 1 };
+        self.spend(count, size_of::<Span>())?;
+        let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
+        let (mood, bearings) = (mood(author), &mut Bearings { author, landmarks, streams: &mut self.streams });
+        let targets: SmallVec<_> = match kind {
+            BACKSPACE => SmallVec::from_buf([author.cursor.at(id.stream).into()]),
+            RANGE => self.places.targets(coder, bearings, mood, count, known)?,
+            _ => smallvec![
+                self.places.place(coder, bearings, (Purpose::Erase, mood), known.first().map(|t| t.start))?.into()
+            ],
+        };
+        if let Some(first) = targets.first() {
+            require(first.start.counter < u64::MAX || first.len == 0)?;
+            if kind == BACKSPACE {
+                author.typed.backspace();
+            } else {
+                author.cursor.jump(id.stream, first.start);
+            }
+            author.cursor.backspace();
+        }
+        Ok(targets)
+    }
+
+    /// Also gives the number of ids that it takes.
+    #[inline]
+    fn insert(
+        &mut self,
+        coder: &mut impl Coder,
+        author: &mut Seat,
+        kind: u8,
+        known: Option<&Edit>,
+    ) -> Result<(Edit, u64), Malformed> {
+        let id = author.next;
+        let (anchor, clock, text) = match known {
+            Some(Edit::Insert { anchor, clock, text, .. }) => (*anchor, *clock, text.as_str()),
+            _ => (None, 0, ""),
+        };
+        let (doc, cursor) = (author.doc as usize - 1, author.cursor.at(id.stream));
+        let anchor = if kind == TYPE {
+            Some(cursor)
+        } else if coder.flag(&mut self.edit_odds.anchored, anchor.is_some()) {
+            let purpose = (if kind == TYPE_ELSEWHERE { Purpose::Keystroke } else { Purpose::Passage }, mood(author));
+            let bearings =
+                &mut Bearings { author, landmarks: &mut self.docs[doc].landmarks, streams: &mut self.streams };
+            Some(self.places.place(coder, bearings, purpose, anchor)?)
+        } else {
+            None
+        };
+        let clock = self.clock(coder, author, clock);
+        let (text, count) = match kind {
+            LONG_TEXT => self.long_text(coder, text)?,
+            PASSAGE => {
+                let count = coder.number(&mut self.edit_odds.text_len, text.chars().count() as u64);
+                (self.text(coder, &mut author.typed, text, count)?, count)
+            }
+            _ => (self.text(coder, &mut author.typed, text, 1)?, 1),
+        };
+        author.clock = clock.checked_add(count).filter(|_| count > 0).ok_or(Malformed)?;
+        let doc = &mut self.docs[doc];
+        doc.clock = doc.clock.max(author.clock);
+        if anchor != Some(cursor) {
+            author.cursor.jump(id.stream, anchor.unwrap_or(NOWHERE));
+            if count > 1 {
+                doc.landmarks.passage = Landmark::new(author.stream_slot, id.plus(count - 1).counter);
+            }
+        }
+        author.cursor.type_on(Span { start: id, len: count });
+        Ok((Edit::Insert { id, anchor, clock, text }, count))
+    }
+
+    /// An author's clock goes on from their last insert, unless they have since seen a later one of someone else's.
+    #[inline]
+    fn clock(&mut self, coder: &mut impl Coder, author: &Seat, known: u64) -> u64 {
+        let (own, doc) = (author.clock, self.docs[author.doc as usize - 1].clock);
+        let lag = doc.checked_sub(own).map_or(7, |lag| (u64::BITS - lag.leading_zeros()).min(6) as usize);
+        let how = match known {
+            _ if known == own => 0,
+            _ if known == doc => 1,
+            _ if known > own && known - own < known.abs_diff(doc) => 2,
+            _ => 3,
+        };
+        let arrived = author.moves.iter().filter(|&&kind| kind == ARRIVED).count();
+        match coder.choice(&mut self.edit_odds.clock[arrived][lag], how) {
+            0 => own,
+            1 => doc,
+            2 => own.wrapping_add(coder.number(&mut self.edit_odds.clock_from_own, known.wrapping_sub(own))),
+            _ => coder.offset(&mut self.edit_odds.clock_from_doc[arrived.min(1)], doc, known),
+        }
+    }
+
+    #[inline]
+    pub(super) fn text(
+        &mut self,
+        coder: &mut impl Coder,
+        typed: &mut Typed,
+        known: &str,
+        count: u64,
+    ) -> Result<CompactString, Malformed> {
+        require(count <= LONG_TEXT_BYTES as u64)?;
+        self.scratch.clear();
+        self.letters.code(coder, typed, known.as_bytes(), count, &mut self.scratch);
+        self.spend(self.scratch.len() as u64, 1)?;
+        text_of(&self.scratch).map(CompactString::from)
+    }
+
+    fn long_text(&mut self, coder: &mut impl Coder, known: &str) -> Result<(CompactString, u64), Malformed> {
+        let packed = if known.is_empty() { Vec::new() } else { letters::compress(known) };
+        let [len, packed_len] =
+            [known.len(), packed.len()].map(|len| coder.number(&mut self.edit_odds.sizes, len as u64));
+        require(len <= MAX_CHANGE_BYTES as u64)?;
+        self.spend(len.saturating_add(packed_len), 1)?;
+        let byte = |at| coder.few_bits(packed.get(at).copied().unwrap_or(0).into(), 8) as u8;
+        let text = letters::decompress(&(0..packed_len as usize).map(byte).collect::<Vec<u8>>(), len as usize)?;
+        let text = text_of(&text)?;
+        Ok((text.into(), text.chars().count() as u64))
+    }
+}
+
+fn kind_of(edit: &Edit, cursor: Id) -> u8 {
+    match edit {
+        Edit::Insert { text, .. } if text.len() > LONG_TEXT_BYTES => LONG_TEXT,
+        Edit::Insert { text, .. } if text.len() > 1 && text.chars().nth(1).is_some() => PASSAGE,
+        Edit::Insert { anchor, .. } if *anchor == Some(cursor) => TYPE,
+        Edit::Insert { .. } => TYPE_ELSEWHERE,
+        Edit::Delete { targets, .. } => match targets[..] {
+            [Span { start, len: 1 }] if start == cursor => BACKSPACE,
+            [Span { len: 1, .. }] => ERASE_ELSEWHERE,
+            _ => RANGE,
+        },
+    }
+}
+
+/// What the author's last edit says about where the next one will be.
+fn mood(author: &Seat) -> usize {
+    match author.moves[0] {
+        ARRIVED => 0,
+        PASSAGE => 1,
+        RANGE | ERASE_ELSEWHERE => 2,
+        _ => 3,
+    }
+}

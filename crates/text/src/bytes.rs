@@ -13,6 +13,11 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+pub fn put_text(out: &mut Vec<u8>, text: &str) {
+    put_varint(out, text.len() as u64);
+    out.extend_from_slice(text.as_bytes());
+}
+
 /// The difference `value - from`, as a number that is small whenever the two are close.
 #[inline]
 pub fn zigzag(value: u64, from: u64) -> u64 {
@@ -44,6 +49,12 @@ impl<'a> Reader<'a> {
             }
         }
         Err(Error::Corrupt("a number is too long"))
+    }
+
+    /// Reads how many things follow, each of which takes at least a byte.
+    pub fn count(&mut self, limit: usize) -> Result<usize, Error> {
+        let count = self.varint()?;
+        if count <= limit.min(self.0.len()) as u64 { Ok(count as usize) } else { Err(TRUNCATED) }
     }
 
     #[inline]

@@ -86,7 +86,8 @@ impl Document {
 
     /// The position of a live character, or of where a marker stands.
     pub fn position_of(&self, id: Id) -> Option<usize> {
-        self.sequence.position_of(self.sequence.streams.name(id)?)
+        let (position, run) = self.sequence.position_of(self.sequence.streams.name(id)?)?;
+        (!self.is_gap(&run)).then_some(position)
     }
 
     /// Who wrote the text: the length of each stretch of it, from left to right, and its stream.
@@ -108,6 +109,14 @@ impl Document {
         self.sequence.check_invariants();
         self.sequence.for_each_run(|run| assert!(run::key_at(run.key, run.len - 1) <= self.clock));
         assert!(self.floor <= self.clock);
+    }
+
+    /// Checks what a document read from bytes has besides its sequence.
+    pub(crate) fn checked(self) -> Result<Document, Error> {
+        let sound = self.floor <= self.clock
+            && self.clock < run::KEY_LIMIT
+            && self.echoes.iter().all(|echo| self.sequence.streams.has_passed(echo.delete));
+        if sound { Ok(self) } else { Err(Error::Corrupt("the clock or a delete is out of bounds")) }
     }
 
     #[inline]

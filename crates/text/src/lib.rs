@@ -32,6 +32,7 @@ mod reanchor;
 mod remote;
 mod sequence;
 mod snapshot;
+mod thin;
 mod utf8;
 mod version;
 mod wire;

@@ -4,13 +4,13 @@
 
 use crate::atlas::Atlas;
 use crate::document::Echo;
-use crate::sequence::run::{self, COUNTER_LIMIT, KEY_LIMIT, LIVE, LOWEST, Run};
+use crate::sequence::run::{self, LIVE, LOWEST, Run};
 use crate::sequence::{Sequence, Streams};
-use crate::{Document, Error, Id, Span};
+use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
 
 /// A run, with all of its deletes.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub span: Span,
     pub key: u64,
@@ -34,9 +34,18 @@ impl Piece {
         self.key = run::key_at(self.key, len);
         front
     }
+
+    /// Takes off the longest start that is all inside `version` or all outside it, and says whether it is inside.
+    pub fn take_alike(&mut self, version: &Version) -> (Piece, bool) {
+        let (ranges, counter) = (version.ranges(self.span.start.stream), self.span.start.counter);
+        let range = ranges.get(ranges.partition_point(|range| range.end <= counter));
+        let inside = range.is_some_and(|range| range.start <= counter);
+        let end = range.map_or(u64::MAX, |range| if inside { range.end } else { range.start });
+        (self.take(self.span.len.min(end - counter)), inside)
+    }
 }
 
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Outline {
     pub pieces: Vec<Piece>,
     pub text: String,
@@ -71,35 +80,18 @@ impl Outline {
 
     /// Checks everything, since an outline may come from bytes.
     pub fn into_document(self) -> Result<Document, Error> {
-        let mut streams = Streams::default();
-        for (index, next) in self.frontier.iter().enumerate() {
-            let in_order = index == 0 || self.frontier[index - 1].stream < next.stream;
-            if !in_order || !(1..COUNTER_LIMIT).contains(&next.counter) || streams.is_full() {
-                return Err(Error::Corrupt("a stream is out of bounds"));
-            }
-            streams.advance(None, next.stream, next.counter);
-        }
+        let streams = Streams::up_to(&self.frontier)?;
         let name = |id: Id| streams.name(id).ok_or(Error::Corrupt("a stream is unknown"));
         let (mut runs, mut echoes) = (Vec::with_capacity(self.pieces.len()), Vec::new());
         for Piece { span, key, deletes } in self.pieces {
-            if key != LOWEST && key.saturating_add(span.len) - 1 > self.clock {
-                return Err(Error::Corrupt("a key is ahead of the clock"));
-            }
             let deleted_by = deletes.first().map_or(Ok(LIVE), |&delete| name(delete))?;
             runs.push(Run { name: name(span.start)?, len: span.len, key, deleted_by });
-            for &delete in deletes.iter().skip(1) {
-                if delete.counter >= streams[run::slot(name(delete)?)].next {
-                    return Err(Error::Corrupt("a delete is out of bounds"));
-                }
-                echoes.push(Echo { target: span, delete });
-            }
-        }
-        if self.clock >= KEY_LIMIT || self.floor > self.clock {
-            return Err(Error::Corrupt("the clock is out of bounds"));
+            echoes.extend(deletes.iter().skip(1).map(|&delete| Echo { target: span, delete }));
         }
         echoes.shrink_to_fit();
-        let sequence = Sequence::build(streams, runs, &self.text)?;
-        Ok(Document { sequence, echoes, clock: self.clock, floor: self.floor, last_local_key: LOWEST, thin: self.thin })
+        let Outline { clock, floor, thin, .. } = self;
+        let sequence = Sequence::build(streams, runs, &self.text, clock)?;
+        Document { sequence, echoes, clock, floor, last_local_key: LOWEST, thin }.checked()
     }
 }
 

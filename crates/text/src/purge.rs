@@ -3,6 +3,7 @@
 use crate::sequence::Streams;
 use crate::sequence::run::{self, Name};
 use crate::{Document, Id, StreamId, Version};
+use std::collections::BTreeSet;
 
 /// How far a purge has got. Use a fresh one for each document.
 #[derive(Clone, Debug, Default)]
@@ -48,19 +49,16 @@ impl Document {
         let resumable = |&(leaf, seen): &(usize, u64)| seen == generation && self.sequence.has_leaf(leaf);
         let mut left = cursor.leaf.filter(resumable).map(|(leaf, _)| leaf);
         while let Some(leaf) = left.map_or(Some(0), |left| self.sequence.next_leaf(left)) {
-            let (forgotten, seen) = self.sequence.sweep(leaf, |name| stability.from(name));
-            self.floor = self.floor.max(forgotten);
+            spent += 1 + self.sequence.run_count(leaf);
+            self.floor = self.floor.max(self.sequence.sweep(leaf, |name| stability.from(name)));
             if !left.is_some_and(|left| self.sequence.join(left, leaf)) {
-                left.into_iter().for_each(|left| self.sequence.close(left));
                 left = Some(leaf);
             }
-            spent += seen.max(1);
             if spent > budget {
                 cursor.leaf = left.map(|leaf| (leaf, generation));
                 return false;
             }
         }
-        left.into_iter().for_each(|left| self.sequence.close(left));
         self.finish_purge(stable);
         *cursor = PurgeCursor::default();
         true
@@ -72,7 +70,10 @@ impl Document {
         }
         self.echoes.shrink_to_fit();
         self.sequence.shrink();
-        self.sequence.streams.forget(|stream| stable.contains(Id { stream: stream.id, counter: stream.next - 1 }));
+        let echoing: BTreeSet<StreamId> = self.echoes.iter().map(|echo| echo.delete.stream).collect();
+        self.sequence.streams.forget(|stream| {
+            stable.contains(Id { stream: stream.id, counter: stream.next - 1 }) && !echoing.contains(&stream.id)
+        });
         // Slots are part of every name, so closing them up means building afresh.
         let vacant = self.sequence.streams.vacant_bytes();
         if vacant > 1024 && vacant * 8 > self.heap_bytes() {

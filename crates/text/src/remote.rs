@@ -52,6 +52,9 @@ impl Document {
         let mut gap = Place::START;
         if let Some(anchor) = anchor {
             let place = self.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
+            if self.thin && self.position_of(anchor).is_none() {
+                return Err(Error::UnknownAnchor(anchor));
+            }
             gap = place.after();
         }
         if clock <= self.clock {
@@ -89,7 +92,7 @@ impl Document {
                         }
                     }
                     document.sequence.mark(place, run.len, delete);
-                } else if run.deleted_by != delete {
+                } else if run.deleted_by != delete && !document.is_gap(&run) {
                     let target = Span { start: document.sequence.streams.id(run.name), len: run.len };
                     match document.echoes.last_mut() {
                         Some(last) if last.delete == id && last.target.end() == target.start => {

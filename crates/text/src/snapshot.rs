@@ -1,41 +1,94 @@
 //! A document as bytes: a format number, a body and a checksum.
 
-use crate::bytes::TRUNCATED;
+use crate::bytes::{Reader, TRUNCATED, put_varint};
+use crate::document::Echo;
 use crate::outline::Outline;
-use crate::{Document, Error};
+use crate::sequence::Sequence;
+use crate::wire::{put_id, read_id};
+use crate::{Document, Error, Span, Version};
 
-const PLAIN: u8 = 1;
-const COMPRESSED: u8 = 2;
+/// The layout in memory, copied out.
+const IMAGE: u8 = 1;
+/// The document's streams, and its delta from nothing.
+const COMPACT: u8 = 2;
 
 impl Document {
     /// The document in as few bytes as it can manage.
     pub fn snapshot(&self) -> Vec<u8> {
-        let plain = postcard::to_allocvec(&self.outline()).expect("an outline can be serialised");
-        seal(COMPRESSED, &zstd::encode_all(&plain[..], 3).expect("compressing in memory cannot fail"))
+        let (streams, mut bytes) = (&self.sequence.streams, vec![COMPACT]);
+        let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
+        put_varint(&mut bytes, written.streams().len() as u64);
+        written.spans().for_each(|span| put_id(&mut bytes, span.end()));
+        bytes.extend(self.delta(&Version::default(), &written));
+        seal(bytes)
     }
 
-    /// A bigger snapshot that takes less time to write and to read.
+    /// A snapshot about the size of the document in memory, which costs little more than copying that.
     pub fn snapshot_fast(&self) -> Vec<u8> {
-        seal(PLAIN, &postcard::to_allocvec(&self.outline()).expect("an outline can be serialised"))
+        let mut bytes = Vec::with_capacity(self.heap_bytes());
+        bytes.extend([IMAGE, self.thin.into()]);
+        [self.clock, self.floor, self.echoes.len() as u64]
+            .into_iter()
+            .for_each(|number| put_varint(&mut bytes, number));
+        for Echo { target, delete } in &self.echoes {
+            put_id(&mut bytes, target.start);
+            put_varint(&mut bytes, target.len);
+            put_id(&mut bytes, *delete);
+        }
+        self.sequence.write_image(&mut bytes);
+        seal(bytes)
     }
 
-    /// Reads either kind of snapshot.
+    /// Reads either kind of snapshot, and checks all of it.
     pub fn from_snapshot(bytes: &[u8]) -> Result<Document, Error> {
+        let mut document = Document::from_own_snapshot(bytes)?;
+        if bytes[0] == IMAGE {
+            document.sequence = document.sequence.rebuild(document.clock)?;
+        }
+        Ok(document)
+    }
+
+    /// Reads a snapshot that this program wrote, many times faster if it is a fast one.
+    ///
+    /// The checksum catches damage, but beyond it the runs and the index are believed. With bytes forged to pass it,
+    /// the document may be nonsense or panic later.
+    pub fn from_own_snapshot(bytes: &[u8]) -> Result<Document, Error> {
         let (sealed, checksum) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
         if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
             return Err(Error::Corrupt("the checksum is wrong"));
         }
-        let outline: Result<Outline, _> = match sealed.split_first().ok_or(TRUNCATED)? {
-            (&PLAIN, body) => postcard::from_bytes(body),
-            (&COMPRESSED, body) => postcard::from_bytes(&zstd::decode_all(body).map_err(|_| TRUNCATED)?),
-            (&format, _) => return Err(Error::UnknownFormat(format)),
-        };
-        outline.map_err(|_| TRUNCATED)?.into_document()
+        let mut reader = Reader(sealed);
+        match reader.byte()? {
+            IMAGE => read_image(reader),
+            COMPACT => read_compact(reader),
+            format => Err(Error::UnknownFormat(format)),
+        }
     }
 }
 
-fn seal(format: u8, body: &[u8]) -> Vec<u8> {
-    let mut bytes = [&[format], body].concat();
+fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes.shrink_to_fit();
     bytes
+}
+
+fn read_image(mut reader: Reader) -> Result<Document, Error> {
+    let (thin, clock, floor) = (reader.byte()? != 0, reader.varint()?, reader.varint()?);
+    let count = reader.count(usize::MAX)?;
+    let mut echoes = Vec::with_capacity(count);
+    for _ in 0..count {
+        let target = Span { start: read_id(&mut reader)?, len: reader.varint()? };
+        echoes.push(Echo { target, delete: read_id(&mut reader)? });
+    }
+    let sequence = Sequence::read_image(&mut reader)?;
+    reader.finish()?;
+    Document { sequence, echoes, clock, floor, last_local_key: 0, thin }.checked()
+}
+
+fn read_compact(mut reader: Reader) -> Result<Document, Error> {
+    let frontier = (0..reader.varint()?).map(|_| read_id(&mut reader)).collect::<Result<Vec<_>, Error>>()?;
+    let written =
+        Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
+    let empty = Outline { frontier, ..Default::default() };
+    empty.with_delta(&Version::default(), &written, reader.0)?.into_document()
 }

@@ -1,6 +1,6 @@
 //! One edit as bytes that stand alone. Links between peers do better, by coding each edit against those before it.
 
-use crate::bytes::{Reader, put_varint, unzigzag, zigzag};
+use crate::bytes::{Reader, put_text, put_varint, unzigzag, zigzag};
 use crate::{Edit, Error, Id, Span, StreamId};
 
 const INSERT_AT_START: u8 = 0;
@@ -22,8 +22,7 @@ impl Edit {
                     put_nearby(out, *anchor, *id);
                 }
                 put_varint(out, *clock);
-                put_varint(out, text.len() as u64);
-                out.extend_from_slice(text.as_bytes());
+                put_text(out, text);
             }
             Edit::Delete { id, targets } => {
                 put_varint(out, targets.len() as u64);
@@ -61,13 +60,13 @@ impl Edit {
     }
 }
 
-fn put_id(out: &mut Vec<u8>, id: Id) {
+pub fn put_id(out: &mut Vec<u8>, id: Id) {
     out.extend_from_slice(&id.stream.0.to_le_bytes());
     put_varint(out, id.counter);
 }
 
 #[inline]
-fn read_id(reader: &mut Reader) -> Result<Id, Error> {
+pub fn read_id(reader: &mut Reader) -> Result<Id, Error> {
     Ok(Id { stream: StreamId(u64::from_le_bytes(reader.array()?)), counter: reader.varint()? })
 }
 

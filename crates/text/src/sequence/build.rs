@@ -2,56 +2,75 @@
 
 use super::index::Entry;
 use super::leaf::{self, FULL_BYTES, FULL_RUNS, Leaf};
-use super::run::{self, KEY_LIMIT, Run};
-use super::tree::Tree;
+use super::run::{self, LOWEST, Run};
+use super::tree::{Summary, Tree};
 use super::{MAX_BYTES, Place, Sequence, Streams};
 use crate::{Error, utf8};
+use std::collections::VecDeque;
 
 impl Sequence {
-    /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written.
-    pub fn build(streams: Streams, runs: impl IntoIterator<Item = Run>, text: &str) -> Result<Sequence, Error> {
+    /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written. No key
+    /// may be above `clock`.
+    pub fn build(mut streams: Streams, runs: Vec<Run>, text: &str, clock: u64) -> Result<Sequence, Error> {
         let known = |name, len: u64| {
             let stream = streams.slots().get(run::slot(name));
             stream.is_some_and(|stream| len > 0 && run::counter(name).saturating_add(len) <= stream.next)
         };
-        let (mut merged, mut live) = (Vec::new(), 0usize);
-        for run in runs {
-            if !known(run.name, run.len) || !(run.is_live() || known(run.deleted_by, 1)) || run.key > KEY_LIMIT {
-                return Err(Error::Corrupt("a run is out of bounds"));
-            }
-            live = live.saturating_add(run.live());
-            run::push(&mut merged, run);
+        let sound = |run: &Run| {
+            known(run.name, run.len)
+                && (run.is_live() || known(run.deleted_by, 1))
+                && (run.key == LOWEST || run.key.saturating_add(run.len - 1) <= clock)
+        };
+        if !runs.iter().all(sound) {
+            return Err(Error::Corrupt("a run is out of bounds"));
         }
-        if live != utf8::count(text) || text.len() > MAX_BYTES {
+        if runs.iter().map(Run::live).fold(0, usize::saturating_add) != utf8::count(text) || text.len() > MAX_BYTES {
             return Err(Error::Corrupt("the runs do not fit the text"));
         }
-        Sequence::from_leaves(streams, Leaf::cut(merged, text, FULL_RUNS, FULL_BYTES))
-    }
 
-    fn from_leaves(mut streams: Streams, mut leaves: Vec<Leaf>) -> Result<Sequence, Error> {
-        let mut spans = Vec::new();
-        for (number, leaf) in leaves.iter().enumerate() {
-            spans.extend(leaf.runs().iter().map(|run| (run.name, run.len, number)));
-        }
-        spans.sort_unstable_by_key(|&(name, ..)| name);
-        if spans.windows(2).any(|pair| pair[0].0 + pair[0].1 > pair[1].0) {
+        let (mut leaves, mut summaries, mut homes) = (Vec::new(), Vec::new(), Vec::with_capacity(runs.len()));
+        leaf::cut(runs.iter().copied(), text, FULL_RUNS, FULL_BYTES, |runs, text| {
+            homes.extend(runs.iter().map(|run| (run.name, run.len, leaves.len())));
+            leaves.push(Leaf::new(runs, text));
+            summaries.push(Summary::of(runs, text));
+        });
+        homes.sort_unstable_by_key(|&(name, ..)| name);
+        if homes.windows(2).any(|pair| pair[0].0 + pair[0].1 > pair[1].0) {
             return Err(Error::Corrupt("an id is used twice"));
         }
-        for (name, _, leaf) in spans {
+        for (name, _, leaf) in homes {
             streams[run::slot(name)].index.append(run::counter(name), leaf);
         }
-        let mut markers = 0;
-        for run in leaves.iter().flat_map(|leaf| leaf.runs().into_owned()).filter(|run| !run.is_live()) {
+        for run in runs.iter().filter(|run| !run.is_live()) {
             streams[run::slot(run.deleted_by)].markers += run.len;
-            markers += run.len;
         }
         streams.forget(|_| false);
-        let tree = Tree::new(leaves.iter().map(Leaf::summary).collect());
-        let live_bytes = leaves.iter().map(|leaf| leaf.text.len()).sum();
-        leaves.iter_mut().for_each(Leaf::close);
         leaves.shrink_to_fit();
-        let (finger, finger_start) = (Place::START, None);
-        Ok(Sequence { streams, leaves, tree, finger, finger_start, live_bytes, markers, generation: 0 })
+        Ok(Sequence::assemble(streams, leaves, summaries))
+    }
+
+    /// Builds it again from its runs and text, trusting nothing else.
+    pub fn rebuild(mut self, clock: u64) -> Result<Sequence, Error> {
+        let (mut runs, text) = (Vec::new(), self.text());
+        self.for_each_run(|run| runs.push(*run));
+        for stream in self.streams.slots_mut() {
+            (stream.markers, stream.index) = Default::default();
+        }
+        Sequence::build(self.streams, runs, &text, clock)
+    }
+
+    pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, summaries: Vec<Summary>) -> Sequence {
+        Sequence {
+            live_bytes: leaves.iter().map(|leaf| leaf.text.len()).sum(),
+            markers: streams.slots().iter().map(|stream| stream.markers).fold(0, u64::wrapping_add),
+            streams,
+            leaves,
+            tree: Tree::new(summaries),
+            opened: VecDeque::new(),
+            finger: Place::START,
+            finger_start: None,
+            generation: 0,
+        }
     }
 
     /// Works out again everything that is cached, and panics if any of it differs.
@@ -59,8 +78,9 @@ impl Sequence {
         self.tree.check_invariants();
         let (mut names, mut markers) = (Vec::new(), vec![0; self.streams.slots().len()]);
         for (number, leaf) in self.leaves.iter().enumerate() {
-            assert_eq!(leaf.summary(), self.tree.summary(number));
-            assert_eq!(leaf.summary().live as usize, utf8::count(&leaf.text));
+            assert_eq!(Summary::of(&leaf.runs(), &leaf.text), self.tree.summary(number));
+            assert!(!leaf.is_open() || self.opened.contains(&(number as u32)));
+            assert_eq!(self.tree.summary(number).live as usize, utf8::count(&leaf.text));
             assert!(leaf.run_count() <= leaf::MAX_RUNS && leaf.text.len() <= leaf::MAX_BYTES);
             for run in leaf.runs().iter() {
                 assert!(run.len > 0 && run::counter(run.name) + run.len <= self.streams[run::slot(run.name)].next);

@@ -1,16 +1,32 @@
 //! Inserting a run, and turning one into a marker.
 
-use super::leaf::{FULL_BYTES, Leaf, MAX_BYTES, MAX_RUNS};
+use super::leaf::{self, FULL_BYTES, Leaf, MAX_BYTES, MAX_RUNS};
 use super::run::{self, Name, Run};
 use super::tree::Summary;
 use super::{Place, Sequence};
 use crate::utf8;
 use std::ops::Range;
 
+/// Enough for every cursor in the busiest document.
+const MAX_OPEN: usize = 64;
+
 impl Sequence {
+    /// A leaf's runs, unpacked for editing.
     #[inline]
     pub(super) fn open(&mut self, leaf: usize) -> &mut Vec<Run> {
-        self.leaves[leaf].open()
+        if !self.leaves[leaf].is_open() {
+            self.unpack(leaf);
+        }
+        self.leaves[leaf].open_runs()
+    }
+
+    /// Makes room among the open leaves by packing the one that has been open longest.
+    #[cold]
+    fn unpack(&mut self, leaf: usize) {
+        let oldest = if self.opened.len() == MAX_OPEN { self.opened.pop_front() } else { None };
+        let buffer = oldest.and_then(|oldest| self.leaves[oldest as usize].close());
+        self.leaves[leaf].open(buffer.unwrap_or_else(|| Vec::with_capacity(MAX_RUNS + 2)));
+        self.opened.push_back(leaf as u32);
     }
 
     /// Puts a live run, the newest of its stream, into `gap`.
@@ -99,23 +115,24 @@ impl Sequence {
     /// Halves a leaf that is too big, or cuts it into many after a long paste.
     #[cold]
     pub(super) fn split(&mut self, leaf: usize) {
-        let whole = std::mem::take(&mut self.leaves[leaf]);
-        let max_runs = if whole.run_count() > MAX_RUNS { MAX_RUNS * 5 / 8 } else { MAX_RUNS };
-        let max_bytes = if whole.text.len() > MAX_BYTES { FULL_BYTES } else { MAX_BYTES };
-        let (mut moves, mut previous) = (Vec::with_capacity(whole.run_count() + 1), None);
-        for part in Leaf::cut(whole.runs().iter().copied(), &whole.text, max_runs, max_bytes) {
+        let (runs, text) = (self.open(leaf).clone(), std::mem::take(&mut self.leaves[leaf].text));
+        let max_runs = if runs.len() > MAX_RUNS { MAX_RUNS * 5 / 8 } else { MAX_RUNS };
+        let max_bytes = if text.len() > MAX_BYTES { FULL_BYTES } else { MAX_BYTES };
+        let (mut moves, mut previous) = (Vec::with_capacity(runs.len() + 1), None);
+        leaf::cut(runs, &text, max_runs, max_bytes, |runs, text| {
             let number = if let Some(previous) = previous {
-                self.tree.insert_after(previous, part.summary());
-                self.leaves.push(part);
+                self.tree.insert_after(previous, Summary::of(runs, text));
+                self.leaves.push(Leaf::new(runs, text));
                 self.leaves.len() - 1
             } else {
-                self.tree.set(leaf, part.summary());
-                self.leaves[leaf] = part;
+                self.tree.set(leaf, Summary::of(runs, text));
+                runs.clone_into(self.open(leaf));
+                self.leaves[leaf].text = text.into();
                 leaf
             };
-            moves.extend(self.leaves[number].runs().iter().map(|run| (run.name, Some(number))));
+            moves.extend(runs.iter().map(|run| (run.name, Some(number))));
             previous = Some(number);
-        }
+        });
         self.rehome(leaf, &mut moves);
         self.drop_finger();
     }

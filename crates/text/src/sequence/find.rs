@@ -64,7 +64,7 @@ impl Sequence {
     #[inline]
     pub fn find(&mut self, name: Name) -> Option<Place> {
         let finger = self.finger;
-        if let Some(run) = self.open(finger.leaf).get(finger.run).filter(|run| run.contains(name)) {
+        if let Some(run) = self.leaves[finger.leaf].open_run(finger.run).filter(|run| run.contains(name)) {
             return Some(Place { offset: name - run.name, ..finger });
         }
         let leaf = self.leaf_of(name)?;
@@ -93,11 +93,13 @@ impl Sequence {
         self.tree.start(place.leaf) + place.before + inside
     }
 
-    pub fn position_of(&self, name: Name) -> Option<usize> {
+    /// The position of a character, and its run. Opens no leaf.
+    pub fn position_of(&self, name: Name) -> Option<(usize, Run)> {
         let leaf = self.leaf_of(name)?;
         let runs = self.leaves[leaf].runs();
         let place = locate(&runs, leaf, name)?;
-        Some(self.tree.start(leaf) + place.before + runs[place.run].live().min(place.offset as usize))
+        let run = runs[place.run];
+        Some((self.tree.start(leaf) + place.before + run.live().min(place.offset as usize), run))
     }
 
     /// The key of whatever is right of `gap`.

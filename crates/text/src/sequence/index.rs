@@ -5,7 +5,9 @@
 //! covers at least one character, and neighbouring entries name different leaves.
 
 use super::run::{COUNTER_BITS, COUNTER_LIMIT};
-use smallvec::SmallVec;
+use crate::Error;
+use crate::bytes::{Reader, put_varint};
+use smallvec::{SmallVec, smallvec};
 
 const LEAF_BITS: u32 = 64 - COUNTER_BITS;
 const LEAF_MASK: u64 = (1 << LEAF_BITS) - 1;
@@ -32,9 +34,12 @@ impl Entry {
     }
 }
 
+/// Most streams write to a document once or twice, and then this needs no allocation.
+type Chunk = SmallVec<[Entry; 2]>;
+
 /// Sorted entries, in chunks that are never empty.
 #[derive(Clone, Default)]
-pub struct Index(SmallVec<[Vec<Entry>; 1]>);
+pub struct Index(SmallVec<[Chunk; 1]>);
 
 impl Index {
     pub fn is_empty(&self) -> bool {
@@ -64,7 +69,7 @@ impl Index {
         match self.0.last_mut() {
             Some(chunk) if chunk.last().is_some_and(|last| last.leaf() == leaf) => {}
             Some(chunk) if chunk.len() < MAX_CHUNK => chunk.push(Entry::new(counter, leaf)),
-            _ => self.0.push(vec![Entry::new(counter, leaf)]),
+            _ => self.0.push(smallvec![Entry::new(counter, leaf)]),
         }
     }
 
@@ -90,6 +95,25 @@ impl Index {
         }
     }
 
+    /// Writes the entries, with the leaves numbered afresh.
+    pub fn write(&self, numbers: &[u32], out: &mut Vec<u8>) {
+        put_varint(out, self.0.iter().map(|chunk| chunk.len() as u64).sum());
+        for entry in self.0.iter().flatten() {
+            out.extend_from_slice(&Entry::new(entry.counter(), numbers[entry.leaf()] as usize).0.to_le_bytes());
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Index, Error> {
+        let len = reader.varint()?;
+        let (words, _) = reader.take(len.saturating_mul(8))?.as_chunks();
+        let chunk = |words: &[[u8; 8]]| {
+            let mut chunk = Chunk::with_capacity(words.len());
+            chunk.extend(words.iter().map(|&word| Entry(u64::from_le_bytes(word))));
+            chunk
+        };
+        Ok(Index(words.chunks(MAX_CHUNK * 3 / 4).map(chunk).collect()))
+    }
+
     pub fn renumber(&mut self, numbers: &[u32]) {
         for entry in self.0.iter_mut().flatten() {
             *entry = Entry::new(entry.counter(), numbers[entry.leaf()] as usize);
@@ -109,13 +133,19 @@ impl Index {
             }
             small
         });
-        self.0.iter_mut().for_each(Vec::shrink_to_fit);
+        self.0.iter_mut().for_each(Chunk::shrink_to_fit);
         self.0.shrink_to_fit();
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let chunks = if self.0.spilled() { self.0.capacity() * size_of::<Vec<Entry>>() } else { 0 };
-        chunks + self.0.iter().map(|chunk| chunk.capacity() * size_of::<Entry>()).sum::<usize>()
+        let chunks = if self.0.spilled() { self.0.capacity() * size_of::<Chunk>() } else { 0 };
+        chunks
+            + self
+                .0
+                .iter()
+                .filter(|chunk| chunk.spilled())
+                .map(|chunk| chunk.capacity() * size_of::<Entry>())
+                .sum::<usize>()
     }
 
     /// The chunk where `counter` belongs, and how many of its entries are at or before it.
@@ -127,11 +157,11 @@ impl Index {
 
     fn insert(&mut self, entry: Entry) {
         let (number, after) = self.search(entry.counter());
-        let Some(chunk) = self.0.get_mut(number) else { return self.0.push(vec![entry]) };
+        let Some(chunk) = self.0.get_mut(number) else { return self.0.push(smallvec![entry]) };
         chunk.insert(after, entry);
         if chunk.len() > MAX_CHUNK {
-            let upper = chunk.split_off(MAX_CHUNK / 2);
-            chunk.shrink_to(MAX_CHUNK);
+            let upper = chunk.drain(MAX_CHUNK / 2..).collect();
+            chunk.shrink_to_fit();
             self.0.insert(number + 1, upper);
         }
     }

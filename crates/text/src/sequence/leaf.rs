@@ -1,82 +1,153 @@
 //! A few dozen runs, and the text of the live ones.
 
+use super::packed::{self, Packed};
 use super::run::Run;
-use super::tree::Summary;
-use crate::utf8;
+use crate::bytes::{Reader, put_text};
+use crate::{Error, utf8};
 use std::borrow::Cow;
 
 /// A leaf with more runs or more text than this is split.
 pub const MAX_RUNS: usize = 64;
 pub const MAX_BYTES: usize = 2048;
-/// Building and merging fill leaves to here, which leaves room to edit.
+/// Building and joining fill leaves to here, which leaves room to edit.
 pub const FULL_RUNS: usize = 56;
 pub const FULL_BYTES: usize = 1536;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Leaf {
     pub text: String,
-    runs: Vec<Run>,
+    runs: Runs,
+}
+
+#[derive(Clone)]
+enum Runs {
+    Open(Vec<Run>),
+    Packed(Packed),
+}
+
+impl Default for Leaf {
+    /// Allocates nothing, since a purge leaves many of these behind.
+    fn default() -> Leaf {
+        Leaf { text: String::new(), runs: Runs::Packed(Packed::default()) }
+    }
 }
 
 impl Leaf {
-    pub fn new(runs: Vec<Run>, text: String) -> Leaf {
-        Leaf { text, runs }
+    pub fn new(runs: &[Run], text: &str) -> Leaf {
+        Leaf { text: text.into(), runs: Runs::Packed(Packed::new(runs)) }
     }
 
-    /// Cuts runs and their text into leaves of at most `max_runs` runs. There is always at least one.
-    pub fn cut(runs: impl IntoIterator<Item = Run>, mut text: &str, max_runs: usize, max_bytes: usize) -> Vec<Leaf> {
-        let mut leaves = vec![Leaf::default()];
-        for mut run in runs {
-            while run.len > 0 {
-                let leaf = leaves.last_mut().expect("starts with one");
-                let room = &text[..text.floor_char_boundary(max_bytes - leaf.text.len())];
-                let part = &room[..utf8::offset(room, run.live())];
-                let len = if run.is_live() { utf8::count(part) as u64 } else { run.len };
-                if len == 0 || leaf.runs.len() == max_runs {
-                    leaves.push(Leaf::default());
-                    continue;
-                }
-                let rest = run.split_off(len);
-                leaf.runs.push(run);
-                leaf.text.push_str(part);
-                (run, text) = (rest, &text[part.len()..]);
-            }
+    pub fn write(&self, out: &mut Vec<u8>) {
+        put_text(out, &self.text);
+        match &self.runs {
+            Runs::Open(runs) => packed::pack(runs, out),
+            Runs::Packed(packed) => out.extend_from_slice(packed.bytes()),
         }
-        leaves
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Leaf, Error> {
+        Ok(Leaf { text: reader.text()?.into(), runs: Runs::Packed(Packed::read(reader)?) })
     }
 
     pub fn runs(&self) -> Cow<'_, [Run]> {
-        Cow::Borrowed(&self.runs)
-    }
-
-    pub fn first(&self) -> Option<Run> {
-        self.runs.first().copied()
-    }
-
-    pub fn run_count(&self) -> usize {
-        self.runs.len()
-    }
-
-    #[inline]
-    pub fn open(&mut self) -> &mut Vec<Run> {
-        &mut self.runs
-    }
-
-    /// Gives back the room that editing needs.
-    pub fn close(&mut self) {
-        self.runs.shrink_to_fit();
-        self.text.shrink_to_fit();
-    }
-
-    pub fn summary(&self) -> Summary {
-        Summary {
-            live: self.runs.iter().map(Run::live).sum::<usize>() as u32,
-            astral: utf8::count_astral(&self.text) as u32,
-            lowest: self.runs.iter().map(|run| run.key).min().unwrap_or(Summary::EMPTY.lowest),
+        match &self.runs {
+            Runs::Open(runs) => runs.into(),
+            Runs::Packed(packed) => packed.runs().collect(),
         }
     }
 
-    pub fn heap_bytes(&self) -> usize {
-        self.text.capacity() + self.runs.capacity() * size_of::<Run>()
+    pub fn first(&self) -> Option<Run> {
+        match &self.runs {
+            Runs::Open(runs) => runs.first().copied(),
+            Runs::Packed(packed) => packed.runs().next(),
+        }
     }
+
+    pub fn run_count(&self) -> usize {
+        match &self.runs {
+            Runs::Open(runs) => runs.len(),
+            Runs::Packed(packed) => packed.len(),
+        }
+    }
+
+    /// Whether some run that has a key or a delete is `wanted`.
+    #[inline]
+    pub fn any_unsettled(&self, mut wanted: impl FnMut(&Run) -> bool) -> bool {
+        match &self.runs {
+            Runs::Open(runs) => runs.iter().any(wanted),
+            Runs::Packed(packed) => !packed.is_settled() && packed.runs().any(|run| wanted(&run)),
+        }
+    }
+
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        matches!(self.runs, Runs::Open(_))
+    }
+
+    /// One of its runs, if they are unpacked.
+    #[inline]
+    pub fn open_run(&self, index: usize) -> Option<&Run> {
+        if let Runs::Open(runs) = &self.runs { runs.get(index) } else { None }
+    }
+
+    #[inline]
+    pub fn open_runs(&mut self) -> &mut Vec<Run> {
+        let Runs::Open(runs) = &mut self.runs else { unreachable!("a leaf is opened before it is changed") };
+        runs
+    }
+
+    /// Unpacks its runs into `buffer`.
+    pub fn open(&mut self, mut buffer: Vec<Run>) {
+        if let Runs::Packed(packed) = &self.runs {
+            buffer.clear();
+            buffer.extend(packed.runs());
+            self.runs = Runs::Open(buffer);
+        }
+    }
+
+    /// Gives back the room that editing needs, and returns the buffer that its runs were in.
+    pub fn close(&mut self) -> Option<Vec<Run>> {
+        let Runs::Open(runs) = &mut self.runs else { return None };
+        let buffer = std::mem::take(runs);
+        self.runs = Runs::Packed(Packed::new(&buffer));
+        self.text.shrink_to_fit();
+        Some(buffer)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let runs = match &self.runs {
+            Runs::Open(runs) => runs.capacity() * size_of::<Run>(),
+            Runs::Packed(packed) => packed.heap_bytes(),
+        };
+        runs + self.text.capacity()
+    }
+}
+
+/// Cuts runs and their text into leaves' worth, of which there is always at least one.
+pub fn cut(
+    runs: impl IntoIterator<Item = Run>,
+    mut text: &str,
+    max_runs: usize,
+    max_bytes: usize,
+    mut emit: impl FnMut(&[Run], &str),
+) {
+    let (mut part, mut bytes, ascii) = (Vec::with_capacity(max_runs), 0, text.is_ascii());
+    for mut run in runs {
+        while run.len > 0 {
+            let room = &text[bytes..text.floor_char_boundary(max_bytes)];
+            let taken = if ascii { run.live().min(room.len()) } else { utf8::offset(room, run.live()) };
+            let chars = if ascii { taken } else { utf8::count(&room[..taken]) };
+            let len = if run.is_live() { chars as u64 } else { run.len };
+            if len == 0 || part.len() == max_runs {
+                emit(&part, &text[..bytes]);
+                part.clear();
+                (text, bytes) = (&text[bytes..], 0);
+            } else {
+                let rest = run.split_off(len);
+                part.push(run);
+                (run, bytes) = (rest, bytes + taken);
+            }
+        }
+    }
+    emit(&part, text);
 }

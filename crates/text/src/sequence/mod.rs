@@ -3,8 +3,10 @@
 mod build;
 mod change;
 mod find;
+mod image;
 mod index;
 mod leaf;
+mod packed;
 pub mod run;
 mod streams;
 mod sweep;
@@ -16,6 +18,7 @@ pub use streams::Streams;
 use crate::utf8;
 use leaf::Leaf;
 use run::Run;
+use std::collections::VecDeque;
 use tree::{Summary, Tree};
 
 /// Positions, in code points or in UTF-16 units, fit in 32 bits.
@@ -26,6 +29,8 @@ pub struct Sequence {
     pub streams: Streams,
     leaves: Vec<Leaf>,
     tree: Tree,
+    /// The leaves that are unpacked, oldest first.
+    opened: VecDeque<u32>,
     /// The run of the last change. The next is usually right beside it.
     finger: Place,
     /// Where the finger's leaf starts in the visible text, if that is known.
@@ -38,7 +43,7 @@ pub struct Sequence {
 
 impl Default for Sequence {
     fn default() -> Sequence {
-        Sequence::build(Streams::default(), [], "").expect("nothing can be wrong with nothing")
+        Sequence::assemble(Streams::default(), vec![Leaf::default()], vec![Summary::EMPTY])
     }
 }
 
@@ -67,7 +72,7 @@ impl Sequence {
     pub fn heap_bytes(&self) -> usize {
         let leaves =
             self.leaves.capacity() * size_of::<Leaf>() + self.leaves.iter().map(Leaf::heap_bytes).sum::<usize>();
-        leaves + self.tree.heap_bytes() + self.streams.heap_bytes()
+        leaves + self.opened.capacity() * size_of::<u32>() + self.tree.heap_bytes() + self.streams.heap_bytes()
     }
 
     /// The next leaf to the right that has any runs.
@@ -75,18 +80,19 @@ impl Sequence {
         self.tree.next(leaf, |summary| !summary.is_empty())
     }
 
-    fn leaves_from(&self, leaf: usize) -> impl Iterator<Item = &Leaf> {
-        std::iter::successors(Some(leaf), |&leaf| self.next_leaf(leaf)).map(|leaf| &self.leaves[leaf])
+    /// The numbers of the first leaf and of all others that have runs, from left to right.
+    fn order(&self) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(0), |&leaf| self.next_leaf(leaf))
     }
 
     /// Visits every run, from left to right.
     pub fn for_each_run(&self, mut visit: impl FnMut(&Run)) {
-        self.leaves_from(0).for_each(|leaf| leaf.runs().iter().for_each(&mut visit));
+        self.order().for_each(|leaf| self.leaves[leaf].runs().iter().for_each(&mut visit));
     }
 
     pub fn text(&self) -> String {
         let mut text = String::with_capacity(self.live_bytes);
-        text.extend(self.leaves_from(0).map(|leaf| leaf.text.as_str()));
+        text.extend(self.order().map(|leaf| self.leaves[leaf].text.as_str()));
         text
     }
 

@@ -6,7 +6,7 @@ pub type Name = u64;
 pub const COUNTER_BITS: u32 = 40;
 /// No span reaches this counter, so the names of two streams are never consecutive.
 pub const COUNTER_LIMIT: u64 = (1 << COUNTER_BITS) - 1;
-pub const KEY_LIMIT: u64 = 1 << 60;
+pub const KEY_LIMIT: u64 = 1 << 56;
 /// The key that stops every insertion scan.
 pub const LOWEST: u64 = 0;
 /// What stands for the delete of a run that has none.

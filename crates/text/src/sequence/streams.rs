@@ -2,11 +2,14 @@
 
 use super::index::Index;
 use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, Name};
-use crate::{Id, StreamId};
+use crate::bytes::{Reader, put_varint};
+use crate::{Error, Id, StreamId};
 use std::ops;
 
 /// The last slot is kept for [`run::LIVE`].
-pub const MAX_STREAMS: usize = (1 << (64 - COUNTER_BITS)) - 1;
+const MAX_STREAMS: usize = (1 << (64 - COUNTER_BITS)) - 1;
+
+const BAD_STREAM: Error = Error::Corrupt("a stream is out of bounds");
 
 #[derive(Clone)]
 pub struct Stream {
@@ -97,6 +100,54 @@ impl Streams {
         self.slots.shrink_to_fit();
         self.sorted.shrink_to_fit();
         self.vacant.shrink_to_fit();
+    }
+
+    /// Writes every slot, with the leaves numbered afresh, and then their order.
+    pub fn write(&self, numbers: &[u32], out: &mut Vec<u8>) {
+        put_varint(out, self.slots.len() as u64);
+        for stream in &self.slots {
+            out.extend_from_slice(&stream.id.0.to_le_bytes());
+            put_varint(out, stream.next);
+            put_varint(out, stream.markers);
+            stream.index.write(numbers, out);
+        }
+        self.sorted.iter().for_each(|&slot| put_varint(out, slot.into()));
+    }
+
+    /// Checks the ids and counters, but not the marker counts or the indexes.
+    pub fn read(reader: &mut Reader) -> Result<Streams, Error> {
+        let count = reader.count(MAX_STREAMS)?;
+        let mut streams = Streams { slots: Vec::with_capacity(count), ..Streams::default() };
+        for slot in 0..count {
+            let (id, next, markers) =
+                (StreamId(u64::from_le_bytes(reader.array()?)), reader.varint()?, reader.varint()?);
+            streams.slots.push(Stream { id, next, markers, index: Index::read(reader)? });
+            streams.vacant.extend((next == 0).then_some(slot as u32));
+        }
+        streams.sorted.reserve_exact(count - streams.vacant.len());
+        let mut previous = None;
+        for _ in streams.vacant.len()..count {
+            let slot = reader.varint()?;
+            let sound = |stream: &&Stream| previous < Some(stream.id) && (1..COUNTER_LIMIT).contains(&stream.next);
+            previous = Some(streams.slots.get(slot as usize).filter(sound).ok_or(BAD_STREAM)?.id);
+            streams.sorted.push(slot as u32);
+        }
+        Ok(streams)
+    }
+
+    /// Streams that have written up to the given ids, which are in order, and have nothing else yet.
+    pub fn up_to(frontier: &[Id]) -> Result<Streams, Error> {
+        let sound = frontier.is_sorted_by(|a, b| a.stream < b.stream)
+            && frontier.iter().all(|next| (1..COUNTER_LIMIT).contains(&next.counter))
+            && frontier.len() <= MAX_STREAMS;
+        let stream = |next: &Id| Stream { id: next.stream, next: next.counter, markers: 0, index: Index::default() };
+        let (slots, sorted) = (frontier.iter().map(stream).collect(), (0..frontier.len() as u32).collect());
+        sound.then_some(Streams { slots, sorted, ..Streams::default() }).ok_or(BAD_STREAM)
+    }
+
+    /// Whether `id` is of a known stream, and one that it has used.
+    pub fn has_passed(&self, id: Id) -> bool {
+        self.slot(id.stream).is_some_and(|slot| id.counter < self.slots[slot].next)
     }
 
     pub fn vacant_bytes(&self) -> usize {

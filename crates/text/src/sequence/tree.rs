@@ -2,6 +2,9 @@
 //!
 //! Nothing is ever taken out. A purge leaves emptied leaves where they are, and builds a new tree when they add up.
 
+use super::run::Run;
+use crate::utf8;
+
 const FANOUT: usize = 16;
 const NO_PARENT: u32 = u32::MAX;
 
@@ -17,6 +20,15 @@ pub struct Summary {
 
 impl Summary {
     pub const EMPTY: Summary = Summary { live: 0, astral: 0, lowest: u64::MAX };
+
+    pub fn of(runs: &[Run], text: &str) -> Summary {
+        let live = runs.iter().map(Run::live).sum();
+        Summary {
+            live: live as u32,
+            astral: if text.len() == live { 0 } else { utf8::count_astral(text) as u32 },
+            lowest: runs.iter().map(|run| run.key).min().unwrap_or(Summary::EMPTY.lowest),
+        }
+    }
 
     pub fn is_empty(&self) -> bool {
         self.lowest == Summary::EMPTY.lowest

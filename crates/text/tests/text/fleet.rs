@@ -46,6 +46,8 @@ impl Replica {
             self.cursor = [0, len, rng.random_range(0..=len), rng.random_range(0..=len)][rng.random_range(0..4)];
         }
         let (position, deleted, inserted) = match rng.random_range(0..20) {
+            // In a text this short, most edits collide.
+            _ if paste < 3 && len > 3 => (rng.random_range(0..len), 1, 0),
             0..4 if self.cursor > 0 => (self.cursor - 1, 1, 0),
             4..6 => (self.cursor, rng.random_range(0..=paste.min(len - self.cursor)), 0),
             6 => (self.cursor, 0, rng.random_range(1..=paste * 2)),
@@ -62,6 +64,23 @@ impl Replica {
         self.next = edit.span().end().plus(if rng.random_ratio(1, 10) { rng.random_range(0..500) } else { 0 });
         self.cursor = position + inserted;
         self.record(edit, &spliced(&before, &[Splice { position, deleted, inserted: text.into() }]));
+    }
+
+    /// Tries on a copy the latest inserts that could still come: from authors who hold `stable`, an anchor, and little
+    /// else. Their keys are the lowest possible, so these find any missing barrier.
+    fn probe(&self, stable: &Version, rng: &mut SmallRng) {
+        let stable_keys = self.naive.0.iter().filter(|item| stable.contains(item.id)).map(|item| item.key.0);
+        let floor = stable_keys.max().unwrap_or(0);
+        let (mut document, mut naive) = (self.document.clone(), self.naive.clone());
+        let anchors: Vec<_> = self.naive.0.iter().filter(|item| !item.is_deleted_in(stable)).collect();
+        for _ in 0..anchors.len().min(4) {
+            let anchor = anchors[rng.random_range(0..anchors.len())];
+            let (id, clock) = (id(rng.random(), 0), anchor.key.0.max(floor) + 1);
+            let edit = Edit::Insert { id, anchor: Some(anchor.id), clock, text: "?".into() };
+            document.apply(&edit).unwrap();
+            naive.apply(&edit);
+        }
+        assert_eq!(document.text(), naive.text());
     }
 
     pub fn lacks<'a>(&self, other: &'a Replica) -> Vec<&'a Edit> {
@@ -84,6 +103,8 @@ pub struct Fleet {
     pub paste: usize,
     /// A replica that hears from nobody, and holds cleanup back.
     away: Option<usize>,
+    slow: usize,
+    purging: bool,
 }
 
 impl Fleet {
@@ -102,11 +123,15 @@ impl Fleet {
         };
         let replicas = (0..rng.random_range(2..=8)).map(|_| replica(rng.random())).collect();
         let paste = [1, 2, 3, 4, 5, 8, 21, 900][rng.random_range(0..8)];
-        Fleet { rng, replicas, checkpoints: vec![Checkpoint::default()], paste, away: None }
+        Fleet { rng, replicas, checkpoints: vec![Checkpoint::default()], paste, away: None, slow: 0, purging: true }
     }
 
     pub fn run(&mut self, steps: usize) {
         (0..steps).for_each(|_| self.step());
+    }
+
+    pub fn stop_purging(&mut self) {
+        self.purging = false;
     }
 
     /// Two different replicas.
@@ -120,15 +145,16 @@ impl Fleet {
         let linked = self.away.is_none_or(|away| away != a && away != b);
         match self.rng.random_range(0..200) {
             0..60 => self.replicas[a].edit(&mut self.rng, self.paste),
-            60..120 if linked => self.sync(a, b, usize::MAX),
+            60..120 if linked => self.sync_slowly(a, b),
             120..135 if linked => self.sync(a, b, 2),
             135..155 => self.checkpoint(),
-            155..185 => self.purge(a),
+            155..185 if self.purging => self.purge(a),
             185..189 => self.reload(a),
-            189..193 if linked => self.catch_up(a, b),
+            189..193 if linked && self.purging => self.catch_up(a, b),
             193..196 => self.repeat(a),
             196 => self.replicas[a].next = id(self.rng.random(), 0),
             197 => self.away = self.rng.random_ratio(1, 3).then_some(a),
+            198 => self.slow = a,
             _ => {}
         }
     }
@@ -136,6 +162,20 @@ impl Fleet {
     pub fn sync(&mut self, from: usize, to: usize, limit: usize) {
         let [from, to] = self.replicas.get_disjoint_mut([from, to]).unwrap();
         to.lacks(from).into_iter().take(limit).for_each(|edit| to.receive(edit));
+    }
+
+    /// Delivers everything except the newest edits of the slow author, and those that depend on them. So a delete can
+    /// become stable while an insert that raced it is still under way, which is what barriers are for.
+    fn sync_slowly(&mut self, from: usize, to: usize) {
+        let slow = self.replicas[self.slow].next.stream;
+        let mut held_back = Version::default();
+        let late = self.rng.random_ratio(if to == self.slow + 1 { 19 } else { 5 }, 20);
+        let [from, to] = self.replicas.get_disjoint_mut([from, to]).unwrap();
+        for edit in to.lacks(from) {
+            let stream = edit.id().stream;
+            let waits = held_back.streams().contains(&stream) || edit.names().any(|name| held_back.touches(name));
+            if waits || (late && stream == slow) { held_back.insert(edit.span()) } else { to.receive(edit) }
+        }
     }
 
     pub fn checkpoint(&mut self) {
@@ -161,12 +201,14 @@ impl Fleet {
             assert_eq!(replica.document.markers(), replica.naive.markers(stable));
         }
         replica.document.check_invariants();
+        replica.probe(stable, &mut self.rng);
     }
 
     fn reload(&mut self, at: usize) {
         let document = &mut self.replicas[at].document;
         let bytes = if self.rng.random() { document.snapshot() } else { document.snapshot_fast() };
-        let loaded = Document::from_snapshot(&bytes).unwrap();
+        let load = if self.rng.random() { Document::from_snapshot } else { Document::from_own_snapshot };
+        let loaded = load(&bytes).unwrap();
         loaded.check_invariants();
         assert_eq!(loaded.snapshot(), document.snapshot());
         *document = loaded;
@@ -197,6 +239,7 @@ impl Fleet {
         let purged = from.purged.max(to.purged);
         *to = Replica { document: new, purged, next: to.next, ..from.clone() };
         assert_eq!(to.document.markers(), to.naive.markers(&stable));
+        to.probe(&stable, &mut self.rng);
     }
 
     /// An edit arrives a second time, perhaps long after a purge.

@@ -3,7 +3,7 @@
 use crate::fleet::{Fleet, Replica, for_seeds};
 use crate::naive::Naive;
 use driftline_rules::Rule;
-use driftline_text::{Edit, Id, Outcome, Span, Version};
+use driftline_text::{Document, Edit, Id, Outcome, Span, Version};
 use rand::Rng;
 
 fn history(seed: u64) {
@@ -21,8 +21,9 @@ fn replicas_that_purge_match_one_that_never_does() {
 fn leaving_out_any_rule_breaks_some_history() {
     for rule in [Rule::VisibleAnchor, Rule::Barrier, Rule::SteadyClock] {
         let broken = |&seed: &u64| rule.dropped(|| std::panic::catch_unwind(|| history(seed)).is_err());
-        let seed = (0..200).find(broken).unwrap_or_else(|| panic!("nothing noticed that {rule:?} was dropped"));
-        history(seed);
+        let broken: Vec<u64> = (0..200).filter(broken).take(3).collect();
+        assert_eq!(broken.len(), 3, "hardly anything noticed that {rule:?} was dropped");
+        broken.into_iter().for_each(history);
     }
 }
 
@@ -90,9 +91,53 @@ fn check_reissue(old: &Naive, new: &mut Naive, settled: &Version, original: &Edi
         assert_eq!(anchor, left.into_iter().rfind(|&id| live.contains(id)));
         assert_eq!(outcome, if live.includes(&originally) { Outcome::Exact } else { Outcome::Moved });
     } else {
-        let needed = new.0.iter().filter(|item| !item.deletes.iter().any(|&delete| settled.contains(delete)));
+        let needed = new.0.iter().filter(|item| !item.is_deleted_in(settled));
         assert_eq!(named, needed.map(|item| Span::from(item.id)).collect::<Version>().intersection(&originally));
         assert_eq!(outcome, if live.overlaps(&originally) { Outcome::Exact } else { Outcome::AlreadyGone });
     }
     new.apply(&edit);
+}
+
+#[test]
+fn a_thin_copy_puts_every_edit_whose_anchor_it_has_in_the_right_place() {
+    for_seeds(200, |seed| {
+        let mut fleet = Fleet::new(seed);
+        fleet.run(300);
+        let (from, to) = fleet.pair();
+        let before = fleet.replicas[to].clone();
+        let (_, stable) = fleet.since(from, to);
+        fleet.stop_purging();
+        fleet.run(200);
+        let recent = fleet.replicas[from].have.clone();
+        fleet.run(30);
+        fleet.sync(to, from, usize::MAX);
+        let mut whole = fleet.replicas[from].clone();
+
+        let delta = whole.document.thinned(&before.have, &recent).delta(&before.have, &whole.have);
+        let thin = before.document.with_delta(&before.have, &whole.have, &stable, &delta).unwrap();
+        let mut thin =
+            Document::from_snapshot(&if seed % 2 == 0 { thin.snapshot() } else { thin.snapshot_fast() }).unwrap();
+        assert!(thin.is_thin() && thin.text() == whole.naive.text());
+
+        fleet.run(60);
+        let mut own = crate::id(1, 0);
+        for other in &fleet.replicas {
+            for edit in whole.lacks(other) {
+                whole.have.insert(edit.span());
+                let placed = matches!(edit, Edit::Delete { .. })
+                    || edit.names().all(|name| thin.position_of(name.start).is_some());
+                assert_eq!(thin.apply(edit).is_ok(), placed);
+                if placed {
+                    whole.naive.apply(edit);
+                }
+                if fleet.rng.random_ratio(1, 5) {
+                    let position = thin.position_of(crate::id(1, own.counter.max(1) - 1)).map_or(0, |last| last + 1);
+                    whole.naive.apply(&thin.insert(own, position.min(thin.len()), "x").unwrap());
+                    own = own.plus(1);
+                }
+                assert_eq!(thin.text(), whole.naive.text());
+            }
+        }
+        thin.check_invariants();
+    });
 }

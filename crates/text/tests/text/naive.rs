@@ -5,9 +5,15 @@ use driftline_text::{Edit, Id, StreamId, Version};
 #[derive(Clone)]
 pub struct Item {
     pub id: Id,
-    key: (u64, StreamId),
+    pub key: (u64, StreamId),
     character: char,
     pub deletes: Vec<Id>,
+}
+
+impl Item {
+    pub fn is_deleted_in(&self, version: &Version) -> bool {
+        self.deletes.iter().any(|&delete| version.contains(delete))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -46,9 +52,7 @@ impl Naive {
 
     /// How many markers a purge up to `stable` must keep.
     pub fn markers(&self, stable: &Version) -> u64 {
-        let kept =
-            |item: &&Item| !item.deletes.is_empty() && !item.deletes.iter().any(|&delete| stable.contains(delete));
-        self.0.iter().filter(kept).count() as u64
+        self.0.iter().filter(|item| !item.deletes.is_empty() && !item.is_deleted_in(stable)).count() as u64
     }
 }
 

@@ -1,0 +1,128 @@
+//! A leaf's runs at rest: rows of bits, with each column only as wide as this leaf needs.
+//!
+//! The header has the number of rows, each column's width, and each column's base. After a purge the columns for keys
+//! and deletes have no width at all, and neither has the slot where one author wrote the whole leaf.
+
+use super::run::{self, LIVE, LOWEST, Run};
+use crate::Error;
+use crate::bytes::{Reader, put_varint};
+
+const COLUMNS: usize = 6;
+const KEY: usize = 3;
+const DELETE_SLOT: usize = 4;
+/// Wide enough for any field, and narrow enough for one unaligned load.
+const MAX_WIDTH: u8 = 56;
+
+/// Slot, counter, length, key, and the delete's slot and counter. The last three are zero where there is none.
+type Row = [u64; COLUMNS];
+
+#[inline]
+fn row(run: &Run) -> Row {
+    let delete = if run.is_live() { 0 } else { run.deleted_by + run::name(1, 1) };
+    let [slot, delete_slot] = [run.name, delete].map(|name| run::slot(name) as u64);
+    [slot, run::counter(run.name), run.len, run.key, delete_slot, run::counter(delete)]
+}
+
+pub fn pack(runs: &[Run], out: &mut Vec<u8>) {
+    // In the last three columns zero stays zero, and the base is just below the lowest other value.
+    let (mut bases, mut highest) = ([u64::MAX; COLUMNS], [0; COLUMNS]);
+    for row in runs.iter().map(row) {
+        for column in 0..COLUMNS {
+            bases[column] = bases[column].min(row[column].wrapping_sub((column >= KEY).into()));
+            highest[column] = highest[column].max(row[column]);
+        }
+    }
+    let bases: Row = std::array::from_fn(|column| bases[column].min(highest[column]));
+    let widths: Row = std::array::from_fn(|column| (64 - (highest[column] - bases[column]).leading_zeros()).into());
+    out.push(runs.len() as u8);
+    out.extend(widths.map(|width| width as u8));
+    bases.iter().for_each(|&base| put_varint(out, base));
+
+    let mut at = out.len();
+    let end = at + (widths.iter().sum::<u64>() as usize * runs.len()).div_ceil(8);
+    out.resize(end + 8, 0);
+    let (mut pending, mut bits) = (0, 0);
+    for row in runs.iter().map(row) {
+        for column in 0..COLUMNS {
+            pending |= row[column].saturating_sub(bases[column]) << bits;
+            bits += widths[column];
+            out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+            (at, pending, bits) = (at + bits as usize / 8, pending >> (bits & !7), bits & 7);
+        }
+    }
+    out.truncate(end);
+}
+
+/// Packed runs whose header has been checked. With no runs, it may have no bytes.
+#[derive(Clone, Default)]
+pub struct Packed(Box<[u8]>);
+
+impl Packed {
+    pub fn new(runs: &[Run]) -> Packed {
+        let mut bytes = Vec::with_capacity(1000);
+        pack(runs, &mut bytes);
+        Packed(bytes[..].into())
+    }
+
+    /// Whatever bytes this accepts can be unpacked, but the runs may be nonsense.
+    pub fn read(reader: &mut Reader) -> Result<Packed, Error> {
+        let bytes = reader.0;
+        let (rows, widths, _) = read_header(reader)?;
+        if widths.iter().any(|&width| width > MAX_WIDTH) {
+            return Err(Error::Corrupt("a column is too wide"));
+        }
+        reader.take((widths.map(u64::from).iter().sum::<u64>() * u64::from(rows)).div_ceil(8))?;
+        Ok(Packed(bytes[..bytes.len() - reader.0.len()].into()))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        if self.0.is_empty() { &[0; 1 + 2 * COLUMNS] } else { &self.0 }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes()[0].into()
+    }
+
+    /// Whether it has no marker, and no key to lower.
+    pub fn is_settled(&self) -> bool {
+        self.bytes()[1 + KEY] == 0 && self.bytes()[1 + DELETE_SLOT] == 0
+    }
+
+    #[inline]
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = Run> + '_ {
+        let mut reader = Reader(self.bytes());
+        let (rows, widths, bases) = read_header(&mut reader).expect("checked when it was made");
+        let (body, mut bit) = (reader.0, 0);
+        let mut tail = [0; 16];
+        let tail_start = body.len().saturating_sub(8);
+        tail[..body.len() - tail_start].copy_from_slice(&body[tail_start..]);
+        (0..rows).map(move |_| {
+            let mut next = |column: usize| {
+                let from = if bit / 8 < tail_start { &body[bit / 8..] } else { &tail[bit / 8 - tail_start..] };
+                let word = u64::from_le_bytes(*from.first_chunk().expect("eight bytes follow"));
+                let value = word >> (bit % 8) & ((1 << widths[column]) - 1);
+                bit += usize::from(widths[column]);
+                if column >= KEY && value == 0 { 0 } else { value.wrapping_add(bases[column]) }
+            };
+            let (name, len) = (run::name(next(0) as usize, next(1)), next(2));
+            if widths[KEY] == 0 && widths[DELETE_SLOT] == 0 {
+                return Run { name, len, key: LOWEST, deleted_by: LIVE };
+            }
+            let (key, delete) = (next(3), run::name(next(4) as usize, next(5)));
+            Run { name, len, key, deleted_by: if delete == 0 { LIVE } else { delete.wrapping_sub(run::name(1, 1)) } }
+        })
+    }
+}
+
+#[inline]
+fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Row), Error> {
+    let (rows, widths, mut bases) = (reader.byte()?, reader.array()?, [0; COLUMNS]);
+    for base in &mut bases {
+        *base = reader.varint()?;
+    }
+    Ok((rows, widths, bases))
+}

@@ -1,6 +1,5 @@
 //! What a change costs on a link, in bytes and in time, without the rest of the protocol around it.
 
-mod losers;
 mod traffic;
 
 use crate::heap::Account;
@@ -36,7 +35,6 @@ pub fn measure(file: &Path) -> Result<Vec<Cost>> {
     let mut costs = Vec::new();
     for (traffic, batches) in [("live", &live), ("backlog", &traffic::backlog(&live))] {
         costs.extend([cost(traffic, batches, false)?, cost(traffic, batches, true)?]);
-        costs.extend(losers::costs(traffic, batches)?);
     }
     Ok(costs)
 }

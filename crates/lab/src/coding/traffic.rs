@@ -1,7 +1,7 @@
 //! Changes in the order and the batches in which one link would carry them.
 
 use crate::chance::generator;
-use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Typist};
+use crate::load::{Load, Rehearsed};
 use crate::scenario::Scenario;
 use crate::timeline::Timeline;
 use crate::trace::{self, Author, Trace};
@@ -9,8 +9,6 @@ use anyhow::Result;
 use driftline_protocol::change::{Change, DocId, Index};
 use driftline_text::{Document, Splice};
 use rand::Rng;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 pub type Batch = Vec<(DocId, Change)>;
 
@@ -25,30 +23,16 @@ pub fn live(scenario: &Scenario) -> Result<Vec<Batch>> {
     let (load, layout) = (Load::new(scenario, &timeline), &timeline.layout);
     let mut authors: Vec<Author> = (0..=layout.peers.len()).map(Author::new).collect();
     let mut founder = authors.pop().expect("one more than there are peers");
-    let mut documents: Vec<(Document, Vec<(usize, Typist)>)> = vec![Default::default(); load.initial_sizes.len()];
-    for (doc, (document, _)) in documents.iter_mut().enumerate() {
+    let mut documents = vec![Document::new(); load.initial_sizes.len()];
+    for (doc, document) in documents.iter_mut().enumerate() {
         founder.write(document, &Splice { position: 0, deleted: 0, inserted: load.initial_text(doc).into() }, drop)?;
     }
 
-    let mut due: BinaryHeap<_> = load.runs.iter().enumerate().map(|(run, plan)| Reverse((plan.at, run))).collect();
     let mut arrivals = Vec::new();
-    while let Some(Reverse((at, number))) = due.pop() {
-        let run = &load.runs[number];
-        let (document, typists) = &mut documents[run.doc];
-        let mut typist = match typists.iter().position(|(other, _)| *other == number) {
-            Some(place) => typists.swap_remove(place).1,
-            None => Typist::new(&load, run, document.len()),
-        };
-        let patch = match typist.next(&load) {
-            Some(Keystroke::Patch(patch)) => patch,
-            Some(Keystroke::Append(text)) => Splice { position: document.len(), deleted: 0, inserted: text.into() },
-            None => continue,
-        };
+    for Rehearsed { at, run, patch, .. } in load.rehearse() {
+        let run = &load.runs[run];
         let mut change = Change { basis: Index(1 + at.micros / CHECKPOINT_MICROS), edits: Default::default() };
-        authors[run.author].write(document, &patch, |edit| change.edits.push(edit))?;
-        typists.iter_mut().for_each(|(_, other)| other.follow(&patch));
-        typists.push((number, typist));
-        due.push(Reverse((at + KEYSTROKE_GAP, number)));
+        authors[run.author].write(&mut documents[run.doc], &patch, |edit| change.edits.push(edit))?;
 
         let site = layout.peers[run.author].site;
         let phase = generator(scenario.seed, "phase", site).random_range(0..TICK_MICROS);

@@ -4,11 +4,13 @@
 
 mod open;
 mod plan;
+mod rehearsal;
 mod text;
 mod typist;
 
 pub use open::{Opens, Reopen};
 pub use plan::Run;
+pub use rehearsal::Rehearsed;
 pub use typist::{KEYSTROKE_GAP, Keystroke, Typist};
 
 use crate::chance::{Weights, generator, standard_normal};

@@ -109,11 +109,11 @@ impl Atlas {
         (self.hubs, self.capacity, self.uplink_sites) = (plan.hubs, plan.capacity(self.site), plan.uplinks(self.site));
         let at = |site| self.members.iter().filter(move |member| member.site == site);
         self.mates = at(self.site).filter(|mate| mate.key != self.profile.key).copied().collect();
-        // A whole site fails about as often as its gateway does, so the next site and the standby take turns.
+        // Whole sites fail more often than single peers, so other sites come before the standbys.
         let mut uplinks = Vec::new();
         for (choice, &site) in self.uplink_sites.iter().enumerate() {
             let dialled = at(site).filter(|member| member.has_address).take(PEERS_PER_UPLINK);
-            uplinks.extend(dialled.enumerate().map(|(turn, member)| (2 * choice + 3 * turn, *member)));
+            uplinks.extend(dialled.enumerate().map(|(turn, member)| (choice + 4 * turn, *member)));
         }
         uplinks.sort_by_key(|&(order, _)| order);
         self.uplinks = uplinks.into_iter().map(|(_, member)| member).collect();
@@ -169,6 +169,10 @@ impl Atlas {
     pub fn preference(&self, parent: &Entry) -> Option<usize> {
         let choice = self.uplink_sites.iter().position(|&site| site == parent.site)?;
         Some(if self.site < self.hubs { 0 } else { choice })
+    }
+
+    pub fn prefers(&self, one: &Entry, other: &Entry) -> bool {
+        self.preference(one).is_some_and(|one| self.preference(other).is_none_or(|other| one < other))
     }
 
     /// Whether the plan has this peer's site above that one.

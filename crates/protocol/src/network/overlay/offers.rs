@@ -105,12 +105,13 @@ impl Offers {
             .filter_map(|heard| Some((heard, self.wait(now, place, heard)?)))
             .min_by_key(|&(heard, wait)| (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len()))?;
         // A site cannot tell whose link has failed. The answer shows that its own worked when it knocked, so the parent
-        // gets as long as its probes from then on would take.
+        // gets as long as its probes from then on would take. The join's own round trip counts towards that, because a
+        // welcome is turned down if the parent has answered by then.
         let grace = match (self.adrift_since, place.parent) {
-            (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(heard.rtt),
+            (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(2 * heard.rtt),
             _ => Duration::ZERO,
         };
-        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + (wait + grace)))
+        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + wait.max(grace)))
     }
 
     /// `None` if the offer is no improvement.
@@ -165,7 +166,5 @@ fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool 
         let is_larger = |crew| (crew, atlas.rank()) > (place.crew(), member.rank);
         return place.lineage().path.contains(&member.id) || offer.crew.is_some_and(is_larger);
     }
-    let order = |choice: Option<usize>| choice.unwrap_or(usize::MAX);
-    let present = atlas.member(&parent.key).and_then(|parent| atlas.preference(parent));
-    offer.is_settled && !offer.is_full && order(atlas.preference(member)) < order(present)
+    offer.is_settled && !offer.is_full && atlas.member(&parent.key).is_none_or(|parent| atlas.prefers(member, parent))
 }

@@ -11,22 +11,12 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
-const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
-
-const fn secs(seconds: u64) -> Duration {
-    Duration::from_secs(seconds)
-}
-
 const MATES_AT_ONCE: usize = 8;
-/// A peer that has lost a parent at its own site first sees whether another there will do.
-const MATES_FIRST: Duration = ms(50);
-const SENIOR_MATE_FIRST: Duration = ms(1500);
-/// Keeps the transport's connection to the spare open, and shows when the planned parent is fit again.
-const SPARE_GAP: Duration = secs(50);
-/// Offers that wait to be taken are checked this often.
-const RECHECK_GAP: Duration = ms(400);
+/// A peer with no parent first sees whether one at its own site will do.
+const MATES_FIRST_MILLIS: u64 = 50;
+const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
+/// Keeps the transport's connection to the spare open.
+const SPARE_GAP_MILLIS: u64 = 100_000;
 /// Prime, and larger than any roster, so that steps of this size visit every member.
 const STRIDE: usize = 65_537;
 
@@ -34,6 +24,7 @@ const STRIDE: usize = 65_537;
 #[derive(Default)]
 struct Errand {
     last_at: Option<Time>,
+    /// Starts at zero whenever the reason arises anew.
     turn: usize,
 }
 
@@ -45,14 +36,20 @@ struct Rhythm {
     longest: Duration,
 }
 
+fn rhythm(since: Time, delay_millis: u64, shortest_millis: u64, longest_millis: u64) -> Rhythm {
+    let [delay, shortest, longest] = [delay_millis, shortest_millis, longest_millis].map(Duration::from_millis);
+    Rhythm { since, delay, shortest, longest }
+}
+
 impl Errand {
     /// Whether to knock now. Lowers `wake_at` to the time after that.
     fn is_due(&mut self, now: Time, rhythm: Rhythm, wake_at: &mut Time) -> bool {
         let after = |last_at: Time| last_at + ((last_at - rhythm.since) / 8).clamp(rhythm.shortest, rhythm.longest);
-        let due_at = self.last_at.filter(|&at| at >= rhythm.since).map_or(rhythm.since + rhythm.delay, after);
+        let last_at = self.last_at.filter(|&at| at >= rhythm.since);
+        let due_at = last_at.map_or(rhythm.since + rhythm.delay, after);
         let is_due = now >= due_at;
         if is_due {
-            (self.last_at, self.turn) = (Some(now), self.turn + 1);
+            (self.last_at, self.turn) = (Some(now), last_at.map_or(0, |_| self.turn + 1));
         }
         *wake_at = (*wake_at).min(if is_due { after(now) } else { due_at });
         is_due
@@ -62,22 +59,25 @@ impl Errand {
 #[derive(Default)]
 pub struct Scout {
     mates: Errand,
+    first_uplink: Errand,
     uplinks: Errand,
     spare: Errand,
     search: Errand,
+    /// Asks again after an offer that waits to be taken.
     recheck: Errand,
+    spare_key: Option<Key>,
     /// The search's position among the members.
     cursor: usize,
-    /// Since when this peer has had its present ancestors.
+    /// When this peer last took a parent.
     placed_at: Time,
     /// Spreads a fleet that started together.
-    spare_delay: Duration,
+    spare_delay_millis: u64,
 }
 
 impl Scout {
     pub fn new(now: Time, rng: &mut SmallRng) -> Scout {
-        let (cursor, spare_delay) = (rng.random::<u16>().into(), ms(rng.random_range(3_000..15_000)));
-        Scout { cursor, spare_delay, placed_at: now, ..Scout::default() }
+        let (cursor, spare_delay_millis) = (rng.random::<u16>().into(), rng.random_range(3000..15_000));
+        Scout { cursor, spare_delay_millis, placed_at: now, ..Scout::default() }
     }
 
     pub fn note_moved(&mut self, now: Time) {
@@ -101,7 +101,7 @@ impl Scout {
         }
         self.search_absent(&mut round, offers.adrift_since());
         if let Some((heard, _)) = offers.best(now, place)
-            && round.is_due(&mut self.recheck, steady(heard.first_at, RECHECK_GAP, RECHECK_GAP))
+            && round.is_due(&mut self.recheck, rhythm(heard.first_at, 400, 400, 400))
         {
             round.knocks.push(heard.key);
         }
@@ -111,36 +111,36 @@ impl Scout {
     fn ask_mates(&mut self, round: &mut Round<'_>, since: Time) {
         let place = round.place;
         let mates = place.atlas.mates().iter().filter(|mate| is_outside(place, mate));
-        let longest = if place.parent.is_some() { secs(10) } else { secs(2) };
-        let rhythm = Rhythm { since, delay: Duration::ZERO, shortest: ms(200), longest };
+        let rhythm = rhythm(since, 0, 200, if place.parent.is_some() { 10_000 } else { 2000 });
         if mates.clone().next().is_some() && round.is_due(&mut self.mates, rhythm) {
-            round.knock_in_turn(mates.map(|mate| mate.key), MATES_AT_ONCE - 1, self.mates.turn);
+            round.knock_in_turn(mates.map(|mate| mate.key), MATES_AT_ONCE, self.mates.turn);
         }
     }
 
+    /// One of them is asked often, the spare if there was one, and the others in turn.
     fn ask_uplinks(&mut self, round: &mut Round<'_>, since: Time, has_senior_mate: bool) {
         let place = round.place;
-        let uplinks = place.atlas.uplinks().iter().filter(|member| is_outside(place, member)).map(|member| member.key);
-        let uplinks = uplinks.chain(place.atlas.strange_contacts());
-        let had_remote_parent = place.parent.is_some() && place.is_gateway();
-        let delay = match (had_remote_parent, has_senior_mate) {
-            (true, _) => Duration::ZERO,
-            (false, false) => MATES_FIRST,
-            (false, true) => SENIOR_MATE_FIRST,
+        let planned = || place.atlas.uplinks().iter().filter(|member| is_outside(place, member));
+        let uplinks = planned().map(|member| member.key).chain(place.atlas.strange_contacts());
+        let spare = self.spare_key.filter(|&key| planned().any(|member| member.key == key));
+        let Some(first) = spare.or(uplinks.clone().next()) else { return };
+        let (often, in_turn) = match place.parent {
+            // Most likely the site's own link is out, and the session's probes will notice when it is back.
+            Some(_) if place.is_gateway() && !place.branch.spans_sites() => {
+                (rhythm(since, 0, 700, 10_000), rhythm(since, 1500, 2000, 30_000))
+            }
+            _ => {
+                let delay = if has_senior_mate { SENIOR_MATE_FIRST_MILLIS } else { MATES_FIRST_MILLIS };
+                let longest = if place.branch.spans_sites() { 15_000 } else { 1000 };
+                (rhythm(since, delay, 500, longest), rhythm(since, delay, 500, 2 * longest))
+            }
         };
-        // A session's own probes are enough to notice a link that comes back.
-        let longest = match place.parent {
-            _ if place.branch.spans_sites() => secs(15),
-            Some(parent) if !parent.session.is_suspect() => secs(15),
-            Some(_) if had_remote_parent => secs(10),
-            _ => secs(1),
-        };
-        if self.uplinks.last_at.is_none_or(|at| at < since) {
-            self.uplinks.turn = 0;
+        if round.is_due(&mut self.first_uplink, often) {
+            round.knocks.push(first);
         }
-        let rhythm = Rhythm { since, delay, shortest: ms(500), longest };
-        if uplinks.clone().next().is_some() && round.is_due(&mut self.uplinks, rhythm) {
-            round.knock_in_turn(uplinks, 1, self.uplinks.turn - 1);
+        let others = uplinks.filter(|&key| key != first);
+        if others.clone().next().is_some() && round.is_due(&mut self.uplinks, in_turn) {
+            round.knock_in_turn(others, 1, self.uplinks.turn);
         }
     }
 
@@ -150,9 +150,9 @@ impl Scout {
         let apart = place.atlas.mates().iter().filter(|mate| is_elsewhere_in_tree(place, mate));
         if place.is_gateway()
             && apart.clone().next().is_some()
-            && round.is_due(&mut self.mates, steady(self.placed_at, secs(1), secs(3)))
+            && round.is_due(&mut self.mates, rhythm(self.placed_at, 1000, 3000, 10_000))
         {
-            round.knock_in_turn(apart.map(|mate| mate.key), MATES_AT_ONCE - 1, self.mates.turn);
+            round.knock_in_turn(apart.map(|mate| mate.key), MATES_AT_ONCE, self.mates.turn);
         }
     }
 
@@ -166,9 +166,13 @@ impl Scout {
             return;
         }
         let spares = atlas.uplinks().iter().filter(|spare| is_elsewhere_in_tree(place, spare));
-        if let Some(spare) = spares.min_by_key(|spare| (spare.site == parent.site, atlas.preference(spare)))
-            && round.is_due(&mut self.spare, steady(self.placed_at, self.spare_delay, SPARE_GAP))
-        {
+        let Some(spare) = spares.min_by_key(|spare| (spare.site == parent.site, atlas.preference(spare))) else {
+            return;
+        };
+        self.spare_key = Some(spare.key);
+        let gap =
+            if place.is_gateway() && atlas.prefers(spare, parent) { SPARE_GAP_MILLIS / 4 } else { SPARE_GAP_MILLIS };
+        if round.is_due(&mut self.spare, rhythm(self.placed_at, self.spare_delay_millis, gap, gap)) {
             round.knocks.push(spare.key);
         }
     }
@@ -176,41 +180,47 @@ impl Scout {
     fn try_other_hosts(&mut self, round: &mut Round<'_>) {
         let atlas = round.place.atlas;
         let hosts = atlas.mates().iter().chain(atlas.uplinks()).map(|host| host.key).chain(atlas.strange_contacts());
-        let rhythm = Rhythm { since: self.placed_at, delay: secs(20), shortest: secs(2), longest: secs(60) };
-        if round.is_due(&mut self.uplinks, rhythm) {
-            round.knock_in_turn(hosts, 1, self.uplinks.turn);
+        if round.is_due(&mut self.uplinks, rhythm(self.placed_at, 20_000, 2000, 60_000)) {
+            round.knock_in_turn(hosts, 2, self.uplinks.turn);
         }
     }
 
     /// Any member that is not in contact may be the one way to the rest of the fleet.
     fn search_absent(&mut self, round: &mut Round<'_>, adrift_since: Option<Time>) {
         let (place, atlas) = (round.place, round.place.atlas);
+        let since = place.branch.minority_since().unwrap_or_default().max(self.placed_at);
         let is_root = !place.branch.has_ancestors();
-        let rhythm = match place.branch.minority_since() {
-            Some(since) if adrift_since.is_some() => {
-                let has_no_other_way = atlas.uplinks().is_empty() && !place.branch.spans_sites();
-                let (delay, longest) = if has_no_other_way { (secs(1), secs(2)) } else { (secs(3), secs(10)) };
-                Rhythm { since: since.max(self.placed_at), delay, shortest: secs(1), longest }
-            }
-            Some(since) => {
-                Rhythm { since: since.max(self.placed_at), delay: secs(10), shortest: secs(2), longest: secs(30) }
-            }
+        let rhythm = if place.branch.minority_since().is_none() {
             // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.
-            None if atlas.me().is_some() && (is_root || !atlas.has_address()) => {
-                Rhythm { since: self.placed_at, delay: secs(5), shortest: secs(5), longest: secs(1800) }
+            // The larger the fleet, the less likely that this peer is their only way.
+            let scale = (atlas.members().len() as u64 / 16).max(1);
+            if atlas.me().is_none() || (atlas.has_address() && !is_root) {
+                return;
             }
-            None => return,
+            rhythm(since, 5000 * scale, 5000 * scale, 600_000 * scale)
+        } else if place.branch.contact().len() > atlas.mates().len() + 1 || place.branch.spans_sites() {
+            // The site's link works, so the fleet is split.
+            if is_root { rhythm(since, 3000, 1000, 10_000) } else { rhythm(since, 10_000, 2000, 30_000) }
+        } else if adrift_since.is_none() {
+            rhythm(since, 15_000, 8000, 30_000)
+        } else if atlas.uplinks().is_empty() {
+            rhythm(since, 1000, 1000, 2000)
+        } else {
+            rhythm(since, 10_000, 4000, 15_000)
         };
         let is_absent = |member: &&Entry| !place.branch.contact().contains(member.id) && atlas.can_dial(member);
         let members = atlas.members();
-        let is_anyone_absent = place.branch.contact().len() != members.len();
-        if is_anyone_absent && round.is_due(&mut self.search, rhythm) {
-            let mut steps = (0..members.len()).map(|_| {
-                self.cursor = (self.cursor + STRIDE) % members.len();
-                &members[self.cursor]
-            });
-            round.knocks.extend(steps.find(is_absent).map(|member| member.key));
+        if place.branch.contact().len() == members.len() || !round.is_due(&mut self.search, rhythm) {
+            return;
         }
+        // Those that the gateway has failed to reach are still the likeliest way out.
+        let planned = atlas.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
+        let steps = (0..members.len()).map(|_| {
+            self.cursor = (self.cursor + STRIDE) % members.len();
+            &members[self.cursor]
+        });
+        let mut absent = planned.skip(self.search.turn / 2).take(1).chain(steps).filter(is_absent);
+        round.knocks.extend(absent.next().map(|member| member.key));
     }
 }
 
@@ -226,16 +236,11 @@ impl Round<'_> {
         errand.is_due(self.now, rhythm, &mut self.wake_at)
     }
 
-    /// Knocks at the first, and at some of the others, who take turns.
-    fn knock_in_turn(&mut self, mut keys: impl Iterator<Item = Key> + Clone, others: usize, turn: usize) {
-        self.knocks.extend(keys.next());
+    /// Knocks at some of them, and at the next few on the next turn.
+    fn knock_in_turn(&mut self, keys: impl Iterator<Item = Key> + Clone, some: usize, turn: usize) {
         let count = keys.clone().count();
-        self.knocks.extend(keys.cycle().skip(turn * others % count.max(1)).take(others.min(count)));
+        self.knocks.extend(keys.cycle().skip(turn * some % count.max(1)).take(some.min(count)));
     }
-}
-
-fn steady(since: Time, delay: Duration, gap: Duration) -> Rhythm {
-    Rhythm { since, delay, shortest: gap, longest: gap }
 }
 
 /// Neither the parent, which the session probes, nor a descendant.

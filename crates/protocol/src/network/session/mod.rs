@@ -156,7 +156,7 @@ impl Session {
     }
 
     pub fn is_backlogged(&self) -> bool {
-        !self.pulse.is_stalled() && self.outbox.ready_at(self.window_bytes) != Time::NEVER
+        !self.pulse.is_stalled() && self.outbox.is_ready(self.window_bytes)
     }
 
     /// So much is waiting that messages which can be repeated later should not join it.
@@ -197,7 +197,7 @@ impl Session {
     ) -> Result<(), Garbled> {
         let was_stalled = self.pulse.is_stalled();
         let resumes = self.pulse.hear(now);
-        if let Some(progress) = self.outbox.acknowledge(now, &segment.ack, self.rtt.usual()) {
+        if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
             let is_timely = segment.ack.delay_micros <= 2 * ACK_DELAY.as_micros() as u64;
             let rtt_micros = (progress.sent_at.filter(|_| is_timely))
@@ -239,9 +239,11 @@ impl Session {
     }
 
     fn data_at(&self, uplink: &Pacer) -> Time {
-        let ready_at = if self.pulse.is_stalled() { Time::NEVER } else { self.outbox.ready_at(self.window_bytes) };
-        let free_at = self.pace.pacer.free_at();
-        ready_at.max(if self.local { free_at } else { free_at.max(uplink.free_at()) })
+        match (self.is_backlogged(), self.local) {
+            (false, _) => Time::NEVER,
+            (true, true) => self.pace.pacer.free_at(),
+            (true, false) => self.pace.pacer.free_at().max(uplink.free_at()),
+        }
     }
 
     /// When [`Self::next_packet`] has one.
@@ -258,7 +260,7 @@ impl Session {
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
         }
-        let offset = if has_data { self.outbox.next_offset(now) } else { self.outbox.fresh_offset() };
+        let offset = if has_data { self.outbox.next_offset() } else { self.outbox.fresh_offset() };
         let data = is_numbered.then(|| Data { urgency, number: self.outbox.next_number(), offset, bytes: &[] });
         let waiting = if has_data { self.outbox.queued_bytes() as usize } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting));
@@ -278,14 +280,14 @@ impl Session {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
             self.pulse.expect(now + (self.rtt.longest() + held_for + self.pace.crossing(cost)));
         }
-        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
-            self.pace.note_backlog();
-        }
         if !self.local {
             uplink.charge(now, cost);
             let overhead = if has_data { &mut traffic.headers } else { &mut traffic.keepalive };
             *overhead += (header_bytes + CARRIER_BYTES) as u64;
             traffic.resent += resent_bytes as u64;
+        }
+        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
+            self.pace.note_backlog();
         }
         Some(packet)
     }

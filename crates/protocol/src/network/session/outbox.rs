@@ -48,8 +48,6 @@ pub struct Outbox {
     pings: VecDeque<(u64, Time)>,
     /// Sorted and apart.
     lost: VecDeque<Range<u64>>,
-    /// While packets overtake each other, what looks lost gets until then to turn up.
-    resend_at: Time,
     islands: SmallVec<[Range<u64>; 2]>,
 }
 
@@ -83,22 +81,14 @@ impl Outbox {
         self.through + self.buffer.len() as u64
     }
 
-    fn has_fresh(&self, window_bytes: u64) -> bool {
-        self.fresh < self.end().min(self.through + MAX_AHEAD_BYTES / 2) && self.flight_bytes < window_bytes
+    pub fn is_ready(&self, window_bytes: u64) -> bool {
+        let has_fresh = self.fresh < self.end().min(self.through + MAX_AHEAD_BYTES / 2);
+        !self.lost.is_empty() || (has_fresh && self.flight_bytes < window_bytes)
     }
 
-    /// When there will be bytes to send.
-    pub fn ready_at(&self, window_bytes: u64) -> Time {
-        match (self.has_fresh(window_bytes), self.lost.is_empty()) {
-            (true, _) => Time::default(),
-            (false, false) => self.resend_at,
-            (false, true) => Time::NEVER,
-        }
-    }
-
-    /// Where the next packet's bytes start, once [`Self::ready_at`] has come.
-    pub fn next_offset(&self, now: Time) -> u64 {
-        self.lost.front().filter(|_| now >= self.resend_at).map_or(self.fresh, |bytes| bytes.start)
+    /// Where the next packet's bytes start.
+    pub fn next_offset(&self) -> u64 {
+        self.lost.front().map_or(self.fresh, |bytes| bytes.start)
     }
 
     /// Where the bytes that were never sent start. A ping names this offset.
@@ -112,7 +102,7 @@ impl Outbox {
 
     /// Appends bytes from [`Self::next_offset`] to a packet. Returns how many of them had been sent before.
     pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, space: usize) -> usize {
-        let (start, was_fresh) = (self.next_offset(now), self.fresh);
+        let (start, was_fresh) = (self.next_offset(), self.fresh);
         let mut end = self.end().min(start + space as u64);
         if start < was_fresh {
             let lost = &mut self.lost[0];
@@ -148,7 +138,7 @@ impl Outbox {
     }
 
     /// `None` if it names no newer packet than those before it.
-    pub fn acknowledge(&mut self, now: Time, ack: &Ack, rtt: Duration) -> Option<Progress> {
+    pub fn acknowledge(&mut self, ack: &Ack, rtt: Duration) -> Option<Progress> {
         let is_sound = ack.number <= self.last_number && ack.through <= self.fresh;
         if !is_sound || ack.number < self.acknowledged_number || ack.through < self.through {
             return None;
@@ -164,22 +154,22 @@ impl Outbox {
         if !self.lost.is_empty() {
             self.lost = self.lost.iter().filter_map(|bytes| self.missing(bytes)).collect();
         }
-        if ack.number == self.acknowledged_number {
-            return None;
-        }
-        self.acknowledged_number = ack.number;
+        let is_news = std::mem::replace(&mut self.acknowledged_number, ack.number) < ack.number;
 
         let mut progress = Progress::default();
         while let Some((number, at)) = self.pings.pop_front_if(|(number, _)| *number <= ack.number) {
             progress.sent_at = Some(at).filter(|_| number == ack.number);
         }
-        while let Some(sent) = self.flight.pop_front_if(|sent| sent.number <= ack.number) {
-            if sent.number == ack.number {
-                progress.sent_at = Some(sent.at);
-            }
-            if ack.reordered && self.lost.is_empty() {
-                self.resend_at = now + rtt / 4;
-            }
+        if let Ok(at) = self.flight.binary_search_by_key(&ack.number, |sent| sent.number) {
+            progress.sent_at = Some(self.flight[at].at);
+        }
+        // While packets overtake each other, one that left only just before the newest may yet turn up.
+        let may_be_late = |sent: &Sent| ack.reordered && progress.sent_at.is_none_or(|at| at - sent.at < rtt / 4);
+        let judged = self.flight.iter().take_while(|sent| {
+            sent.number <= ack.number && !(may_be_late(sent) && self.missing(&sent.bytes).is_some())
+        });
+        for _ in 0..judged.count() {
+            let sent = self.flight.pop_front().expect("it was just counted");
             if self.land(&sent) {
                 progress.delivered_packets += 1;
                 progress.delivered_bytes += sent.bytes.end - sent.bytes.start + CARRIER_BYTES as u64;
@@ -187,7 +177,7 @@ impl Outbox {
                 progress.lost_packets += 1;
             }
         }
-        Some(progress)
+        is_news.then_some(progress)
     }
 
     /// Gives up on the oldest packets in flight, until about this many bytes wait to be sent again.
@@ -196,7 +186,6 @@ impl Outbox {
         while let Some(sent) = self.flight.pop_front_if(|_| self.flight_bytes > keep) {
             self.land(&sent);
         }
-        self.resend_at = Time::default();
     }
 
     /// Takes a packet out of flight. False if some of it has to be sent again.

@@ -15,9 +15,11 @@ const BURST_MICROS: u64 = 100_000;
 const MAX_BURST_BYTES: u64 = 64 << 10;
 /// A longer wait than this in the link's queue means that we send too fast.
 const QUEUE_LIMIT_MICROS: u64 = 200_000;
+/// With no backlog of ours, a shorter wait than this is probably the other direction's doing.
+const FOREIGN_QUEUE_LIMIT_MICROS: u64 = 1_000_000;
 const SHORTEST_ROUND_MICROS: u64 = 100_000;
 /// A route can get longer for good, so the lowest round trip is forgotten after one or two of these.
-const BASE_RTT_MEMORY: Duration = Duration::from_secs(30);
+const BASE_RTT_MEMORY: Duration = Duration::from_secs(60);
 const SLOWEST_BYTES_PER_SECOND: u64 = 250;
 
 /// Spaces packets out to a rate.
@@ -119,6 +121,7 @@ pub struct Pace {
     ceiling: u64,
     round: Round,
     lossy_rounds: u32,
+    was_backlogged_before: bool,
 }
 
 impl Pace {
@@ -129,6 +132,7 @@ impl Pace {
             pacer,
             round: Round { began: now, ..Round::default() },
             lossy_rounds: 0,
+            was_backlogged_before: false,
         }
     }
 
@@ -151,6 +155,7 @@ impl Pace {
     /// What an outage swallowed says nothing about the link's rate.
     pub fn forget_round(&mut self, now: Time) {
         (self.round, self.lossy_rounds) = (Round { began: now, ..Round::default() }, 0);
+        self.was_backlogged_before = false;
     }
 
     pub fn observe(&mut self, now: Time, progress: &Progress, rtt_micros: Option<u64>, rtt: &Rtt) {
@@ -163,9 +168,8 @@ impl Pace {
         }
         let micros = now.micros.saturating_sub(round.began.micros);
         if micros >= SHORTEST_ROUND_MICROS && progress.sent_at.is_some_and(|sent_at| sent_at >= round.began) {
-            if round.was_backlogged || self.pacer.bytes_per_second < self.ceiling {
-                self.adapt(micros, rtt);
-            }
+            self.adapt(micros, rtt);
+            self.was_backlogged_before = self.round.was_backlogged;
             self.round = Round { began: now, last_rtt_micros: self.round.last_rtt_micros, ..Round::default() };
         }
     }
@@ -175,13 +179,15 @@ impl Pace {
         let delivered = round.delivered_bytes * SECOND_MICROS / round_micros;
         // One slow sample may be a busy processor. A full packet also takes longer to cross than a small one.
         let rtt_micros = round.last_rtt_micros[0].min(round.last_rtt_micros[1]);
-        let queue_micros =
-            rtt_micros.saturating_sub(rtt.base_micros() + self.pacer.micros_for(MAX_PACKET_BYTES as u64));
+        let crossing_micros = (MAX_PACKET_BYTES as u64 * SECOND_MICROS) / rate.max(self.ceiling / 10);
+        let queue_micros = rtt_micros.saturating_sub(rtt.base_micros() + crossing_micros);
         let is_lossy = round.lost_packets >= 4 && 4 * round.lost_packets > round.delivered_packets;
         self.lossy_rounds = if is_lossy { self.lossy_rounds + 1 } else { 0 };
 
-        let next = if round.was_backlogged && queue_micros > QUEUE_LIMIT_MICROS {
-            (delivered.min(rate) * 9 / 10).max(rate / 2)
+        let queue_limit_micros = if round.was_backlogged { QUEUE_LIMIT_MICROS } else { FOREIGN_QUEUE_LIMIT_MICROS };
+        let next = if queue_micros > queue_limit_micros {
+            // A backlog that began during the round makes the link look slower than it is.
+            (delivered.min(rate) * 9 / 10).max(if self.was_backlogged_before { rate / 16 } else { rate / 2 })
         } else if round.was_backlogged && self.lossy_rounds >= 2 {
             // Loss may be the weather's doing, and then slowing down only hurts.
             delivered.max(rate / 2).max(self.ceiling / 8).min(rate)
@@ -190,6 +196,6 @@ impl Pace {
         } else {
             rate
         };
-        self.pacer.set_rate(next.min(self.ceiling));
+        self.pacer.set_rate(next.clamp(self.ceiling / 32, self.ceiling));
     }
 }

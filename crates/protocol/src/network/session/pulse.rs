@@ -13,7 +13,7 @@ use std::time::Duration;
 const KEEPALIVE: Duration = Duration::from_secs(25);
 const LOCAL_KEEPALIVE: Duration = Duration::from_secs(10);
 /// A silence of this many ordinary gaps between packets is worth a ping.
-const SUSPICIOUS_GAPS: u64 = 5;
+const SUSPICIOUS_GAPS: u64 = 4;
 const SHORTEST_SILENCE_MICROS: u64 = 600_000;
 /// With shorter gaps than this, a suspicious silence is nearly always a failure.
 const STREAMING_GAP_MICROS: u64 = 300_000;

@@ -1,0 +1,11 @@
+//! Networks alone, with no replication above them, on the scenarios' link model and virtual time.
+//!
+//! `cargo test --release -p driftline-protocol --test network -- --ignored --nocapture` prints the figures that
+//! `docs/network.md` quotes.
+
+mod figures;
+mod fleet;
+mod node;
+mod sessions;
+mod storms;
+mod tree;

@@ -1,0 +1,196 @@
+//! What the overlay promises.
+
+use crate::figures::{PEAK, failover, idle_megabytes_a_day, resumption};
+use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, polar, secs};
+use crate::node::Load;
+use driftline_protocol::identity::PeerId;
+
+/// Peers 0 to 9 are at the hubs.
+fn small() -> Vec<Site> {
+    [vec![BASE; 2], vec![STATION; 4], vec![SHIP; 4]].concat()
+}
+
+fn children_of(fleet: &Fleet, site: usize) -> usize {
+    fleet.crossings().iter().filter(|&&(_, parent)| parent == site).count()
+}
+
+#[test]
+fn six_hundred_peers_spread_over_the_hubs_with_one_link_a_site() {
+    let mut fleet = Fleet::formed(1, &polar(), Load::Idle);
+    fleet.run(secs(180));
+    assert_eq!(fleet.crossings().len(), 119);
+    assert_eq!([0, 1, 2, 3].map(|hub| children_of(&fleet, hub)), [32, 29, 29, 29]);
+    assert!(fleet.running().all(|peer| fleet.node(peer).network.contact().len() == 600));
+}
+
+#[test]
+fn with_no_fast_site_the_tree_has_low_degree() {
+    let mut fleet = Fleet::formed(1, &[STATION.of(2); 120], Load::Idle);
+    fleet.run(secs(180));
+    assert_eq!(fleet.crossings().len(), 119);
+    assert!((0..120).all(|site| children_of(&fleet, site) <= 12));
+}
+
+#[test]
+fn a_dead_gateway_or_hub_is_replaced_in_about_three_seconds() {
+    for peers in [10..11, 30..31, 0..1, 0..5, 5..10] {
+        let time = failover(1, &small(), PEAK, peers.clone());
+        assert!(time < ms(3500), "{time:?} for {peers:?}");
+    }
+}
+
+#[test]
+fn a_gateway_that_says_goodbye_is_replaced_at_once_even_when_idle() {
+    let mut fleet = Fleet::formed(1, &small(), Load::Idle);
+    fleet.run(secs(100));
+    fleet.close(30);
+    fleet.run_until(secs(2), Fleet::is_one_tree);
+}
+
+#[test]
+fn a_site_that_is_cut_off_keeps_its_parent() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.run(secs(150));
+    let before = fleet.parents_taken();
+    for outage in [1, 2, 3, 5, 8, 13, 21, 34, 55, 300] {
+        resumption(&mut fleet, 35, secs(outage));
+        fleet.run(secs(10));
+    }
+    assert_eq!(fleet.parents_taken(), before);
+}
+
+#[test]
+fn a_site_that_is_cut_off_is_out_of_contact() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    let sees = |fleet: &Fleet, peer: usize, count| fleet.node(peer).network.contact().len() == count;
+    fleet.fabric.cut(9);
+    fleet.run_until(secs(10), |fleet| sees(fleet, 12, 45) && sees(fleet, 47, 5));
+    fleet.fabric.restore(9);
+    fleet.run_until(secs(5), |fleet| sees(fleet, 12, 50) && sees(fleet, 47, 50));
+}
+
+#[test]
+fn a_hub_that_returns_is_a_leaf_until_it_has_caught_up() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.kill(0..5);
+    fleet.run(secs(180));
+    for peer in 0..5 {
+        fleet.start(peer);
+        fleet.node_mut(peer).network.set_behind(true);
+    }
+    fleet.run_until(secs(3), Fleet::is_one_tree);
+    fleet.run(secs(180));
+    assert_eq!(children_of(&fleet, 0), 0);
+    (0..5).for_each(|peer| fleet.node_mut(peer).network.set_behind(false));
+    fleet.run_until(secs(120), |fleet| children_of(fleet, 0) == 4);
+}
+
+#[test]
+fn the_fleet_gathers_under_its_only_hub_again() {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(2)], vec![STATION.of(2); 14]].concat(), Load::Idle);
+    fleet.kill(0..2);
+    fleet.run_until(secs(60), Fleet::is_one_tree);
+    fleet.run(secs(100));
+    (0..2).for_each(|peer| fleet.start(peer));
+    fleet.run_until(secs(300), |fleet| children_of(fleet, 0) == 14);
+}
+
+#[test]
+fn a_gateway_that_wakes_from_a_pause_gives_way() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.set_paused(10, true);
+    fleet.run(secs(20));
+    fleet.set_paused(10, false);
+    fleet.run_until(secs(10), |fleet| fleet.parent(10) == Some(11) && fleet.crossings().len() == 9);
+}
+
+#[test]
+fn a_site_is_reached_through_its_one_peer_that_can_get_out() {
+    for one_way in [false, true] {
+        let mut fleet = Fleet::formed(1, &small(), PEAK);
+        let elsewhere: Vec<usize> = (0..45).collect();
+        fleet.fabric.partition(&[45, 46, 47, 49], Some(&elsewhere), one_way);
+        fleet.run_until(secs(60), Fleet::is_one_tree);
+    }
+}
+
+#[test]
+fn a_hub_is_reached_through_ships_that_it_cannot_dial() {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(1); 2], vec![SHIP.of(1); 5]].concat(), PEAK);
+    fleet.fabric.partition(&[0], Some(&[1]), false);
+    fleet.run_until(secs(60), Fleet::is_one_tree);
+}
+
+#[test]
+fn any_two_members_can_exchange_routed_messages() {
+    let mut fleet = Fleet::formed(1, &small(), Load::Idle);
+    for from in 0..50 {
+        (0..50).for_each(|to| fleet.node_mut(from).network.route(PeerId(to), vec![to as u8]));
+    }
+    fleet.run(secs(10));
+    for to in 0..50 {
+        let mut routed = fleet.node(to).routed.clone();
+        routed.sort();
+        assert_eq!(routed, (0..50).map(|from| (PeerId(from), vec![to as u8])).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_newcomer_is_a_guest_until_both_ends_know_better() {
+    let mut fleet = Fleet::stopped(1, &[BASE.of(2), SHIP.of(1)], Load::Idle);
+    fleet.limit_roster(2);
+    (0..2).for_each(|peer| fleet.start(peer));
+    fleet.configs[2].contacts = vec![key(0)];
+    fleet.start_empty(2);
+    fleet.run_until(secs(5), Fleet::is_one_tree);
+
+    fleet.give_roster(2, 3);
+    fleet.node_mut(2).network.route(PeerId(1), vec![1]);
+    fleet.run(secs(10));
+    assert!(fleet.is_one_tree() && fleet.node(1).routed.is_empty());
+    assert_eq!(fleet.node(0).network.contact().len(), 2);
+
+    (0..2).for_each(|peer| fleet.give_roster(peer, 3));
+    fleet.run_until(secs(5), |fleet| fleet.running().all(|peer| fleet.node(peer).network.contact().len() == 3));
+    assert_eq!(fleet.node(2).parents_taken, 1);
+}
+
+#[test]
+fn a_stranger_is_never_a_parent() {
+    let mut fleet = Fleet::stopped(1, &[STATION.of(1), BASE.of(3)], PEAK);
+    (1..4).for_each(|peer| fleet.start(peer));
+    fleet.limit_roster(1);
+    fleet.start(0);
+    fleet.run(secs(120));
+    assert_eq!(fleet.node(0).parents_taken, 0);
+}
+
+#[test]
+fn a_peer_with_no_roster_takes_a_link_from_a_contact_that_it_cannot_dial() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), SHIP.of(1)], Load::Idle);
+    fleet.kill(0..1);
+    fleet.run(secs(300));
+    fleet.configs[0].contacts = vec![key(1)];
+    fleet.start_empty(0);
+    fleet.run_until(secs(10), |fleet| fleet.parent(0) == Some(1));
+}
+
+#[test]
+fn guests_are_limited() {
+    let mut fleet = Fleet::stopped(1, &[BASE.of(1), STATION.of(40)], Load::Idle);
+    fleet.limit_roster(1);
+    (0..=40).for_each(|peer| fleet.start(peer));
+    fleet.run(secs(30));
+    assert_eq!(fleet.node(0).neighbours.len(), 32);
+
+    // Those that fall silent make way.
+    let admitted: Vec<usize> = (1..=40).filter(|&peer| fleet.parent(peer).is_some()).collect();
+    admitted.into_iter().for_each(|peer| fleet.kill(peer..peer + 1));
+    fleet.run_until(secs(60), Fleet::is_one_tree);
+}
+
+#[test]
+fn an_idle_site_spends_under_five_megabytes_a_day() {
+    let megabytes = idle_megabytes_a_day(1, &polar(), secs(2 * 3600));
+    assert!(megabytes < 5.0, "{megabytes}");
+}

@@ -1,7 +1,7 @@
 // The fleet as this peer knows it. The first thing on it is the operator's question: is cleanup waiting, and for whom?
 
 import { useState } from "preact/hooks";
-import { bytes, count, number } from "../format";
+import { bytes, number } from "../format";
 import { useTitle } from "../parts/hooks";
 import { usePolled } from "../peer/polling";
 import { status } from "../peer/status";
@@ -43,7 +43,7 @@ export function FleetPage() {
       <dl class="tiles">
         {tile("Members in contact", number(present.length), `of ${number(members.length)}`)}
         {tile("Sites in contact", siteCount(present), `of ${siteCount(members)}`)}
-        {tile("Epoch", number(fleet.epoch), count(fleet.council.voters.length, "voter"))}
+        {tile("Epoch", number(fleet.epoch), `with a council of ${fleet.council.voters.length}`)}
         {tile("Link use", bytes(fleet.traffic.sent_bytes), `sent, ${bytes(fleet.traffic.received_bytes)} received`)}
       </dl>
       <div class="pair">

@@ -23,12 +23,15 @@ export function Sites({ fleet, onRemove }: Props) {
   const blockers = new Set(fleet.blockers.map(({ name }) => name));
   const condition = ({ name, standing, in_contact }: Member): Condition =>
     standing !== "member" ? "out" : blockers.has(name) ? "waiting" : in_contact ? "well" : "away";
-  const worst = (members: Member[]) => Math.min(...members.map((member) => ORDER.indexOf(condition(member))));
+  // One closed laptop does not put its site out of contact.
+  const siteCondition = (members: Member[]) =>
+    (["waiting", "well", "away", "out"] as const).find((each) => members.map(condition).includes(each))!;
+  const rank = (members: Member[]) => ORDER.indexOf(siteCondition(members));
   const bySite = Map.groupBy(fleet.members, ({ site }) => site);
   const isWanted = ({ name, site }: Member) => `${site} ${name}`.toLowerCase().includes(filter.trim().toLowerCase());
   const sites = [...bySite]
     .filter(([, members]) => members.some(isWanted))
-    .sort(([a, ofA], [b, ofB]) => worst(ofA) - worst(ofB) || a.localeCompare(b, "en", { numeric: true }));
+    .sort(([a, ofA], [b, ofB]) => rank(ofA) - rank(ofB) || a.localeCompare(b, "en", { numeric: true }));
 
   return (
     <section class="card">
@@ -52,7 +55,7 @@ export function Sites({ fleet, onRemove }: Props) {
         {(shown) => (
           <div class="sites">
             {shown.map(([site, members]) => (
-              <button key={site} class={`site ${ORDER[worst(members)]}`} onClick={() => setOpened(site)}>
+              <button key={site} class={`site ${siteCondition(members)}`} onClick={() => setOpened(site)}>
                 <b>{site}</b>
                 <span class="dots">
                   {members.map((member) => (

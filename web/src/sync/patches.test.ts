@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { Chance } from "../../tests/support/chance";
 import { applyPatches } from "../../tests/support/patching";
 import type { Patch } from "../peer/types";
-import { difference, fromPatches, toPatches } from "./patches";
+import { composeAll, difference, fromPatches, toPatches } from "./patches";
 import { textOf, toOffset, toPosition } from "./positions";
 
 test("offsets and positions agree with counting by hand, all through a deep tree", () => {
@@ -30,7 +30,8 @@ test("patches mean the same after a trip through the editor's changes", () => {
       return patch;
     });
     const text = textOf(before);
-    for (const changes of [fromPatches(text, patches), difference(text, textOf(after))]) {
+    const ways = [false, true].map((refine) => composeAll(fromPatches(text, patches, refine)));
+    for (const changes of [...ways, difference(text, textOf(after))]) {
       expect(changes.apply(text).toString(), `seed ${seed}`).toBe(after);
       expect(applyPatches(before, toPatches(text, changes)), `seed ${seed}`).toBe(after);
     }

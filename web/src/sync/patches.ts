@@ -5,7 +5,7 @@ import { ChangeSet, type Text } from "@codemirror/state";
 import type { Patch } from "../peer/types";
 import { splitsPair, textOf, toOffset, toPosition } from "./positions";
 
-export interface Replacement {
+interface Replacement {
   from: number;
   to: number;
   insert: string;
@@ -30,14 +30,16 @@ export function toPatches(text: Text, changes: ChangeSet): Patch[] {
     .map(({ from, to, insert }) => [toPosition(text, from), toPosition(text, to) - toPosition(text, from), insert]);
 }
 
-export function fromPatches(text: Text, patches: Patch[]): ChangeSet {
+/** One step for each patch. `refine` keeps what a patch replaces with the same, as catching up may do at length. */
+export function fromPatches(text: Text, patches: Patch[], refine = false): ChangeSet[] {
   const steps = patches.map(([position, deleted, inserted]) => {
-    const range = { from: toOffset(text, position), to: toOffset(text, position + deleted) };
-    const step = ChangeSet.of({ ...range, insert: textOf(inserted) }, text.length);
+    const [from, to] = [toOffset(text, position), toOffset(text, position + deleted)];
+    const changes = refine ? compare(text.sliceString(from, to), inserted, from) : { from, to, insert: inserted };
+    const step = ChangeSet.of(changes, text.length, "\n");
     text = step.apply(text);
     return step;
   });
-  return steps.length === 0 ? ChangeSet.empty(text.length) : composeAll(steps);
+  return steps.length > 0 ? steps : [ChangeSet.empty(text.length)];
 }
 
 /** By halves, since a catch-up can bring thousands of steps and composing them in a row is quadratic. */
@@ -49,10 +51,23 @@ export function composeAll(steps: ChangeSet[]): ChangeSet {
 
 /** Small changes that turn one text into another, so that the cursor, undo and unsent typing keep their places. */
 export function difference(before: Text, after: Text): ChangeSet {
-  if (before.eq(after)) return ChangeSet.empty(before.length);
-  const changes = diff(before.toString(), after.toString(), { timeout: 500 });
-  return ChangeSet.of(
-    changes.map(({ fromA, toA, fromB, toB }) => ({ from: fromA, to: toA, insert: after.slice(fromB, toB) })),
-    before.length,
-  );
+  return ChangeSet.of(before.eq(after) ? [] : compare(before.toString(), after.toString(), 0), before.length, "\n");
+}
+
+/** The diff counts UTF-16 units, and goes astray among emoji. So it is shown one stand-in unit for each character. */
+function compare(before: string, after: string, start: number): Replacement[] {
+  const standIns = new Map<string, string>();
+  const disguise = (text: string) =>
+    text.replace(/[^\0-\x7f]/gu, (character) => {
+      if (!standIns.has(character)) standIns.set(character, String.fromCharCode(0x80 + standIns.size));
+      return standIns.get(character)!;
+    });
+  const changes = diff(disguise(before), disguise(after), { timeout: 500 });
+  if (0x80 + standIns.size > 0xd800) return [{ from: start, to: start + before.length, insert: after }];
+  const [a, b] = [textOf(before), textOf(after)];
+  return changes.map(({ fromA, toA, fromB, toB }) => ({
+    from: start + toOffset(a, fromA),
+    to: start + toOffset(a, toA),
+    insert: after.slice(toOffset(b, fromB), toOffset(b, toB)),
+  }));
 }

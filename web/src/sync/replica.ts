@@ -10,11 +10,11 @@ import type { Change, Edit, Snapshot } from "../peer/types";
 import { type DraftEdit, describe, ID_MEMORY_MS, isAlreadyIn } from "./draft";
 import { composeAll, difference, fromPatches, toPatches } from "./patches";
 import { textOf } from "./positions";
+import { SAVED, SENT, SHOWN, Weave } from "./weave";
 
 const TRAIL_LENGTH = 512;
 
 interface Sent {
-  changes: ChangeSet;
   /** As it went out. Absent once the peer has said that it did not take it. */
   request?: Edit;
   at: number;
@@ -26,7 +26,7 @@ export class Replica {
   private saved: Text;
   private version: string;
   private sent?: Sent;
-  private unsent: ChangeSet;
+  private weave: Weave;
   private editsSaved = 0;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; changes: ChangeSet }[] = [];
@@ -38,7 +38,7 @@ export class Replica {
   ) {
     this.saved = textOf(snapshot.text);
     this.version = snapshot.version;
-    this.unsent = ChangeSet.empty(this.saved.length);
+    this.weave = new Weave(ChangeSet.empty(this.saved.length));
   }
 
   get shown(): Text {
@@ -55,37 +55,37 @@ export class Replica {
   }
 
   type(changes: ChangeSet): void {
-    this.unsent = this.unsent.compose(changes);
+    this.weave.type(changes);
   }
 
   /** The next edit to send, if there is one and the last is answered. */
   next(): Edit | undefined {
-    if (!this.sent && !this.unsent.empty) {
-      this.sent = { changes: this.unsent, at: this.clock(), landed: false };
-      this.unsent = ChangeSet.empty(this.unsent.newLength);
-    }
-    if (!this.sent || this.sent.request) return undefined;
-    this.sent.request = { id: this.id(0), base: this.version, patches: toPatches(this.saved, this.sent.changes) };
-    return this.sent.request;
+    if (this.sent ? this.sent.request : this.unsent.empty) return undefined;
+    // Woven anew from just what the peer will be told.
+    this.weave = this.sent ? new Weave(this.sentChanges, this.unsent) : new Weave(this.unsent);
+    const request = { id: this.id(0), base: this.version, patches: toPatches(this.saved, this.sentChanges) };
+    this.sent = { request, at: this.sent?.at ?? this.clock(), landed: false };
+    return request;
   }
 
-  receive(change: Change): ChangeSet {
-    const changes = fromPatches(this.saved, change.patches);
+  receive({ id, version, patches, author }: Change): ChangeSet {
+    const steps = fromPatches(this.saved, patches, author === null);
+    const changes = composeAll(steps);
     const text = changes.apply(this.saved);
-    if (change.id === this.id(0) && this.sent) return this.settle(this.sent, text, change.version, changes);
-    // A copy that was replaced as a whole may come as one coarse patch.
-    const isCoarse = change.author === null && change.patches.some(([, deleted, inserted]) => deleted && inserted);
-    return this.advance(text, change.version, isCoarse ? difference(this.saved, text) : changes);
+    const isOwn = this.sent && id === this.id(0);
+    const effect = isOwn ? this.settle(text) : this.carry(steps, changes);
+    this.moveTo(text, version, changes);
+    return effect;
   }
 
   /** Takes the whole text, after a gap in which changes were missed. The sent edit must have been answered. */
   reset(snapshot: Snapshot): ChangeSet {
     const text = textOf(snapshot.text);
     const changes = difference(this.saved, text);
-    if (this.sent && (this.sent.landed || this.landedLongAgo(this.sent, snapshot.text))) {
-      return this.settle(this.sent, text, snapshot.version, changes);
-    }
-    return this.advance(text, snapshot.version, changes);
+    const hasSent = this.sent && (this.sent.landed || this.landedLongAgo(this.sent, snapshot.text));
+    const effect = hasSent ? this.settle(text) : this.carry([changes], changes);
+    this.moveTo(text, snapshot.version, changes);
+    return effect;
   }
 
   /** The peer has the sent edit. A `reset` must follow, since no change showed what became of it. */
@@ -100,15 +100,15 @@ export class Replica {
 
   /** The peer will never take the sent edit as it is. It joins the unsent typing, where its user can cut it down. */
   takeBack(): void {
-    this.unsent = this.pending;
+    this.weave = new Weave(ChangeSet.empty(this.saved.length), this.pending);
     this.sent = undefined;
   }
 
   /** The pending edits in a form that outlives this tab, under the ids that they have or would get. */
   draft(): DraftEdit[] {
-    const afterSent = this.sent ? this.sent.changes.apply(this.saved) : this.saved;
+    const afterSent = this.sentChanges.apply(this.saved);
     const edits = [
-      { id: this.id(0), pieces: this.sent && !this.sent.landed ? describe(this.saved, this.sent.changes) : [] },
+      { id: this.id(0), pieces: this.sent && !this.sent.landed ? describe(this.saved, this.sentChanges) : [] },
       { id: this.id(this.sent ? 1 : 0), pieces: describe(afterSent, this.unsent) },
     ];
     return edits.filter((edit) => edit.pieces.length > 0);
@@ -124,7 +124,15 @@ export class Replica {
   }
 
   private get pending(): ChangeSet {
-    return this.sent ? this.sent.changes.compose(this.unsent) : this.unsent;
+    return this.weave.between(SAVED, SHOWN);
+  }
+
+  private get sentChanges(): ChangeSet {
+    return this.weave.between(SAVED, SENT);
+  }
+
+  private get unsent(): ChangeSet {
+    return this.weave.between(SENT, SHOWN);
   }
 
   private id(ahead: number): string {
@@ -133,31 +141,23 @@ export class Replica {
 
   /** The peer forgets ids after a day, so by then its "no" proves nothing and only the text can tell. */
   private landedLongAgo(sent: Sent, text: string): boolean {
-    return this.clock() - sent.at > ID_MEMORY_MS && isAlreadyIn(text, describe(this.saved, sent.changes));
+    return this.clock() - sent.at > ID_MEMORY_MS && isAlreadyIn(text, describe(this.saved, this.sentChanges));
   }
 
-  private advance(text: Text, version: string, changes: ChangeSet): ChangeSet {
-    this.moveTo(text, version, changes);
-    if (!this.sent) return this.carryOverUnsent(changes);
-    const mine = this.sent.changes;
-    this.sent.changes = mine.map(changes, true);
-    return this.carryOverUnsent(changes.map(mine));
+  /** Step by step, as the peer does: their sum does not say which side of a deletion an insert was made on. */
+  private carry(steps: ChangeSet[], sum: ChangeSet): ChangeSet {
+    if (this.sent || !this.unsent.empty) return composeAll(steps.map((step) => this.weave.receive(step)));
+    this.weave = new Weave(ChangeSet.empty(sum.newLength));
+    return sum;
   }
 
-  /** The peer's text now has the sent edit. Where it put that differently than this tab guessed, the peer is right. */
-  private settle(sent: Sent, text: Text, version: string, changes: ChangeSet): ChangeSet {
-    const guessed = sent.changes.apply(this.saved);
+  /** `text` is the peer's, and has the sent edit. Whatever else differs from this tab's guess, the peer is right. */
+  private settle(text: Text): ChangeSet {
+    const guess = this.sentChanges.apply(this.saved);
+    this.weave = new Weave(ChangeSet.empty(guess.length), this.unsent);
     this.sent = undefined;
     this.editsSaved++;
-    this.moveTo(text, version, changes);
-    return this.carryOverUnsent(difference(guessed, text));
-  }
-
-  /** At the same place, own typing goes first: it stays with the character before it, as it does on the peer. */
-  private carryOverUnsent(changes: ChangeSet): ChangeSet {
-    const mine = this.unsent;
-    this.unsent = mine.map(changes, true);
-    return changes.map(mine);
+    return this.weave.receive(difference(guess, text));
   }
 
   private moveTo(text: Text, version: string, changes: ChangeSet): void {

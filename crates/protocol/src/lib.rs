@@ -5,9 +5,9 @@ pub mod api;
 pub mod change;
 pub mod codec;
 pub mod config;
+pub mod council;
 pub mod counts;
 pub mod identity;
-#[expect(dead_code, unused_imports, reason = "the council, which proposes and applies entries, follows")]
 pub mod ledger;
 pub mod network;
 pub mod store;

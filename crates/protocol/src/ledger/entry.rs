@@ -71,7 +71,7 @@ impl Ledger {
     /// Reads the committed entry at `position`. A new leader's first entry is empty.
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
         let follows = std::mem::replace(&mut self.head.position, position).index;
-        let Some(Entry { leader, age, wall, record }) = entry else { return };
+        let Some(Entry { leader, age, wall, record }) = entry else { return self.head.leader = None };
         (self.head.leader, self.head.age, self.head.wall) = (Some(leader), age.max(self.age()), wall);
         match record {
             Record::Tick => {}

@@ -23,6 +23,7 @@ pub(crate) use journal::Journal;
 pub(crate) use motion::Petition;
 pub use motion::{Denial, Motion};
 pub use policy::{Blocker, Policy};
+pub(crate) use roster::COUNCIL_SIZE;
 pub use roster::{Member, Roster, Standing};
 pub use update::{BadUpdate, Update};
 
@@ -36,6 +37,7 @@ use policy::Warning;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use table::Table;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,18 @@ pub struct Row {
     pub owed: Version,
 }
 
+impl Row {
+    /// Of two rows for one checkpoint, only what both owe is still owed. Returns the rest.
+    pub(crate) fn merge_owed(&mut self, other: &Row) -> Version {
+        if self.acknowledged != other.acknowledged {
+            return Version::default();
+        }
+        let released = self.owed.without(&other.owed);
+        self.owed = self.owed.without(&released);
+        released
+    }
+}
+
 /// The fleet's age, as leaders have measured it on their steady clocks. It may run slow, but never jumps ahead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Age {
@@ -60,9 +74,13 @@ pub(crate) struct Age {
 }
 
 impl Age {
+    pub fn after(self, time: Duration) -> Age {
+        Age { seconds: self.seconds.saturating_add(time.as_secs().try_into().unwrap_or(u32::MAX)) }
+    }
+
     /// Zero if `earlier` is in fact later.
-    pub fn since(self, earlier: Age) -> std::time::Duration {
-        std::time::Duration::from_secs(self.seconds.saturating_sub(earlier.seconds).into())
+    pub fn since(self, earlier: Age) -> Duration {
+        Duration::from_secs(self.seconds.saturating_sub(earlier.seconds).into())
     }
 }
 
@@ -86,7 +104,7 @@ impl Position {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Head {
     position: Position,
-    /// Who proposed the newest entry that says so.
+    /// Who proposed the newest entry, if it says.
     leader: Option<PeerId>,
     age: Age,
     wall: Wall,
@@ -260,6 +278,12 @@ impl Ledger {
         self.table.news
     }
 
+    /// Whether the table would be any better for this row.
+    pub(crate) fn lacks(&self, row: &Row) -> bool {
+        let may_be_news = row.acknowledged > self.newest.index;
+        self.roster.is_member(row.member) && (may_be_news || self.row(row.member) < row.acknowledged.min(self.news()))
+    }
+
     /// How far a voter must have read for its vote to count.
     pub(crate) fn fresh_from(&self) -> Index {
         self.newest_claim().max(self.head.stable_advanced)
@@ -270,7 +294,7 @@ impl Ledger {
         self.history.last().is_some_and(|epoch| epoch.index > self.newest.index)
     }
 
-    /// The voters that would best serve, out of `candidates`.
+    /// The voters that would best serve, out of those `eligible`.
     pub(crate) fn choose_voters(&self, eligible: impl Fn(PeerId) -> bool) -> Vec<PeerId> {
         roster::choose_voters(self.roster.members().filter(|member| eligible(member.id)), self.voters())
     }

@@ -54,6 +54,15 @@ pub enum Motion {
     },
 }
 
+impl Motion {
+    fn expels(&self) -> &[PeerId] {
+        match self {
+            Motion::Remove { peers, .. } | Motion::Revoke { peers, .. } => peers,
+            _ => &[],
+        }
+    }
+}
+
 /// Why a motion changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
@@ -120,43 +129,31 @@ impl Ledger {
         results.iter().find(|result| result.0 == token).map(|result| result.1)
     }
 
-    pub(crate) fn would_hear(&self, petition: &Petition) -> bool {
-        let decided = self.decisions.value.get(&petition.from).map_or(Index(0), |decision| decision.index);
-        let sender = self.roster.get(petition.from).filter(|sender| sender.is_member());
-        sender.is_some_and(|sender| petition.read >= decided.max(sender.admitted))
+    /// Whether a petition counts whose sender had read this far.
+    pub(crate) fn would_hear(&self, from: PeerId, read: Index) -> bool {
+        let decided = self.decisions.value.get(&from).map_or(Index(0), |decision| decision.index);
+        self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
     }
 
-    /// The voters that must give up their seats before a petition can be decided. Removed peers are cut off from the
-    /// rest, so removing voters outright could cost the council its majority.
-    pub(crate) fn unseats<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
-        petition.motions.iter().flat_map(|(_, on_behalf_of, motion)| {
-            let peers = match motion {
-                Motion::Remove { peers, .. } | Motion::Revoke { peers, .. }
-                    if self.check(petition.from, *on_behalf_of, motion).is_ok() =>
-                {
-                    &peers[..]
-                }
-                _ => &[],
-            };
-            peers.iter().copied().filter(|peer| self.voters().contains(peer))
-        })
+    /// The peers that a petition would remove or revoke. Voters among them must give up their seats first: removed peers
+    /// are cut off from the rest, so removing them outright could cost the council its majority.
+    pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
+        let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
+            self.check(petition.from, *on_behalf_of, motion).is_ok()
+        };
+        petition.motions.iter().filter(passes).flat_map(|(.., motion)| motion.expels()).copied()
     }
 
     /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.
     pub(super) fn decide(&mut self, petition: Petition, follows: Index) {
-        if !self.would_hear(&petition) {
+        if !self.would_hear(petition.from, petition.read) {
             return;
         }
         let (index, mut results) = (self.index(), Vec::new());
         for (token, on_behalf_of, motion) in petition.motions {
             let checked = self.check(petition.from, on_behalf_of, &motion);
-            let must_wait = match &motion {
-                Motion::Remove { peers, .. } | Motion::Revoke { peers, .. } => {
-                    peers.iter().any(|peer| self.voters().contains(peer))
-                }
-                Motion::Claim(_) => self.newest_claim() == index,
-                _ => false,
-            };
+            let must_wait = motion.expels().iter().any(|peer| self.voters().contains(peer))
+                || (matches!(motion, Motion::Claim(_)) && self.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
-pub(super) const COUNCIL_SIZE: usize = 5;
+pub(crate) const COUNCIL_SIZE: usize = 5;
 
 /// A voter keeps its seat against a link up to this many times faster.
 const INCUMBENCY: u64 = 8;

@@ -1,0 +1,235 @@
+//! How the leader makes a checkpoint: it polls the voters for the cut, and counts the rows that the cut covers.
+//!
+//! While edits flow there is one every 30 s. When they stop there are only those that bring the table up to date, and
+//! those end, because a row can rise only so often before it reaches the last checkpoint with news.
+
+use super::message::Message;
+use super::turn::Turn;
+use super::waiting::Waiting;
+use crate::change::Index;
+use crate::codec::{decode_version, encode_version};
+use crate::identity::PeerId;
+use crate::ledger::{Ledger, Record, Row};
+use crate::time::Time;
+use driftline_rules::Rule;
+use driftline_text::{Id, Span, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_secs(30);
+
+/// The first edits after a pause wait this long for company.
+const GATHER: Duration = Duration::from_secs(10);
+
+/// Between checkpoints that only bring the table up to date.
+const TABLE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Between any two, so that a wave of joiners shares them.
+const LEAST_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long a majority of votes waits for the rest, and how long a poll waits before it is repeated.
+const STRAGGLERS: Duration = Duration::from_secs(2);
+const REPEAT: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Poll {
+    /// The newest checkpoint, against whose cut votes are coded.
+    after: Index,
+    /// How far a voter must have read.
+    fresh_from: Index,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Vote {
+    poll: Poll,
+    read: Index,
+    have: Vec<u8>,
+}
+
+impl Poll {
+    fn of(ledger: &Ledger) -> Poll {
+        Poll { after: ledger.newest().index, fresh_from: ledger.fresh_from() }
+    }
+
+    /// Rule `fresh-votes`: what a voter holds may include dead edits until it has read the record that killed them.
+    fn admits(self, read: Index) -> bool {
+        read >= self.fresh_from || !Rule::FreshVotes.holds()
+    }
+
+    /// Whether the poll is done with.
+    pub fn answer(self, turn: &mut Turn, leader: PeerId) -> bool {
+        let newest = turn.ledger.newest();
+        if newest.index != self.after || !self.admits(turn.cx.read) {
+            return newest.index > self.after;
+        }
+        let mut have = turn.cx.have.clone();
+        have.merge(&newest.cut);
+        let vote = Vote { poll: self, read: turn.cx.read, have: encode_version(&have, &newest.cut) };
+        turn.send(leader, Message::Vote(vote));
+        true
+    }
+}
+
+struct Round {
+    poll: Poll,
+    /// How far each voter had read, and what it holds beyond the cut.
+    votes: BTreeMap<PeerId, (Index, Version)>,
+    repeat_at: Time,
+    close_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Checkpoints {
+    /// For each member, the oldest and the newest row that the table lacks. With only the newest, a member whose edits
+    /// always lag behind its rows would never be counted.
+    rows: BTreeMap<PeerId, [Row; 2]>,
+    last: Option<Time>,
+    /// Since when someone has held edits that no cut covers.
+    uncut_since: Option<Time>,
+    round: Option<Round>,
+}
+
+impl Checkpoints {
+    pub fn take_row(&mut self, row: Row) {
+        let held = self.rows.entry(row.member).or_insert_with(|| [row.clone(), row.clone()]);
+        held[0].merge_owed(&row);
+        held[1].merge_owed(&row);
+        if row.acknowledged > held[1].acknowledged {
+            held[1] = row;
+        }
+    }
+
+    pub fn expect_news(&mut self, now: Time, holds_uncut: bool) {
+        if holds_uncut {
+            self.uncut_since.get_or_insert(now);
+        }
+    }
+
+    pub fn count(&mut self, turn: &Turn, from: PeerId, vote: Vote) {
+        let cut = &turn.ledger.newest().cut;
+        if let Some(round) = &mut self.round
+            && [round.poll, Poll::of(turn.ledger)] == [vote.poll; 2]
+            && vote.poll.admits(vote.read)
+            && let Ok(have) = decode_version(&vote.have, cut)
+        {
+            round.votes.insert(from, (vote.read, have.without(cut)));
+        }
+    }
+
+    /// The next checkpoint, if it is time for one.
+    pub fn advance(&mut self, turn: &mut Turn, waiting: &Waiting) -> Option<Record> {
+        self.forget_counted(turn.ledger);
+        let cut = turn.ledger.newest().cut.clone();
+        if self.uncut_since.is_none() {
+            let is_owed = self.rows.values().any(|[_, newest]| !cut.includes(&newest.owed));
+            self.expect_news(turn.now, is_owed || turn.holds_uncut());
+        }
+        let last = self.last;
+        let after_last = |interval| last.map_or(Time::default(), |last| last + interval);
+        let Some(uncut_since) = self.uncut_since else {
+            let ledger = &turn.ledger;
+            let all_are_in = ledger.stable_limit(&self.table(ledger, &cut), turn.age) >= ledger.news();
+            let interval = if all_are_in || ledger.epoch_is_new() { LEAST_INTERVAL } else { TABLE_INTERVAL };
+            let record = turn.is_due(after_last(interval)).then(|| self.record(turn, waiting, &cut, None))??;
+            self.last = Some(turn.now);
+            return Some(record);
+        };
+
+        if self.round.is_none() {
+            let urgent = turn.ledger.epoch_is_new();
+            let due = if urgent { after_last(LEAST_INTERVAL) } else { after_last(INTERVAL).max(uncut_since + GATHER) };
+            if !turn.is_due(due) {
+                return None;
+            }
+            self.last = Some(turn.now);
+        }
+        let (cut, read) = self.poll(turn)?;
+        (self.round, self.uncut_since) = (None, None);
+        self.record(turn, waiting, &cut, Some(read))
+    }
+
+    /// The next cut, and how far its least well read vote had read.
+    fn poll(&mut self, turn: &mut Turn) -> Option<(Version, Index)> {
+        let poll = Poll::of(turn.ledger);
+        if self.round.take_if(|round| round.poll != poll).is_some() {
+            turn.counts.bump("poll-overtaken");
+        }
+        let round =
+            self.round.get_or_insert(Round { poll, votes: BTreeMap::new(), repeat_at: turn.now, close_at: None });
+        round.votes.retain(|voter, _| turn.ledger.voters().contains(voter));
+        let mut missing = turn.other_voters();
+        missing.retain(|voter| turn.reaches(*voter) && !round.votes.contains_key(voter));
+        if turn.is_due(round.repeat_at) {
+            round.repeat_at = turn.now + REPEAT;
+            turn.wake(round.repeat_at);
+            missing.iter().for_each(|&voter| turn.send(voter, Message::Poll(poll)));
+        }
+
+        let leader_votes = poll.admits(turn.cx.read);
+        let has_majority = round.votes.len() + usize::from(leader_votes) >= turn.majority();
+        let is_complete = missing.is_empty() && leader_votes;
+        if !has_majority || !(is_complete || turn.is_due(*round.close_at.get_or_insert(turn.now + STRAGGLERS))) {
+            return None;
+        }
+        let mut cut = Version::clone(&turn.ledger.newest().cut);
+        if leader_votes {
+            round.votes.insert(turn.me, (turn.cx.read, turn.cx.have.without(&cut)));
+        }
+        cut.extend(held_by(turn.majority(), round.votes.values().map(|vote| &vote.1)));
+        Some((cut, round.votes.values().map(|vote| vote.0).min()?))
+    }
+
+    /// A checkpoint with this cut, unless it would tell nobody anything.
+    fn record(&self, turn: &mut Turn, waiting: &Waiting, cut: &Version, read: Option<Index>) -> Option<Record> {
+        let ledger = &*turn.ledger;
+        let rows = self.table(ledger, cut);
+        let stable = waiting.newest_within(ledger.stable_limit(&rows, turn.age));
+        let catches_up = rows.iter().zip(ledger.rows()).any(|(&new, old)| old < new.min(ledger.news()));
+        let has_news = *cut != *ledger.newest().cut || ledger.epoch_is_new();
+        if !(has_news || catches_up || stable.is_some() || ledger.hides_blockers(turn.age)) {
+            return None;
+        }
+        turn.counts.bump("checkpoint");
+        let stable = stable.and_then(|index| waiting.load(turn.cx.store, ledger, index));
+        let (read, stable) = (read.unwrap_or(ledger.index()), stable.as_ref().unwrap_or(ledger.stable()));
+        Some(Record::Checkpoint(ledger.propose(cut, read, &rows, stable)))
+    }
+
+    /// Everyone's row. One counts only once `cut` covers what it owes, so that stability kills none of those edits.
+    fn table(&self, ledger: &Ledger, cut: &Version) -> Vec<Index> {
+        let mut table = ledger.rows();
+        for row in self.rows.values().flatten() {
+            let counted = &mut table[usize::from(row.member.0)];
+            if row.acknowledged > *counted && row.acknowledged <= ledger.newest().index && cut.includes(&row.owed) {
+                *counted = row.acknowledged;
+            }
+        }
+        table
+    }
+
+    fn forget_counted(&mut self, ledger: &Ledger) {
+        self.rows.retain(|_, [oldest, newest]| {
+            if !ledger.lacks(oldest) {
+                oldest.clone_from(newest);
+            }
+            ledger.lacks(newest)
+        });
+    }
+}
+
+/// The ids that at least `quorum` of the versions have.
+fn held_by<'a>(quorum: usize, versions: impl Iterator<Item = &'a Version>) -> Vec<Span> {
+    let edges = versions.flat_map(Version::spans).flat_map(|span| [(span.start, true), (span.end(), false)]);
+    let mut edges: Vec<(Id, bool)> = edges.collect();
+    edges.sort_unstable();
+    let (mut holders, mut held) = (0, Vec::new());
+    for pair in edges.windows(2) {
+        let ((from, opens), (to, _)) = (pair[0], pair[1]);
+        holders = if opens { holders + 1 } else { holders - 1 };
+        if holders >= quorum {
+            held.push(Span::new(from.stream, from.counter..to.counter));
+        }
+    }
+    held
+}

@@ -1,0 +1,158 @@
+//! Rule `voter-confirms`: how a voter that may have forgotten anything becomes safe to count again.
+//!
+//! Nobody tells a voter that its disk is old, so after every start it assumes so. It asks the others twice.
+//!
+//! 1. *Which terms may have begun?* It takes the next one, the **fence**, so it cannot vote twice in any term.
+//! 2. *Move to the fence, and say where your log ends.* From then on nothing that it once acknowledged can help to
+//!    commit an entry, and whatever did commit is at or below the highest answer, the **floor**.
+//!
+//! It then takes part, but helps to elect nobody whose log ends below the floor, itself included: just as if it still
+//! held all that it ever acknowledged. Both rounds need answers that overlap every majority which included it.
+
+use super::log::Log;
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::Position;
+use crate::time::Time;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long to hold out for the last voters, when some of those that answered have just restarted too.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_REPEAT: Duration = Duration::from_secs(3);
+const LAST_REPEAT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ask {
+    nonce: u64,
+    /// None in the first round.
+    pub fence: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub ask: Ask,
+    /// The highest term that it has been in, or been sounded out for.
+    pub term: u64,
+    pub last: Position,
+    /// Which list of voters it goes by.
+    pub voters: Index,
+    pub memory: Memory,
+}
+
+/// How far a witness's answer can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Memory {
+    /// It knows only the ledger.
+    Blank,
+    /// From a disk that is not confirmed, or while the voters may be changing.
+    Doubtful,
+    Sure,
+}
+
+pub(super) struct Confirmation {
+    ask: Ask,
+    voters: Index,
+    began: Time,
+    /// Since when it has had enough answers, if the doubtful ones are counted.
+    hopeful_since: Option<Time>,
+    answers: BTreeMap<PeerId, Answer>,
+    asked: BTreeMap<PeerId, Time>,
+}
+
+impl Confirmation {
+    pub fn begin(turn: &mut Turn) -> Confirmation {
+        Confirmation {
+            ask: Ask { nonce: turn.rng.random(), fence: None },
+            voters: turn.ledger.voters_index(),
+            began: turn.now,
+            hopeful_since: None,
+            answers: BTreeMap::new(),
+            asked: BTreeMap::new(),
+        }
+    }
+
+    pub fn receive(&mut self, from: PeerId, answer: Answer) {
+        // A witness that knows of a later council cannot vouch for this one. The ledger will bring the news.
+        let is_sane = answer.term < Position::LIMIT - 1 && answer.last.is_sane();
+        if answer.ask == self.ask && answer.voters <= self.voters && is_sane {
+            self.answers.insert(from, answer);
+        }
+    }
+
+    /// The fence and the floor, once both rounds are done.
+    pub fn advance(&mut self, turn: &mut Turn, log: &Log) -> Option<(u64, Position)> {
+        if self.voters != turn.ledger.voters_index() {
+            *self = Confirmation::begin(turn);
+        }
+        loop {
+            let witnesses = self.witnesses(turn, log);
+            if !self.has_enough(turn, &witnesses) {
+                self.repeat(turn, &witnesses);
+                return None;
+            }
+            let answers = std::mem::take(&mut self.answers).into_values();
+            if let Some(fence) = self.ask.fence {
+                return Some((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
+            }
+            self.ask.fence = Some(answers.map(|answer| answer.term).fold(log.term.max(log.sounded), u64::max) + 1);
+            self.asked.clear();
+        }
+    }
+
+    /// The other voters. But if a whole majority may have forgotten, only the members' ledgers remember what it decided.
+    fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
+        let others = turn.other_voters();
+        let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
+        if others.is_empty() || others.iter().filter(is_blank).count() + usize::from(log.blank) >= turn.majority() {
+            turn.ledger.roster().members().map(|member| member.id).filter(|&member| member != turn.me).collect()
+        } else {
+            others
+        }
+    }
+
+    fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
+        if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
+            return true;
+        }
+        let others = turn.other_voters();
+        let answers = others.iter().filter_map(|voter| self.answers.get(voter));
+        let at_least = |memory| answers.clone().filter(|answer| answer.memory >= memory).count();
+        // A majority that included this voter left out at most `others - (majority - 1)` of the others.
+        let overlap = others.len() + 2 - turn.majority();
+        if at_least(Memory::Sure) >= overlap {
+            return true;
+        }
+        if at_least(Memory::Doubtful) < overlap && !others.is_empty() {
+            return false;
+        }
+        let out_of_patience = turn.is_due(*self.hopeful_since.get_or_insert(turn.now) + PATIENCE);
+        if out_of_patience {
+            turn.counts.bump("voter-confirmed-on-patience");
+        }
+        out_of_patience
+    }
+
+    fn repeat(&mut self, turn: &mut Turn, witnesses: &[PeerId]) {
+        let interval = ((turn.now - self.began) / 8).clamp(FIRST_REPEAT, LAST_REPEAT);
+        for &witness in witnesses {
+            let may_improve = |answer: &Answer| answer.memory < Memory::Sure && turn.ledger.voters().contains(&witness);
+            if !turn.reaches(witness) || !self.answers.get(&witness).is_none_or(may_improve) {
+                self.asked.remove(&witness);
+            } else if self.asked.get(&witness).is_none_or(|&again| turn.is_due(again)) {
+                self.asked.insert(witness, turn.now + interval);
+                turn.wake(turn.now + interval);
+                turn.send(witness, Message::Ask(self.ask));
+            }
+        }
+    }
+}
+
+pub(super) fn answer_without_seat(turn: &mut Turn, from: PeerId, ask: Ask) {
+    let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
+    turn.send(from, Message::Answer(Answer { ask, term: last.term, last, voters, memory: Memory::Blank }));
+}

@@ -1,0 +1,261 @@
+//! The Raft library, behind the few calls that we need.
+//!
+//! Raft is never ticked: our own timers say when to campaign and when to repeat, so it is deterministic, and silent when
+//! idle. Its messages travel in our own encoding, and are checked first, because the library panics on nonsense.
+
+use super::log::{Line, Log, entry, peer_id, raft_id};
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::{Entry, Ledger, Position, Record};
+use crate::store::encode;
+use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
+use raft::{RawNode, StateRole};
+use serde::{Deserialize, Serialize};
+
+const MAX_APPEND_BYTES: u64 = 16 << 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Packet {
+    pub term: u64,
+    pub body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Append {
+        after: Position,
+        lines: Vec<Line>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Refused {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    Beat {
+        commit: u64,
+    },
+    /// A pre-vote only sounds the voters out, and changes nobody's term.
+    Canvass {
+        pre: bool,
+        last: Position,
+    },
+    Ballot {
+        pre: bool,
+        granted: bool,
+    },
+}
+
+pub(super) struct Consensus(RawNode<Log>);
+
+impl Consensus {
+    pub fn new(me: PeerId, log: Log) -> Consensus {
+        let config = raft::Config {
+            id: raft_id(me),
+            applied: log.base().index.0,
+            pre_vote: true,
+            // Followers hear of a commit with the ledger.
+            skip_bcast_commit: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            ..raft::Config::default()
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Consensus(RawNode::new(&config, log, &silent).expect("the settings are constant, and the voters distinct"))
+    }
+
+    pub fn log(&self) -> &Log {
+        self.0.store()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.0.raft.state == StateRole::Leader
+    }
+
+    /// How much of the log a voter is known to hold, if this one leads.
+    pub fn matched(&self, voter: PeerId) -> Index {
+        Index(self.0.raft.prs().get(raft_id(voter)).map_or(0, |progress| progress.matched))
+    }
+
+    /// Changes the log behind Raft's back, and so starts Raft afresh, as a follower.
+    pub fn rewrite(&mut self, change: impl FnOnce(&mut Log)) {
+        let mut log = self.log().clone();
+        change(&mut log);
+        *self = Consensus::new(peer_id(self.0.raft.id), log);
+    }
+
+    pub fn mark_caught_up(&mut self) {
+        self.0.mut_store().blank = false;
+    }
+
+    /// Takes in what the ledger has learnt from a neighbour.
+    pub fn follow(&mut self, ledger: &Ledger) {
+        if ledger.position() != self.log().base() {
+            self.rewrite(|log| log.trim(ledger));
+        }
+    }
+
+    pub fn campaign(&mut self, turn: &mut Turn) {
+        self.note_sounding(self.log().term + 1);
+        let _only_if_a_voter = self.0.campaign();
+        self.settle(turn);
+    }
+
+    /// Asks every voter how far it has got, which makes Raft send again what was lost.
+    pub fn ping(&mut self, turn: &mut Turn) {
+        self.0.ping();
+        self.settle(turn);
+    }
+
+    /// Where the entry will stand, if it is committed.
+    pub fn propose(&mut self, turn: &mut Turn, record: Record) -> Index {
+        let entry = Entry { leader: turn.me, age: turn.age, wall: turn.cx.wall, record };
+        let _only_if_leading = self.0.propose(Vec::new(), encode(&entry));
+        let index = Index(self.0.raft.raft_log.last_index());
+        self.settle(turn);
+        index
+    }
+
+    pub fn step(&mut self, turn: &mut Turn, from: PeerId, packet: Packet) {
+        if !self.is_sound(&packet) {
+            return turn.counts.bump("council-message-dropped");
+        }
+        let Packet { term, body } = packet;
+        match body {
+            Body::Canvass { pre: true, .. } => self.note_sounding(term),
+            // Raft would count a late answer to the sounding of an earlier term.
+            Body::Ballot { pre: true, granted: true } if term != self.log().term + 1 => return,
+            // What a voter has committed, it holds. This is how the leader hears that the ledger has caught one up.
+            Body::Beat { commit } if commit > self.matched(from).0 => {
+                self.step(turn, from, Packet { term, body: Body::Appended { index: commit } });
+            }
+            _ => {}
+        }
+        let message = eraftpb::Message { from: raft_id(from), to: self.0.raft.id, term, ..body.into() };
+        let _unless_from_a_stranger = self.0.step(message);
+        self.settle(turn);
+    }
+
+    fn note_sounding(&mut self, term: u64) {
+        let log = self.0.mut_store();
+        log.sounded = log.sounded.max(term);
+    }
+
+    fn is_sound(&self, Packet { term, body }: &Packet) -> bool {
+        let (ours, last) = (self.log().term, self.log().last().index.0);
+        // Only one voter leads in a term.
+        let from_leader = !(self.is_leader() && *term == ours);
+        (1..Position::LIMIT).contains(term)
+            && match body {
+                Body::Append { after, lines, .. } => {
+                    let terms = [1, after.term].into_iter().chain(lines.iter().map(|line| line.0)).chain([*term]);
+                    from_leader && after.is_sane() && terms.is_sorted()
+                }
+                Body::Heartbeat { commit } => from_leader && *commit <= last,
+                Body::Appended { index } | Body::Beat { commit: index } => *index <= last || *term != ours,
+                Body::Refused { index, hint } => (*index <= last && hint.index.0 <= *index) || *term != ours,
+                Body::Canvass { .. } | Body::Ballot { .. } => true,
+            }
+    }
+
+    /// Carries out what Raft asks for. Nothing leaves before the store's commit, so a write counts as durable at once.
+    fn settle(&mut self, turn: &mut Turn) {
+        while self.0.has_ready() {
+            let mut ready = self.0.ready();
+            let log = self.0.mut_store();
+            log.append(ready.entries());
+            if let Some(hard) = ready.hs() {
+                (log.term, log.vote) = (hard.term, hard.vote);
+            }
+            let (mut messages, mut committed) = (ready.take_messages(), ready.take_committed_entries());
+            messages.extend(ready.take_persisted_messages());
+            let mut more = self.0.advance(ready);
+            messages.extend(more.take_messages());
+            committed.extend(more.take_committed_entries());
+            self.0.advance_apply();
+            for message in messages {
+                let (to, term) = (peer_id(message.to), message.term);
+                if let Some(body) = Body::of(message) {
+                    turn.send(to, Message::Raft(Packet { term, body }));
+                }
+            }
+            for entry in committed {
+                let position = Position { term: entry.term, index: Index(entry.index) };
+                turn.ledger.apply(position, postcard::from_bytes(&entry.data).ok());
+            }
+            let voters = self.log().voters().to_vec();
+            self.0.mut_store().trim(turn.ledger);
+            if voters != turn.ledger.voters() {
+                self.reseat(turn, &voters);
+            }
+        }
+    }
+
+    /// The voters are part of the ledger, and a change to them is an ordinary entry. The leader proposes one only into an
+    /// empty log, and nothing after it until it is applied, which is all that Raft's own entries for this would ensure.
+    fn reseat(&mut self, turn: &Turn, before: &[PeerId]) {
+        let after = turn.ledger.voters();
+        if !self.is_leader() || !after.contains(&turn.me) {
+            return self.rewrite(|_| {});
+        }
+        let added = after.iter().filter(|voter| !before.contains(voter)).map(|voter| (voter, ConfChangeType::AddNode));
+        let gone =
+            before.iter().filter(|voter| !after.contains(voter)).map(|voter| (voter, ConfChangeType::RemoveNode));
+        for (&voter, change_type) in added.chain(gone) {
+            let change = ConfChange { change_type, node_id: raft_id(voter), ..ConfChange::default() };
+            self.0.apply_conf_change(&change).expect("the leader is still a voter");
+        }
+    }
+}
+
+impl Body {
+    fn of(message: eraftpb::Message) -> Option<Body> {
+        let eraftpb::Message { index, log_term, commit, reject, .. } = message;
+        let position = |index| Position { term: log_term, index: Index(index) };
+        Some(match message.msg_type {
+            MessageType::MsgAppend => {
+                let lines = message.entries.iter().map(|entry| (entry.term, entry.data.to_vec())).collect();
+                Body::Append { after: position(index), lines, commit }
+            }
+            MessageType::MsgAppendResponse if reject => Body::Refused { index, hint: position(message.reject_hint) },
+            MessageType::MsgAppendResponse => Body::Appended { index },
+            MessageType::MsgHeartbeat => Body::Heartbeat { commit },
+            MessageType::MsgHeartbeatResponse => Body::Beat { commit },
+            MessageType::MsgRequestPreVote => Body::Canvass { pre: true, last: position(index) },
+            MessageType::MsgRequestVote => Body::Canvass { pre: false, last: position(index) },
+            MessageType::MsgRequestPreVoteResponse => Body::Ballot { pre: true, granted: !reject },
+            MessageType::MsgRequestVoteResponse => Body::Ballot { pre: false, granted: !reject },
+            _ => return None,
+        })
+    }
+}
+
+impl From<Body> for eraftpb::Message {
+    fn from(body: Body) -> eraftpb::Message {
+        use eraftpb::Message as M;
+        let of = |msg_type| M { msg_type, ..M::default() };
+        let at = |position: Position, msg_type| M { index: position.index.0, log_term: position.term, ..of(msg_type) };
+        match body {
+            Body::Append { after, lines, commit } => {
+                let entries = (after.index.0 + 1..).zip(lines).map(|(index, line)| entry(index, line)).collect();
+                M { entries, commit, ..at(after, MessageType::MsgAppend) }
+            }
+            Body::Appended { index } => M { index, ..of(MessageType::MsgAppendResponse) },
+            Body::Refused { index, hint } => {
+                M { index, reject: true, reject_hint: hint.index.0, ..at(hint, MessageType::MsgAppendResponse) }
+            }
+            Body::Heartbeat { commit } => M { commit, ..of(MessageType::MsgHeartbeat) },
+            Body::Beat { commit } => M { commit, ..of(MessageType::MsgHeartbeatResponse) },
+            Body::Canvass { pre: true, last } => at(last, MessageType::MsgRequestPreVote),
+            Body::Canvass { pre: false, last } => at(last, MessageType::MsgRequestVote),
+            Body::Ballot { pre: true, granted } => M { reject: !granted, ..of(MessageType::MsgRequestPreVoteResponse) },
+            Body::Ballot { pre: false, granted } => M { reject: !granted, ..of(MessageType::MsgRequestVoteResponse) },
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! When a follower stands for election.
+//!
+//! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard from
+//! its leader asks after it.
+
+use super::message::Message;
+use super::turn::Turn;
+use crate::identity::PeerId;
+use crate::time::Time;
+use rand::Rng;
+use std::time::Duration;
+
+/// How often a voter looks for work.
+pub(super) const LOOK: Duration = Duration::from_secs(5);
+
+/// How long the leader may be quiet before it is asked after, with and without work, and how long it has to answer.
+const QUIET_WHEN_BUSY: Duration = Duration::from_secs(10);
+const QUIET_WHEN_IDLE: Duration = Duration::from_secs(600);
+const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+
+/// How long a nudge, or a ledger that is not yet stable, counts as work.
+const BUSY_FOR: Duration = Duration::from_secs(45);
+
+/// Voters stand in the ledger's order, this far apart, so that the best connected usually wins unopposed.
+const RANK_GAP: Duration = Duration::from_secs(2);
+
+/// Two round trips on a slow link. It doubles with each failure.
+const CAMPAIGN: Duration = Duration::from_secs(6);
+const MAX_DOUBLINGS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// The leader, and its term.
+    leader: Option<(PeerId, u64)>,
+    heard: Time,
+    asked_since: Option<Time>,
+    busy_until: Time,
+    look_at: Time,
+    stand_at: Option<Time>,
+    failures: u32,
+}
+
+impl Election {
+    pub fn leader(&self, term: u64) -> Option<PeerId> {
+        self.leader.filter(|leader| leader.1 >= term).map(|leader| leader.0)
+    }
+
+    /// How many campaigns have come to nothing since it last had a leader.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub fn hear_from(&mut self, now: Time, leader: PeerId, term: u64) {
+        if self.leader.is_none_or(|known| term >= known.1) {
+            (self.leader, self.heard, self.asked_since) = (Some((leader, term)), now, None);
+        }
+    }
+
+    /// That peer has restarted, so it leads no more.
+    pub fn forget(&mut self, peer: PeerId) {
+        self.leader = self.leader.filter(|leader| leader.0 != peer);
+    }
+
+    pub fn expect_work(&mut self, now: Time) {
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    /// Leaves another candidate time to win.
+    pub fn stand_back(&mut self, turn: &mut Turn) {
+        self.stand_at = Some(self.slot(turn) + CAMPAIGN * (1 << self.failures.min(MAX_DOUBLINGS)));
+    }
+
+    /// Whether to campaign now.
+    pub fn advance(&mut self, turn: &mut Turn, term: u64) -> bool {
+        let is_there = |&leader: &PeerId| leader != turn.me && turn.reaches(leader);
+        let leader = self.leader(term).filter(is_there).filter(|leader| turn.ledger.voters().contains(leader));
+        if leader.is_some_and(|leader| self.answers(turn, leader)) || !turn.has_quorum() {
+            (self.stand_at, self.failures) = (None, 0);
+            return false;
+        }
+        let stand_at = self.stand_at.unwrap_or_else(|| self.slot(turn));
+        self.stand_at = Some(stand_at);
+        if !turn.is_due(stand_at) {
+            return false;
+        }
+        self.stand_back(turn);
+        self.failures += 1;
+        turn.wake(turn.now);
+        true
+    }
+
+    fn answers(&mut self, turn: &mut Turn, leader: PeerId) -> bool {
+        if turn.is_due(self.look_at) {
+            self.look_at = turn.now + LOOK;
+            turn.wake(self.look_at);
+            let (quiet, holds_uncut) = (turn.now - self.heard, turn.holds_uncut());
+            let is_busy = holds_uncut || turn.now < self.busy_until || self.asked_since.is_some();
+            if quiet >= if is_busy { QUIET_WHEN_BUSY } else { QUIET_WHEN_IDLE } {
+                self.asked_since.get_or_insert(turn.now);
+                turn.send(leader, Message::Nudge { holds_uncut });
+            }
+        }
+        self.asked_since.is_none_or(|since| turn.now < since + TIME_TO_ANSWER)
+    }
+
+    fn slot(&self, turn: &mut Turn) -> Time {
+        let ahead = turn.ledger.voters().iter().take_while(|&&voter| voter != turn.me);
+        let rank = ahead.filter(|&&voter| turn.reaches(voter)).count() as u32;
+        let alone = turn.ledger.voters().len() == 1;
+        let jitter = if alone { 0 } else { turn.rng.random_range(100..500 << self.failures.min(MAX_DOUBLINGS)) };
+        turn.now + RANK_GAP * rank + Duration::from_millis(jitter)
+    }
+}

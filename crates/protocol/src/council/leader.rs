@@ -1,0 +1,161 @@
+//! What the leader proposes, and in which order: changes of voters, petitions, the policy's verdicts, and checkpoints.
+
+use super::checkpoints::Checkpoints;
+use super::consensus::Consensus;
+use super::election::LOOK;
+use super::seating::{Presence, Seating};
+use super::turn::Turn;
+use super::waiting::Waiting;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::{Petition, Record};
+use crate::time::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long a voter may lag before it is asked how far it has got.
+const RESEND: Duration = Duration::from_secs(4);
+
+/// A petition that waits is forgotten unless its sender repeats it.
+const HOLD: Duration = Duration::from_secs(30);
+
+/// A new leader adds no voter until it has heard the petitions for which the last one may have dropped some.
+const SETTLE: Duration = Duration::from_secs(5);
+
+/// After a time without a quorum, members have this long to be heard before the policy judges them.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(600);
+
+/// While cleanup is held up, the fleet's age is recorded this often, so that a restart loses little of it.
+const TICK: Duration = Duration::from_secs(3600);
+
+/// What an undecided entry is for. There is at most one of each.
+#[derive(Clone, Copy, PartialEq)]
+enum Business {
+    /// Nothing is proposed behind this one: a term's first entries, and a change of voters.
+    Exclusive,
+    Petition(PeerId),
+    Review,
+    Checkpoint,
+}
+
+pub(super) struct Leader {
+    pub checkpoints: Checkpoints,
+    /// The first entry of its term, and when the ledger had read that.
+    first: Index,
+    established: Option<Time>,
+    undecided: Vec<(Index, Business)>,
+    petitions: BTreeMap<PeerId, (Petition, Time)>,
+    resend_at: Time,
+    look_at: Time,
+}
+
+impl Leader {
+    pub fn new(turn: &mut Turn, consensus: &mut Consensus) -> Leader {
+        let mut leader = Leader {
+            checkpoints: Checkpoints::default(),
+            first: consensus.log().last().index,
+            established: None,
+            undecided: Vec::new(),
+            petitions: BTreeMap::new(),
+            resend_at: turn.now,
+            look_at: turn.now,
+        };
+        // Tells every peer where to send its rows and petitions.
+        leader.propose(turn, consensus, Business::Exclusive, Record::Tick);
+        leader
+    }
+
+    pub fn hold(&mut self, turn: &Turn, petition: Petition) {
+        if turn.ledger.would_hear(petition.from, petition.read) {
+            self.petitions.insert(petition.from, (petition, turn.now + HOLD));
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, consensus: &mut Consensus, presence: &Presence, waiting: &Waiting) {
+        self.undecided.retain(|&(index, _)| index > turn.ledger.index());
+        self.petitions.retain(|&from, (held, until)| turn.now < *until && turn.ledger.would_hear(from, held.read));
+        let Some(quorum_since) = presence.quorum_since() else { return };
+        if turn.now >= self.look_at {
+            self.look_at = turn.now + LOOK;
+        }
+        turn.wake(self.look_at);
+        self.resend(turn, consensus);
+        if self.awaits(Business::Exclusive) {
+            return;
+        }
+
+        let judges = turn.now - quorum_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
+        let overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
+        if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
+            if self.undecided.is_empty() {
+                turn.counts.bump("voters-changed");
+                self.propose(turn, consensus, Business::Exclusive, Record::Voters(voters));
+            }
+            return;
+        }
+        self.hear_petitions(turn, consensus);
+
+        let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
+        let warns = judges && !turn.ledger.to_warn(turn.age).is_empty();
+        if (removes || warns) && !self.awaits(Business::Review) {
+            turn.counts.bump(if removes { "policy-removal" } else { "policy-warning" });
+            self.propose(turn, consensus, Business::Review, Record::Review);
+        }
+        if !self.awaits(Business::Checkpoint)
+            && let Some(checkpoint) = self.checkpoints.advance(turn, waiting)
+        {
+            self.propose(turn, consensus, Business::Checkpoint, checkpoint);
+        }
+        let is_held_up = turn.ledger.stable().index < turn.ledger.news();
+        if is_held_up && self.undecided.is_empty() && turn.age.since(turn.ledger.age()) >= TICK {
+            self.propose(turn, consensus, Business::Review, Record::Tick);
+        }
+    }
+
+    fn awaits(&self, business: Business) -> bool {
+        self.undecided.iter().any(|undecided| undecided.1 == business)
+    }
+
+    fn propose(&mut self, turn: &mut Turn, consensus: &mut Consensus, business: Business, record: Record) {
+        self.undecided.push((consensus.propose(turn, record), business));
+        self.resend_at = turn.now + RESEND;
+        turn.wake(self.resend_at);
+    }
+
+    fn resend(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
+        let lags = |&voter: &PeerId| turn.reaches(voter) && consensus.matched(voter) < consensus.log().last().index;
+        if turn.ledger.voters().iter().any(lags) && turn.is_due(self.resend_at) {
+            self.resend_at = turn.now + RESEND;
+            turn.wake(self.resend_at);
+            consensus.ping(turn);
+        }
+    }
+
+    fn next_voters(
+        &mut self,
+        turn: &mut Turn,
+        consensus: &Consensus,
+        presence: &Presence,
+        overdue: &[PeerId],
+    ) -> Option<Vec<PeerId>> {
+        let established = *self.established.get_or_insert(turn.now);
+        let may_add = turn.ledger.voters().len() == 1 || turn.is_due(established + SETTLE);
+        let named = self.petitions.values().flat_map(|(petition, _)| turn.ledger.expels(petition));
+        let leaving = named.chain(overdue.iter().copied()).collect();
+        let voters = turn.ledger.voters().iter().copied();
+        let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
+        Seating { turn, presence, leaving, able, may_add }.next()
+    }
+
+    fn hear_petitions(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
+        for from in self.petitions.keys().copied().collect::<Vec<_>>() {
+            let unseats = turn.ledger.expels(&self.petitions[&from].0).any(|peer| turn.ledger.voters().contains(&peer));
+            if !unseats
+                && !self.awaits(Business::Petition(from))
+                && let Some((petition, _)) = self.petitions.remove(&from)
+            {
+                self.propose(turn, consensus, Business::Petition(from), Record::Petition(petition));
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a voter keeps on disk for Raft.
+//!
+//! The ledger is the log's snapshot, so an entry is dropped as soon as the ledger has read it, whether through Raft or
+//! from a neighbour. What is left is the undecided entries: usually none.
+
+use super::LOG_SLOT;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::{Ledger, Position};
+use crate::store::Store;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+/// An entry's term and bytes.
+pub(super) type Line = (u64, Vec<u8>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Log {
+    /// Which council it belongs to.
+    pub restored: Index,
+    /// Begun from nothing, on a new seat or an empty disk, and not yet known to have caught up.
+    pub blank: bool,
+    pub term: u64,
+    pub vote: u64,
+    /// The highest term that anyone has sounded this voter out for. No term begins before a majority has noted it.
+    pub sounded: u64,
+    base: Position,
+    lines: Vec<Line>,
+    voters: Vec<PeerId>,
+}
+
+impl Log {
+    pub fn new(ledger: &Ledger, blank: bool) -> Log {
+        let mut log = Log { restored: ledger.restored(), blank, ..Log::default() };
+        log.trim(ledger);
+        log
+    }
+
+    pub fn load(store: &mut Store, ledger: &Ledger) -> Log {
+        let kept = store.load::<Log>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
+        let mut log = kept.unwrap_or_else(|| Log::new(ledger, true));
+        log.trim(ledger);
+        log
+    }
+
+    /// Drops what the ledger has read. If the log disagrees with the ledger there, the rest was never to be either.
+    pub fn trim(&mut self, ledger: &Ledger) {
+        let position = ledger.position();
+        if self.term_at(position.index.0) == Some(position.term) {
+            self.lines.drain(..(position.index.0 - self.base.index.0) as usize);
+        } else {
+            self.lines.clear();
+        }
+        self.base = position;
+        self.enter(position.term);
+        ledger.voters().clone_into(&mut self.voters);
+    }
+
+    /// Moves on to `term`, unless it is there already.
+    pub fn enter(&mut self, term: u64) {
+        if term > self.term {
+            (self.term, self.vote) = (term, raft::INVALID_ID);
+        }
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        if let Some(first) = entries.first() {
+            self.lines.truncate((first.index - self.base.index.0 - 1) as usize);
+            self.lines.extend(entries.iter().map(|entry| (entry.term, entry.data.to_vec())));
+        }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        let term = self.lines.last().map_or(self.base.term, |line| line.0);
+        Position { term, index: Index(self.base.index.0 + self.lines.len() as u64) }
+    }
+
+    pub fn undecided(&self) -> impl Iterator<Item = &[u8]> {
+        self.lines.iter().map(|line| &line.1[..])
+    }
+
+    pub fn voters(&self) -> &[PeerId] {
+        &self.voters
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        match index.checked_sub(self.base.index.0)? {
+            0 => Some(self.base.term),
+            offset => Some(self.lines.get(offset as usize - 1)?.0),
+        }
+    }
+}
+
+/// Raft reserves zero.
+pub(super) fn raft_id(peer: PeerId) -> u64 {
+    u64::from(peer.0) + 1
+}
+
+pub(super) fn peer_id(raft_id: u64) -> PeerId {
+    PeerId((raft_id - 1) as u16)
+}
+
+pub(super) fn entry(index: u64, (term, bytes): Line) -> Entry {
+    Entry { index, term, data: bytes.into(), ..Entry::default() }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let hard = HardState { term: self.term, vote: self.vote, commit: self.base.index.0, ..HardState::default() };
+        Ok(RaftState::new(hard, ConfState::from((self.voters.iter().copied().map(raft_id), []))))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let skipped = low.checked_sub(self.first_index()?).ok_or(StorageError::Compacted)?;
+        let lines = self.lines.iter().skip(skipped as usize).cloned();
+        let mut entries = (low..high).zip(lines).map(|(index, line)| entry(index, line)).collect();
+        raft::util::limit_size(&mut entries, max_bytes.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let missing = if index < self.base.index.0 { StorageError::Compacted } else { StorageError::Unavailable };
+        Ok(self.term_at(index).ok_or(missing)?)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index.0)
+    }
+
+    /// A voter that is behind gets the ledger from its neighbours, like anyone else.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

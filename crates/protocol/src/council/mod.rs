@@ -1,0 +1,279 @@
+//! Agreement on the ledger. `docs/council.md` explains it.
+//!
+//! Every peer has a [`Council`]: it keeps the ledger, passes rows on, and brings its peer's motions to the leader. On up
+//! to five peers it also holds a [`Seat`], and one of those leads.
+//!
+//! The ledger spreads by itself, over the peers' links, and voters learn it that way too. So Raft keeps only the
+//! entries that are still undecided, never sends a snapshot, and is silent while there is nothing to decide.
+
+mod checkpoints;
+mod confirmation;
+mod consensus;
+mod election;
+mod leader;
+mod log;
+mod message;
+mod motions;
+mod rows;
+mod seat;
+mod seating;
+#[cfg(test)]
+mod tests;
+mod turn;
+mod waiting;
+
+pub use crate::ledger::{Denial, Motion};
+
+use crate::change::Index;
+use crate::counts::Counts;
+use crate::identity::{Key, PeerId, PeerSet};
+use crate::ledger::{Age, BadUpdate, Journal, Ledger, Row, Update};
+use crate::store::{Kind, Slot, Store};
+use crate::time::{Time, Wall};
+use driftline_text::Version;
+use message::{Mail, Message};
+use motions::Motions;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rows::Rows;
+use seat::Seat;
+use std::collections::VecDeque;
+use turn::Turn;
+
+const LOG_SLOT: Slot = Kind::Council.slot(0);
+const ROWS_SLOT: Slot = Kind::Council.slot(1);
+const WAITING_SLOT: Slot = Kind::Council.slot(2);
+
+/// A restored council starts between one and two of these further on, beyond anything that the old one reached.
+const RESTORE_LEAP: u64 = 1 << 24;
+
+/// Chosen by the caller, to match a decision with its motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MotionId(pub u64);
+
+/// What the council needs to know of its peer.
+pub struct Context<'a> {
+    pub store: &'a mut Store,
+    pub wall: Wall,
+    /// What the peer holds on disk. It has withdrawn all that was dead as of `read`.
+    pub have: &'a Version,
+    pub read: Index,
+    /// The next hop up the tree. None at its root.
+    pub parent: Option<PeerId>,
+    /// Who is in this tree.
+    pub contact: &'a PeerSet,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CouncilStatus {
+    pub voter: bool,
+    /// Whether this voter has heard enough from the others, since it started, to vote.
+    pub confirmed: bool,
+    pub leader: Option<PeerId>,
+    /// Whether a majority of the voters is in contact.
+    pub quorum: bool,
+    pub voters_in_contact: usize,
+    pub pending_motions: usize,
+}
+
+/// Inputs are only queued. All the work is done in [`advance`](Council::advance), and the messages that come out of it
+/// must not leave before the store's next commit.
+pub struct Council {
+    key: Key,
+    ledger: Option<Ledger>,
+    journal: Journal,
+    seat: Option<Box<Seat>>,
+    rows: Rows,
+    motions: Motions,
+    mail: Mail,
+    /// The fleet's age at a moment on this peer's clock.
+    age: (Age, Time),
+    /// What the last turn saw.
+    read: Index,
+    parent: Option<PeerId>,
+    contact: PeerSet,
+    deadline: Time,
+    decisions: VecDeque<(MotionId, Result<(), Denial>)>,
+    rng: SmallRng,
+    counts: Counts,
+}
+
+impl Council {
+    /// Writes a founding ledger. Nothing here is particular to one peer, so the disk may be copied for every founder.
+    pub fn install(store: &mut Store, ledger: &Ledger) {
+        Journal::default().save(store, ledger);
+        Seat::install(store, ledger);
+    }
+
+    pub fn open(store: &mut Store, key: Key, seed: u64, now: Time) -> Council {
+        let (journal, ledger) = Journal::open(store);
+        Council {
+            key,
+            age: (ledger.as_ref().map_or(Age::default(), Ledger::age), now),
+            ledger,
+            journal,
+            seat: None,
+            rows: Rows::open(store),
+            motions: Motions::default(),
+            mail: Mail::default(),
+            read: Index(0),
+            parent: None,
+            contact: PeerSet::default(),
+            deadline: now,
+            decisions: VecDeque::new(),
+            rng: SmallRng::seed_from_u64(seed),
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.ledger.as_ref()
+    }
+
+    /// Reads another peer's ledger. A stale update changes nothing.
+    pub fn learn(&mut self, store: &mut Store, update: Update) -> Result<(), BadUpdate> {
+        let ledger = match &mut self.ledger {
+            Some(ledger) => match ledger.learn(&update) {
+                Ok(true) => ledger,
+                unchanged => return unchanged.map(drop),
+            },
+            none => none.insert(Ledger::from_update(&update)?),
+        };
+        self.journal.save(store, ledger);
+        self.deadline = Time::default();
+        Ok(())
+    }
+
+    pub fn handle(&mut self, now: Time, from: PeerId, bytes: &[u8]) {
+        let restored = self.ledger.as_ref().map(Ledger::restored);
+        match restored.and_then(|restored| self.mail.receive(from, bytes, restored)) {
+            Some(()) => self.deadline = self.deadline.min(now),
+            None => self.counts.bump("council-message-dropped"),
+        }
+    }
+
+    /// This peer's own row. For one checkpoint, later calls can only take ids out of `owed`.
+    pub fn acknowledge(&mut self, now: Time, row: Row) {
+        if self.ledger.as_ref().is_some_and(|ledger| self.rows.merge(ledger, row)) {
+            self.deadline = self.deadline.min(now);
+        }
+    }
+
+    /// The motion is repeated until it is decided, and takes effect once.
+    pub fn submit(&mut self, now: Time, id: MotionId, on_behalf_of: PeerId, motion: Motion) {
+        let sender = self.ledger.as_ref().zip(self.me()).ok_or(Denial::NotMember);
+        match sender.and_then(|(ledger, me)| ledger.check(me, on_behalf_of, &motion)) {
+            // Of the rest, the leader may know better. These would only let outsiders fill its log.
+            Err(denial @ (Denial::NotMember | Denial::NotOperator | Denial::BadTicket | Denial::Invalid)) => {
+                self.decisions.push_back((id, Err(denial)));
+            }
+            _ => self.motions.submit(now, id, self.rng.random(), on_behalf_of, motion),
+        }
+        self.deadline = self.deadline.min(now);
+    }
+
+    /// Stops repeating a motion. If it is already on its way, it may still take effect.
+    pub fn retract(&mut self, id: MotionId) {
+        self.motions.retract(id);
+    }
+
+    #[inline]
+    pub fn advance(&mut self, now: Time, cx: Context<'_>) {
+        if now >= self.deadline || cx.read != self.read || cx.parent != self.parent || *cx.contact != self.contact {
+            self.take_turn(now, cx);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// To be routed over the tree. It may be lost, or late.
+    pub fn next_message(&mut self) -> Option<(PeerId, Vec<u8>)> {
+        self.mail.next_out()
+    }
+
+    /// A motion succeeds only once this peer's ledger shows it.
+    pub fn next_decision(&mut self) -> Option<(MotionId, Result<(), Denial>)> {
+        self.decisions.pop_front()
+    }
+
+    pub fn status(&self) -> CouncilStatus {
+        let Some(ledger) = &self.ledger else { return CouncilStatus::default() };
+        let in_contact = |voter: &&PeerId| self.contact.contains(**voter) || Some(**voter) == self.me();
+        let voters_in_contact = ledger.voters().iter().filter(in_contact).count();
+        CouncilStatus {
+            voter: self.seat.is_some(),
+            confirmed: self.seat.as_ref().is_some_and(|seat| seat.is_confirmed()),
+            leader: self.seat.as_ref().map_or(ledger.leader(), |seat| seat.leader()),
+            quorum: voters_in_contact >= majority(ledger.voters().len()),
+            voters_in_contact,
+            pending_motions: self.motions.len(),
+        }
+    }
+
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> + '_ {
+        self.counts.iter()
+    }
+
+    fn me(&self) -> Option<PeerId> {
+        Some(self.ledger.as_ref()?.roster().by_key(&self.key)?.id)
+    }
+
+    fn take_turn(&mut self, now: Time, cx: Context<'_>) {
+        let contact_changed = *cx.contact != self.contact;
+        if contact_changed {
+            self.contact.clone_from(cx.contact);
+        }
+        (self.read, self.parent, self.deadline) = (cx.read, cx.parent, Time::NEVER);
+        let Some((me, ledger)) = self.me().zip(self.ledger.as_mut()) else { return self.mail.clear() };
+
+        // The leader's own entries carry its reckoning. Anyone else's replace it.
+        let reckoned = self.age.0.after(now - self.age.1);
+        if ledger.age() != self.age.0 && (ledger.leader() != Some(me) || ledger.age() > reckoned) {
+            self.age = (ledger.age(), now);
+        }
+        let (age, read_before) = (self.age.0.after(now - self.age.1), ledger.index());
+        let (mail, rng, counts) = (&mut self.mail, &mut self.rng, &mut self.counts);
+        let mut turn = Turn { now, age, me, cx, contact_changed, ledger, mail, rng, counts, deadline: Time::NEVER };
+
+        // What a peer sends to itself is handled at once, so a council of one decides within a single turn.
+        loop {
+            let index = turn.ledger.index();
+            turn.deadline = Time::NEVER;
+            if let Some(reason) = self.motions.restoration(&mut turn, &mut self.decisions) {
+                let leap = turn.rng.random_range(RESTORE_LEAP..2 * RESTORE_LEAP);
+                turn.ledger.restore(me, reason, leap, age, turn.cx.wall);
+                self.seat = Some(Box::new(Seat::restore(&mut turn)));
+                turn.counts.bump("council-restored");
+            }
+            Seat::follow_ledger(&mut self.seat, &mut turn);
+            while let Some((from, message)) = turn.mail.next_in(turn.ledger.restored()) {
+                match (message, &mut self.seat) {
+                    _ if !turn.ledger.roster().is_member(from) => {}
+                    (Message::Rows(rows), _) => self.rows.receive(turn.ledger, rows),
+                    (Message::Ask(ask), None) => confirmation::answer_without_seat(&mut turn, from, ask),
+                    (message, Some(seat)) => seat.handle(&mut turn, from, message),
+                    (_, None) => {}
+                }
+                Seat::follow_ledger(&mut self.seat, &mut turn);
+            }
+            self.rows.advance(&mut turn, self.seat.as_mut().and_then(|seat| seat.checkpoints()));
+            self.motions.advance(&mut turn, &mut self.decisions);
+            if let Some(seat) = &mut self.seat {
+                seat.advance(&mut turn);
+            }
+            turn.contact_changed = false;
+            if turn.ledger.index() == index && !turn.mail.has_in() && turn.deadline > now {
+                break;
+            }
+        }
+        if turn.ledger.index() != read_before {
+            self.journal.save(turn.cx.store, turn.ledger);
+        }
+        self.deadline = turn.deadline;
+    }
+}
+
+fn majority(voters: usize) -> usize {
+    voters / 2 + 1
+}

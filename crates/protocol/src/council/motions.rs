@@ -1,0 +1,115 @@
+//! This peer's undecided motions.
+//!
+//! They go to the leader together, as a petition that says how far its sender has read. The ledger keeps each peer's
+//! last decision, and ignores a petition whose sender had not read that. So a repeat can never take effect twice, and
+//! no decision is overwritten before its peer has seen it.
+
+use super::message::Message;
+use super::turn::Turn;
+use super::{Denial, Motion, MotionId};
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::Petition;
+use crate::time::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const REPEAT: Duration = Duration::from_secs(8);
+const MOTIONS_PER_PETITION: usize = 64;
+
+/// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
+const RESTORE_AFTER: Duration = Duration::from_secs(90);
+
+type Decisions = VecDeque<(MotionId, Result<(), Denial>)>;
+
+struct Pending {
+    id: MotionId,
+    token: u32,
+    on_behalf_of: PeerId,
+    motion: Motion,
+    submitted: Time,
+}
+
+/// The last petition.
+struct Sent {
+    /// The leader, and its term.
+    to: (Option<PeerId>, u64),
+    read: Index,
+    repeat_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Motions {
+    pending: Vec<Pending>,
+    sent: Option<Sent>,
+    /// The ledger's index, and since when it has stood there.
+    still: (Index, Time),
+}
+
+impl Motions {
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
+        self.pending.push(Pending { id, token, on_behalf_of, motion, submitted: now });
+    }
+
+    pub fn retract(&mut self, id: MotionId) {
+        self.pending.retain(|pending| pending.id != id);
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, decisions: &mut Decisions) {
+        let (me, ledger) = (turn.me, &*turn.ledger);
+        let outsider = (!ledger.roster().is_member(me)).then_some(Err(Denial::NotMember));
+        self.pending.retain(|pending| {
+            let decision = ledger.decision(me, pending.token).or(outsider);
+            decisions.extend(decision.map(|decision| (pending.id, decision)));
+            decision.is_none()
+        });
+        if self.pending.is_empty() || !turn.has_quorum() {
+            return self.sent = None;
+        }
+
+        let (to, read) =
+            ((ledger.leader().filter(|&leader| turn.reaches(leader)), ledger.position().term), ledger.index());
+        if let Some(sent) = self.sent.as_ref().filter(|sent| sent.to == to && ledger.would_hear(me, sent.read)) {
+            if !turn.is_due(sent.repeat_at) {
+                return;
+            }
+            // The leader may be there in name only, and idle voters would take minutes to notice.
+            let followers = turn.ledger.voters().iter().copied().filter(|&voter| Some(voter) != to.0);
+            for voter in followers.collect::<Vec<_>>() {
+                turn.send(voter, Message::Nudge { holds_uncut: false });
+            }
+        }
+        if let Some(leader) = to.0 {
+            let motions = self.pending.iter().take(MOTIONS_PER_PETITION);
+            let motions =
+                motions.map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
+            turn.send(leader, Message::Petition(Petition { from: me, read, motions }));
+        }
+        self.sent = Some(Sent { to, read, repeat_at: turn.now + REPEAT });
+        turn.wake(turn.now + REPEAT);
+    }
+
+    /// The reason for restoring the council, once a motion to do so has waited in vain for any sign of life.
+    pub fn restoration(&mut self, turn: &mut Turn, decisions: &mut Decisions) -> Option<String> {
+        if self.still.0 != turn.ledger.index() {
+            self.still = (turn.ledger.index(), turn.now);
+        }
+        let at = self.pending.iter().position(|pending| matches!(pending.motion, Motion::Restore { .. }))?;
+        if !turn.is_due(self.pending[at].submitted.max(self.still.1) + RESTORE_AFTER) {
+            return None;
+        }
+        let Pending { id, on_behalf_of, motion, .. } = self.pending.remove(at);
+        // A cut never goes back, so the new council must hold the last one.
+        let holds_cut = if turn.cx.have.includes(&turn.ledger.newest().cut) { Ok(()) } else { Err(Denial::Behind) };
+        let decision = turn.ledger.check(turn.me, on_behalf_of, &motion).and(holds_cut);
+        decisions.push_back((id, decision));
+        match (motion, decision) {
+            (Motion::Restore { reason }, Ok(())) => Some(reason),
+            _ => None,
+        }
+    }
+}

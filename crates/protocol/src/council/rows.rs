@@ -1,0 +1,157 @@
+//! Rows on their way to the leader: up the tree, and from its root across.
+//!
+//! Each peer holds the rows that have passed through it until its ledger shows them, and sends them again when the way
+//! changes. A group that is cut off from the council shares its rows, so that any of them can carry all of them home.
+
+use super::ROWS_SLOT;
+use super::checkpoints::Checkpoints;
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::{Ledger, Row};
+use crate::store::Store;
+use crate::time::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long a peer waits for the rest of its children's rows.
+const GATHER: Duration = Duration::from_secs(1);
+
+/// A little more than the time between checkpoints, each of which brings new rows anyway. It doubles.
+const FIRST_REPEAT: Duration = Duration::from_secs(40);
+const MAX_DOUBLINGS: u32 = 4;
+
+/// Most breaks in contact are over sooner than this.
+const SHARE_AFTER: Duration = Duration::from_secs(20);
+const MAX_SHARING_GROUP: usize = 32;
+
+const ROWS_PER_MESSAGE: usize = 128;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    To(PeerId),
+    /// This peer leads.
+    Here,
+    /// It is the root of a tree that has no quorum.
+    Share,
+    Unknown,
+}
+
+pub(super) struct Rows {
+    /// Each with whether it has been sent the present way.
+    held: BTreeMap<PeerId, (Row, bool)>,
+    /// With the council's term: a new leader starts with no rows.
+    way: (Way, u64),
+    read: Index,
+    relays: bool,
+    send_at: Option<Time>,
+    repeat_at: Time,
+    repeats: u32,
+    is_on_disk: bool,
+}
+
+impl Rows {
+    pub fn open(store: &mut Store) -> Rows {
+        let rows: Vec<Row> = store.load(ROWS_SLOT).unwrap_or_default();
+        Rows {
+            is_on_disk: !rows.is_empty(),
+            held: rows.into_iter().map(|row| (row.member, (row, false))).collect(),
+            way: (Way::Unknown, 0),
+            read: Index(0),
+            relays: false,
+            send_at: None,
+            repeat_at: Time::NEVER,
+            repeats: 0,
+        }
+    }
+
+    pub fn receive(&mut self, ledger: &Ledger, rows: Vec<Row>) {
+        self.relays = true;
+        for row in rows {
+            self.merge(ledger, row);
+        }
+    }
+
+    /// Whether there is now something to send.
+    pub fn merge(&mut self, ledger: &Ledger, row: Row) -> bool {
+        if !ledger.lacks(&row) {
+            return false;
+        }
+        match self.held.get_mut(&row.member) {
+            Some((held, sent)) if held.acknowledged >= row.acknowledged => {
+                // Edits that the member has withdrawn or lost will never be cut, and its row must not wait for them.
+                let released = held.merge_owed(&row);
+                *sent &= ledger.newest().cut.includes(&released);
+                !*sent
+            }
+            _ => {
+                self.held.insert(row.member, (row, false));
+                self.repeats = 0;
+                true
+            }
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, leader: Option<&mut Checkpoints>) {
+        if std::mem::replace(&mut self.read, turn.ledger.index()) != self.read {
+            self.held.retain(|_, (row, _)| turn.ledger.lacks(row));
+        }
+        if self.held.is_empty() {
+            (self.send_at, self.repeat_at) = (None, Time::NEVER);
+            if std::mem::take(&mut self.is_on_disk) {
+                turn.cx.store.delete(ROWS_SLOT);
+            }
+            return;
+        }
+        let way = (way(turn, leader.is_some()), turn.ledger.position().term);
+        let is_new_way = std::mem::replace(&mut self.way, way) != way || (way.0 == Way::Share && turn.contact_changed);
+        if is_new_way || turn.is_due(self.repeat_at) {
+            self.held.values_mut().for_each(|held| held.1 = false);
+            self.repeats = if is_new_way { 0 } else { self.repeats + 1 };
+            (self.send_at, self.repeat_at) = (None, Time::NEVER);
+        }
+        if way.0 == Way::Unknown || (self.send_at.is_none() && self.held.values().all(|held| held.1)) {
+            return;
+        }
+        let wait = match way.0 {
+            Way::Share => SHARE_AFTER,
+            Way::To(_) if self.relays => GATHER,
+            _ => Duration::ZERO,
+        };
+        if turn.is_due(*self.send_at.get_or_insert(turn.now + wait)) {
+            (self.send_at, self.repeat_at) = (None, turn.now + FIRST_REPEAT * (1 << self.repeats.min(MAX_DOUBLINGS)));
+            turn.wake(self.repeat_at);
+            self.send(turn, leader);
+        }
+    }
+
+    fn send(&mut self, turn: &mut Turn, leader: Option<&mut Checkpoints>) {
+        if !turn.has_quorum() && self.repeats == 0 {
+            // They may have to wait for days, or travel on this disk.
+            turn.cx.store.save(ROWS_SLOT, &self.held.values().map(|held| &held.0).collect::<Vec<_>>());
+            self.is_on_disk = true;
+        }
+        let unsent = self.held.values_mut().filter_map(|(row, sent)| (!std::mem::replace(sent, true)).then_some(&*row));
+        let rows: Vec<Row> = unsent.cloned().collect();
+        let recipients = match (self.way.0, leader) {
+            (Way::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(row)),
+            (Way::To(next), _) => vec![next],
+            _ if turn.cx.contact.len() > MAX_SHARING_GROUP => Vec::new(),
+            _ => turn.cx.contact.iter().filter(|&peer| peer != turn.me).collect(),
+        };
+        for to in recipients {
+            rows.chunks(ROWS_PER_MESSAGE).for_each(|rows| turn.send(to, Message::Rows(rows.to_vec())));
+        }
+    }
+}
+
+fn way(turn: &Turn, leads: bool) -> Way {
+    let leader = turn.ledger.leader().filter(|&leader| leader != turn.me && turn.reaches(leader));
+    match turn.cx.parent {
+        _ if leads && turn.has_quorum() => Way::Here,
+        Some(parent) => Way::To(parent),
+        None if turn.has_quorum() => leader.map_or(Way::Unknown, Way::To),
+        None => Way::Share,
+    }
+}

@@ -1,0 +1,220 @@
+//! A voter: confirming after its start, then following, and at times leading.
+
+use super::LOG_SLOT;
+use super::checkpoints::{Checkpoints, Poll};
+use super::confirmation::{Answer, Ask, Confirmation, Memory};
+use super::consensus::{Body, Consensus, Packet};
+use super::election::Election;
+use super::leader::Leader;
+use super::log::Log;
+use super::message::Message;
+use super::seating::Presence;
+use super::turn::Turn;
+use super::waiting::Waiting;
+use crate::identity::PeerId;
+use crate::ledger::{Entry, Ledger, Position, Record};
+use crate::store::Store;
+use driftline_rules::Rule;
+
+/// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
+/// without a leader, a voter that is still below its floor asks for a new one.
+const ELECTIONS_BELOW_FLOOR: u32 = 4;
+
+pub(super) struct Seat {
+    consensus: Consensus,
+    /// What is on disk.
+    saved: Option<Log>,
+    /// Until this is done, the voter only bears witness for others.
+    confirmation: Option<Confirmation>,
+    floor: Position,
+    election: Election,
+    leader: Option<Leader>,
+    /// The leader's poll, until this voter has read enough to answer it.
+    poll: Option<(PeerId, Poll)>,
+    presence: Presence,
+    waiting: Waiting,
+    /// The ledger's position at the last turn.
+    seen: Position,
+}
+
+impl Seat {
+    pub fn install(store: &mut Store, ledger: &Ledger) {
+        store.save(LOG_SLOT, &Log::new(ledger, false));
+    }
+
+    /// The first seat of a restored council. It has no past to forget.
+    pub fn restore(turn: &mut Turn) -> Seat {
+        Seat::new(turn, Log::new(turn.ledger, false))
+    }
+
+    fn new(turn: &mut Turn, log: Log) -> Seat {
+        Seat {
+            waiting: Waiting::open(turn.cx.store),
+            consensus: Consensus::new(turn.me, log),
+            saved: None,
+            confirmation: None,
+            floor: Position::default(),
+            election: Election::default(),
+            leader: None,
+            poll: None,
+            presence: Presence::new(turn),
+            seen: Position::default(),
+        }
+    }
+
+    /// Takes a seat, keeps it up to date or gives it up, as the ledger says.
+    pub fn follow_ledger(seat: &mut Option<Box<Seat>>, turn: &mut Turn) {
+        let is_voter = turn.ledger.voters().contains(&turn.me);
+        if seat.take_if(|seat| !is_voter || seat.consensus.log().restored != turn.ledger.restored()).is_some() {
+            turn.cx.store.delete(LOG_SLOT);
+            if !is_voter {
+                Waiting::open(turn.cx.store).clear(turn.cx.store);
+            }
+            turn.counts.bump("voter-unseated");
+        }
+        if is_voter {
+            let seat = seat.get_or_insert_with(|| {
+                let log = Log::load(turn.cx.store, turn.ledger);
+                let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
+                Box::new(Seat { confirmation, ..Seat::new(turn, log) })
+            });
+            seat.read_ledger(turn);
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmation.is_none()
+    }
+
+    pub fn leader(&self) -> Option<PeerId> {
+        self.election.leader(self.consensus.log().term)
+    }
+
+    /// Where rows go, if this voter leads.
+    pub fn checkpoints(&mut self) -> Option<&mut Checkpoints> {
+        self.leader.as_mut().map(|leader| &mut leader.checkpoints)
+    }
+
+    pub fn handle(&mut self, turn: &mut Turn, from: PeerId, message: Message) {
+        let term = self.consensus.log().term;
+        match (message, &mut self.confirmation, &mut self.leader) {
+            (Message::Ask(ask), ..) => self.bear_witness(turn, from, ask),
+            (Message::Recall { above }, ..) => self.waiting.answer(turn, from, above),
+            (Message::Kept { above, kept }, ..) => self.waiting.receive(turn, above, kept),
+            (Message::Answer(answer), Some(confirmation), _) => confirmation.receive(from, answer),
+            (_, Some(_), _) => {}
+            (Message::Raft(packet), ..) => self.step(turn, from, packet),
+            (Message::Poll(poll), ..) => self.poll = Some((from, poll)),
+            (Message::Leading { term }, ..) => self.election.hear_from(turn.now, from, term),
+            (Message::Nudge { holds_uncut }, _, Some(leader)) => {
+                leader.checkpoints.expect_news(turn.now, holds_uncut);
+                turn.send(from, Message::Leading { term });
+            }
+            (Message::Petition(petition), _, Some(leader)) if petition.from == from => leader.hold(turn, petition),
+            (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
+            (Message::Nudge { .. } | Message::Petition(_), ..) => self.election.expect_work(turn.now),
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) {
+        self.presence.update(turn);
+        self.confirm(turn);
+        if self.is_confirmed() {
+            if !self.consensus.is_leader() && self.election.advance(turn, self.consensus.log().term) {
+                self.campaign(turn);
+            }
+            if let Some(leader) = &mut self.leader {
+                leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting);
+            }
+            self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
+            if self.consensus.log().last() >= self.floor {
+                self.consensus.mark_caught_up();
+            }
+        }
+        self.waiting.recall(turn, self.leader());
+        if self.saved.as_ref() != Some(self.consensus.log()) {
+            turn.cx.store.save(LOG_SLOT, self.saved.insert(self.consensus.log().clone()));
+        }
+    }
+
+    fn read_ledger(&mut self, turn: &mut Turn) {
+        let position = turn.ledger.position();
+        if std::mem::replace(&mut self.seen, position) == position {
+            return;
+        }
+        self.consensus.follow(turn.ledger);
+        self.note_role(turn);
+        self.waiting.follow(turn);
+        if let Some(leader) = turn.ledger.leader() {
+            self.election.hear_from(turn.now, leader, position.term);
+        }
+        if turn.ledger.stable().index < turn.ledger.news() || turn.ledger.epoch_is_new() {
+            self.election.expect_work(turn.now);
+        }
+    }
+
+    fn confirm(&mut self, turn: &mut Turn) {
+        let Some(confirmation) = &mut self.confirmation else { return };
+        let Some((fence, floor)) = confirmation.advance(turn, self.consensus.log()) else { return };
+        (self.confirmation, self.floor) = (None, floor);
+        self.consensus.rewrite(|log| log.enter(fence));
+        turn.counts.bump(if floor > self.consensus.log().last() { "voter-below-floor" } else { "voter-confirmed" });
+    }
+
+    fn bear_witness(&mut self, turn: &mut Turn, from: PeerId, ask: Ask) {
+        match ask.fence {
+            None => self.election.forget(from),
+            Some(fence) if (self.consensus.log().term + 1..Position::LIMIT).contains(&fence) => {
+                self.consensus.rewrite(|log| log.enter(fence));
+                self.note_role(turn);
+            }
+            Some(_) => {}
+        }
+        let log = self.consensus.log();
+        let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
+        let memory = match self.is_confirmed() {
+            true if !log.undecided().any(changes_voters) => Memory::Sure,
+            false if log.blank => Memory::Blank,
+            _ => Memory::Doubtful,
+        };
+        let (term, last, voters) = (log.term.max(log.sounded), log.last().max(self.floor), turn.ledger.voters_index());
+        turn.send(from, Message::Answer(Answer { ask, term, last, voters, memory }));
+    }
+
+    fn step(&mut self, turn: &mut Turn, from: PeerId, packet: Packet) {
+        let log = self.consensus.log();
+        match packet.body {
+            Body::Canvass { last, .. } if last < self.floor => return turn.counts.bump("candidate-below-floor"),
+            Body::Canvass { last, .. } if last >= log.last() && packet.term > log.term => {
+                self.election.stand_back(turn)
+            }
+            Body::Append { .. } | Body::Heartbeat { .. } => self.election.hear_from(turn.now, from, packet.term),
+            _ => {}
+        }
+        self.consensus.step(turn, from, packet);
+        self.note_role(turn);
+    }
+
+    fn campaign(&mut self, turn: &mut Turn) {
+        if self.consensus.log().last() >= self.floor {
+            self.consensus.campaign(turn);
+            self.note_role(turn);
+        } else if self.election.failures() >= ELECTIONS_BELOW_FLOOR {
+            (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
+            self.election = Election::default();
+            turn.counts.bump("voter-confirms-again");
+        }
+    }
+
+    fn note_role(&mut self, turn: &mut Turn) {
+        if !self.consensus.is_leader() {
+            self.leader = None;
+        } else if self.leader.is_none() {
+            self.election = Election::default();
+            self.election.hear_from(turn.now, turn.me, self.consensus.log().term);
+            self.leader = Some(Leader::new(turn, &mut self.consensus));
+            turn.counts.bump("leader-elected");
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What every part of the council may use during one call of `advance`.
+
+use super::message::{Mail, Message};
+use super::{Context, majority};
+use crate::counts::Counts;
+use crate::identity::PeerId;
+use crate::ledger::{Age, Ledger};
+use crate::time::Time;
+use rand::rngs::SmallRng;
+
+pub(super) struct Turn<'a, 'cx> {
+    pub now: Time,
+    pub age: Age,
+    pub me: PeerId,
+    pub cx: Context<'cx>,
+    pub contact_changed: bool,
+    pub ledger: &'a mut Ledger,
+    pub mail: &'a mut Mail,
+    pub rng: &'a mut SmallRng,
+    pub counts: &'a mut Counts,
+    /// When the next turn is wanted.
+    pub deadline: Time,
+}
+
+impl Turn<'_, '_> {
+    pub fn send(&mut self, to: PeerId, message: Message) {
+        if to == self.me {
+            self.mail.keep(to, message, self.ledger.restored());
+        } else if self.reaches(to) {
+            self.mail.send(to, &message, self.ledger.restored());
+        }
+    }
+
+    pub fn wake(&mut self, at: Time) {
+        self.deadline = self.deadline.min(at);
+    }
+
+    /// Whether `at` has come. If not, there will be a turn when it does.
+    pub fn is_due(&mut self, at: Time) -> bool {
+        if at > self.now {
+            self.wake(at);
+        }
+        at <= self.now
+    }
+
+    pub fn reaches(&self, peer: PeerId) -> bool {
+        peer == self.me || self.cx.contact.contains(peer)
+    }
+
+    pub fn other_voters(&self) -> Vec<PeerId> {
+        self.ledger.voters().iter().copied().filter(|&voter| voter != self.me).collect()
+    }
+
+    pub fn majority(&self) -> usize {
+        majority(self.ledger.voters().len())
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.ledger.voters().iter().filter(|&&voter| self.reaches(voter)).count() >= self.majority()
+    }
+
+    /// Whether this peer holds edits that no cut covers yet.
+    pub fn holds_uncut(&self) -> bool {
+        !self.ledger.newest().cut.includes(self.cx.have)
+    }
+}

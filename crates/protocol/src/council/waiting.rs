@@ -1,0 +1,143 @@
+//! The checkpoints between stable and the newest, which only voters keep.
+//!
+//! Stable advances to the newest of these that every member has acknowledged. Rounding down is always safe, so this is
+//! only a cache: it may be thinned, and need not be the same on every voter.
+
+use super::WAITING_SLOT;
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::codec::{decode_version, encode_version};
+use crate::identity::PeerId;
+use crate::ledger::{Checkpoint, Ledger};
+use crate::store::{Kind, Slot, Store};
+use crate::time::Time;
+use driftline_text::Version;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const MAX_KEPT: usize = 48;
+
+/// How much more a checkpoint is worth when some member's row rounds down to it.
+const WORTH_OF_A_ROW: u128 = 64;
+
+const REPEAT: Duration = Duration::from_secs(20);
+
+/// One waiting checkpoint, on its way to a new voter.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Kept {
+    index: Index,
+    /// The stable checkpoint, against whose cut this one's is coded.
+    stable: Index,
+    cut: Vec<u8>,
+}
+
+pub(super) struct Waiting {
+    /// In order. Their cuts are on disk.
+    kept: Vec<Index>,
+    /// How far a new voter has got in fetching those from before its time, and when it asks next.
+    recall: Option<(Index, Time)>,
+}
+
+impl Waiting {
+    pub fn open(store: &mut Store) -> Waiting {
+        let kept: Vec<Index> = store.load(WAITING_SLOT).unwrap_or_default();
+        Waiting { recall: kept.is_empty().then(Default::default), kept }
+    }
+
+    pub fn clear(self, store: &mut Store) {
+        self.kept.into_iter().map(slot).chain([WAITING_SLOT]).for_each(|slot| store.delete(slot));
+    }
+
+    pub fn follow(&mut self, turn: &mut Turn) {
+        // Later checkpoints have the same cut, but members are not asked to acknowledge them.
+        let (news, cut) = (turn.ledger.news(), turn.ledger.newest().cut.clone());
+        self.keep(turn, news, &cut);
+    }
+
+    pub fn newest_within(&self, limit: Index) -> Option<Index> {
+        self.kept.iter().copied().rfind(|&index| index <= limit)
+    }
+
+    pub fn load(&self, store: &mut Store, ledger: &Ledger, index: Index) -> Option<Checkpoint> {
+        if index == ledger.news() {
+            return Some(Checkpoint { index, cut: ledger.newest().cut.clone() });
+        }
+        let cut = decode_version(&store.read(slot(index))?, &Version::default()).ok()?;
+        Some(Checkpoint { index, cut: cut.into() })
+    }
+
+    pub fn recall(&mut self, turn: &mut Turn, leader: Option<PeerId>) {
+        let Some((above, again)) = &mut self.recall else { return };
+        let mut others = leader.into_iter().chain(turn.other_voters());
+        if let Some(other) = others.find(|&other| other != turn.me && turn.reaches(other))
+            && turn.is_due(*again)
+        {
+            *again = turn.now + REPEAT;
+            turn.wake(*again);
+            turn.send(other, Message::Recall { above: *above });
+        }
+    }
+
+    pub fn answer(&self, turn: &mut Turn, from: PeerId, above: Index) {
+        let next = self.kept.iter().find(|&&index| index > above);
+        let kept =
+            next.and_then(|&index| self.load(turn.cx.store, turn.ledger, index)).map(|Checkpoint { index, cut }| {
+                let stable = turn.ledger.stable();
+                Kept { index, stable: stable.index, cut: encode_version(&cut, &stable.cut) }
+            });
+        turn.send(from, Message::Kept { above, kept });
+    }
+
+    pub fn receive(&mut self, turn: &mut Turn, above: Index, kept: Option<Kept>) {
+        if self.recall.is_none_or(|recall| recall.0 != above) {
+            return;
+        }
+        let Some(kept) = kept.filter(|kept| kept.index > above && kept.index < turn.ledger.news()) else {
+            return self.recall = None;
+        };
+        let (stable, newest) = (turn.ledger.stable(), turn.ledger.newest());
+        if kept.stable == stable.index
+            && let Ok(cut) = decode_version(&kept.cut, &stable.cut)
+            && newest.cut.includes(&cut)
+        {
+            self.keep(turn, kept.index, &cut);
+            self.recall = Some((kept.index, turn.now));
+            turn.counts.bump("checkpoint-recalled");
+        }
+    }
+
+    fn keep(&mut self, turn: &mut Turn, index: Index, cut: &Version) {
+        let (store, stable, before) = (&mut *turn.cx.store, turn.ledger.stable().index, self.kept.clone());
+        if let Err(at) = self.kept.binary_search(&index)
+            && index > stable
+        {
+            self.kept.insert(at, index);
+            store.put(slot(index), &encode_version(cut, &Version::default()));
+        }
+        let passed = self.kept.partition_point(|&index| index <= stable);
+        self.kept.drain(..passed).for_each(|index| store.delete(slot(index)));
+        if self.kept.len() > MAX_KEPT {
+            store.delete(slot(self.kept.remove(least_useful(&self.kept, &turn.ledger.rows()))));
+            turn.counts.bump("checkpoint-thinned");
+        }
+        if self.kept != before {
+            store.save(WAITING_SLOT, &self.kept);
+        }
+    }
+}
+
+/// The one whose loss leaves the smallest gap for its age, so that the gaps grow in proportion to age.
+fn least_useful(kept: &[Index], rows: &[Index]) -> usize {
+    let newest = kept[kept.len() - 1];
+    let worth = |&at: &usize| {
+        let (gap, age) = (kept[at + 1].0 - kept[at - 1].0, newest.0 - kept[at].0);
+        let is_a_row = rows.iter().any(|row| (kept[at]..kept[at + 1]).contains(row));
+        (u128::from(gap) << u32::BITS) / u128::from(age) * if is_a_row { WORTH_OF_A_ROW } else { 1 }
+    };
+    (1..kept.len() - 1).min_by_key(worth).expect("more than two are kept")
+}
+
+fn slot(index: Index) -> Slot {
+    Kind::Council.slot(index.0 as u32 | 1 << 31)
+}

@@ -2,6 +2,7 @@
 
 use crate::change::{Change, Index};
 use crate::identity::Key;
+use crate::ledger::Denial;
 use crate::time::Wall;
 use driftline_text::{Span, Splice, Version};
 use serde::{Deserialize, Serialize};
@@ -93,11 +94,13 @@ pub enum Output {
         /// The client's id for it, if it was made here.
         edit_id: Option<String>,
     },
+    /// The council's answer to [`Peer::submit`](crate::Peer::submit).
+    Decided { id: RequestId, result: Result<(), Denial> },
     Witness(Witness),
 }
 
 /// What a peer did, for a checker to judge. Nothing in the protocol reads these.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Witness {
     /// Made here. If it is `stranded` from birth, it applies only to the old copy and is never sent.
     Issued {

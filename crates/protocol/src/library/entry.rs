@@ -1,0 +1,155 @@
+//! The catalogue: what stays in memory about each document, whether or not anyone is using it.
+
+use super::journal::Journal;
+use super::view::View;
+use super::{Library, News};
+use crate::api::Revision;
+use crate::change::{DocId, Index, MAX_NAME_BYTES};
+use crate::store::{self, Kind};
+use crate::time::{Time, Wall};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What is known of a base without loading it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct BaseFacts {
+    /// It holds exactly the edits of this checkpoint's cut. Zero if there is no base.
+    pub at: Index,
+    /// It has taken no edits since this checkpoint.
+    pub changed: Index,
+    /// It has lost the markers of this checkpoint.
+    pub purged: Index,
+    pub bytes: u64,
+    pub live_bytes: u64,
+    pub markers: u64,
+}
+
+pub struct Entry {
+    pub name: Arc<str>,
+    /// False for a name that was only asked about, or mentioned by a neighbour.
+    pub exists: bool,
+    pub base: BaseFacts,
+    /// The base failed its checksum, and must come again from a neighbour.
+    pub damaged: bool,
+    pub journal: Journal,
+    pub view: Option<Box<View>>,
+    /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
+    pub revision: Revision,
+    pub changed: Wall,
+    /// Its live bytes and markers, as of that revision and that purge.
+    pub measured: Option<(Revision, Index, u64, u64)>,
+    pub watchers: u32,
+    /// How many users, and how many neighbours further from the root, want it before other documents.
+    pub wanted: u32,
+    /// Since when it has held something that a purge could take.
+    pub untidy_since: Time,
+}
+
+impl Entry {
+    /// Whether there is nothing to fold, and nothing that a later purge could take.
+    pub fn is_tidy(&self) -> bool {
+        self.journal.bytes == 0 && self.base.purged >= self.base.changed
+    }
+}
+
+pub fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.chars().any(char::is_control)
+}
+
+impl Library {
+    pub(super) fn load_entries(&mut self) {
+        for number in self.store.numbers(Kind::Entry) {
+            let Some((name, base, changed)) = self.store.load::<(String, _, _)>(Kind::Entry.slot(number)) else { return };
+            // Names that never came to exist leave gaps in the numbers.
+            while self.entries.len() <= number as usize {
+                self.push_entry("".into());
+            }
+            let entry = &mut self.entries[number as usize];
+            (entry.name, entry.exists, entry.base, entry.changed) = (name.into(), true, base, changed);
+            self.by_name.insert(entry.name.clone(), DocId(number));
+        }
+    }
+
+    /// The number of this name, whether or not such a document exists yet.
+    pub fn intern(&mut self, name: &str) -> DocId {
+        self.find(name).unwrap_or_else(|| {
+            let (name, doc) = (Arc::<str>::from(name), DocId(self.entries.len() as u32));
+            self.by_name.insert(name.clone(), doc);
+            self.push_entry(name);
+            doc
+        })
+    }
+
+    pub fn find(&self, name: &str) -> Option<DocId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn name(&self, doc: DocId) -> &Arc<str> {
+        &self.entry(doc).name
+    }
+
+    /// Every document that exists.
+    pub fn docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(|entry| entry.exists)
+    }
+
+    pub fn wanted_docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(|entry| entry.wanted > 0)
+    }
+
+    pub fn damaged_docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(|entry| entry.damaged)
+    }
+
+    /// Adds or takes away one reason to fetch this document before others.
+    pub fn want(&mut self, doc: DocId, wanted: bool) {
+        let count = &mut self.entry_mut(doc).wanted;
+        let before = *count > 0;
+        *count = if wanted { *count + 1 } else { count.saturating_sub(1) };
+        if before != (*count > 0) {
+            self.news.push(News::Wanted(doc, wanted));
+        }
+    }
+
+    pub(super) fn docs_where(&self, test: impl Fn(&Entry) -> bool) -> impl Iterator<Item = DocId> {
+        (0..).zip(&self.entries).filter(move |(_, entry)| test(entry)).map(|(number, _)| DocId(number))
+    }
+
+    pub(super) fn entry(&self, doc: DocId) -> &Entry {
+        &self.entries[doc.0 as usize]
+    }
+
+    pub(super) fn entry_mut(&mut self, doc: DocId) -> &mut Entry {
+        &mut self.entries[doc.0 as usize]
+    }
+
+    pub(super) fn ensure_exists(&mut self, doc: DocId) {
+        if !std::mem::replace(&mut self.entry_mut(doc).exists, true) {
+            self.entry_mut(doc).changed = self.wall;
+            self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
+        }
+    }
+
+    pub(super) fn entry_record(&self, doc: DocId) -> Vec<u8> {
+        let entry = self.entry(doc);
+        store::encode(&(&*entry.name, entry.base, entry.changed))
+    }
+
+    fn push_entry(&mut self, name: Arc<str>) {
+        self.entries.push(Entry {
+            name,
+            exists: false,
+            base: BaseFacts::default(),
+            damaged: false,
+            journal: Journal::default(),
+            view: None,
+            revision: Revision(self.rng.random::<u64>() >> 1),
+            changed: Wall::default(),
+            measured: None,
+            watchers: 0,
+            wanted: 0,
+            untidy_since: self.now,
+        });
+    }
+}

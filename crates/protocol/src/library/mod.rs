@@ -1,0 +1,161 @@
+//! All the documents that a peer holds, and what the ledger means for them.
+//!
+//! A document is a *base*, which holds exactly the edits of some cut and can never die, and a *journal* of later
+//! changes. Both live in the store. A *view* of the two together is built when someone asks, and is only a cache.
+
+mod base;
+mod carry;
+mod entry;
+mod inspect;
+mod journal;
+mod progress;
+mod receipts;
+mod reissue;
+mod reports;
+mod requests;
+mod stranded;
+mod tidy;
+mod view;
+mod withdraw;
+
+pub use base::{NetChange, Unfit};
+pub use entry::is_valid_name;
+pub use journal::Arrival;
+pub use progress::nothing;
+
+use crate::api::{Output, Witness};
+use crate::change::{Change, DocId, Index};
+use crate::config::Config;
+use crate::counts::Counts;
+use crate::identity::PeerId;
+use crate::ledger::Checkpoint;
+use crate::store::{Kind, Store};
+use crate::time::{Time, Wall};
+use driftline_text::{Id, Version};
+use entry::Entry;
+use progress::Progress;
+use rand::{SeedableRng, rngs::SmallRng};
+use receipts::Receipts;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use stranded::Stranded;
+
+/// What happened here that the feeds must hear of.
+pub enum News {
+    /// Issued here, for the first time or again.
+    Change(DocId, Change),
+    /// A new base came from a neighbour. Until then the document held this checkpoint.
+    Base(DocId, Checkpoint),
+    /// Someone began or ceased to want this document first.
+    Wanted(DocId, bool),
+    /// What it told its neighbours that it holds is no longer so.
+    Lost,
+}
+
+pub struct Library {
+    pub store: Store,
+    /// Waiting for the next commit.
+    pub outputs: Vec<Output>,
+    pub news: Vec<News>,
+    pub counts: Counts,
+    pub now: Time,
+    pub wall: Wall,
+
+    entries: Vec<Entry>,
+    by_name: FxHashMap<Arc<str>, DocId>,
+    /// The documents that have a view.
+    viewed: BTreeSet<DocId>,
+    stranded: BTreeMap<DocId, Stranded>,
+    receipts: Receipts,
+
+    /// The held cut, and every change in a journal.
+    have: Version,
+    /// The ids of journalled changes that no cut is known to cover, by their basis.
+    tail: Vec<(Index, Version)>,
+    progress: Progress,
+    tidying: tidy::Tidying,
+
+    me: Option<PeerId>,
+    /// The next id of the stream that is sent, and of the one that is stranded from birth.
+    next_sent: Option<Id>,
+    next_unsent: Option<Id>,
+    /// Stranded ids that nobody else can issue: claimed, or never sent. Forgotten at a restart (`fresh-claim`).
+    may_issue: Version,
+    claiming: reissue::Claiming,
+    outcomes: reports::Outcomes,
+
+    rng: SmallRng,
+    memory_budget_bytes: usize,
+    witness: bool,
+    /// Spares the witness a line for each change in a row to one document.
+    last_grown: Option<DocId>,
+    /// Spares an allocation for each change journalled.
+    record: Vec<u8>,
+}
+
+impl Library {
+    pub fn open(mut store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Library {
+        let progress = Progress::load(&mut store);
+        let mut library = Library {
+            receipts: Receipts::load(&mut store, now),
+            have: Version::clone(&progress.held.cut),
+            store,
+            outputs: Vec::new(),
+            news: Vec::new(),
+            counts: Counts::default(),
+            now,
+            wall,
+            entries: Vec::new(),
+            by_name: FxHashMap::default(),
+            viewed: BTreeSet::new(),
+            stranded: BTreeMap::new(),
+            tail: Vec::new(),
+            progress,
+            tidying: tidy::Tidying::new(now),
+            me: None,
+            next_sent: None,
+            next_unsent: None,
+            may_issue: Version::default(),
+            claiming: reissue::Claiming::default(),
+            outcomes: reports::Outcomes::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            memory_budget_bytes: config.memory_budget_bytes,
+            witness: config.witness,
+            last_grown: None,
+            record: Vec::new(),
+        };
+        library.load_entries();
+        for doc in library.store.numbers(Kind::Journal) {
+            library.index_journal(DocId(doc));
+        }
+        for doc in library.store.numbers(Kind::Stranded) {
+            library.load_stranded(DocId(doc));
+        }
+        library
+    }
+
+    pub fn have(&self) -> &Version {
+        &self.have
+    }
+
+    /// The newest checkpoint that it holds in full, for every document.
+    pub fn held(&self) -> &Checkpoint {
+        &self.progress.held
+    }
+
+    pub fn take_outputs(&mut self) -> impl Iterator<Item = Output> + '_ {
+        self.last_grown = None;
+        self.outputs.drain(..)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.tidying.deadline().min(self.claiming.deadline())
+    }
+
+    fn witness(&mut self, witness: impl FnOnce(&Library) -> Witness) {
+        if self.witness {
+            self.outputs.push(Output::Witness(witness(self)));
+        }
+    }
+}

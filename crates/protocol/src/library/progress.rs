@@ -1,0 +1,170 @@
+//! How far the library has come: the ledger that it has read, the checkpoint that it holds, and what it may discard.
+
+use super::Library;
+use crate::api::Witness;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::{Checkpoint, Ledger, Row, Standing};
+use crate::store::{Kind, Store};
+use driftline_rules::Rule;
+use driftline_text::{Span, Version};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const HELD: u32 = 0;
+const PURGE: u32 = 1;
+const READ: u32 = 2;
+
+pub struct Progress {
+    /// Everything that the ledger had killed by this index has been withdrawn.
+    pub read: Index,
+    /// This peer's newest admission that it has made its reports for.
+    pub admitted: Index,
+    pub newest: Checkpoint,
+    pub stable: Index,
+    pub held: Checkpoint,
+    /// The newest checkpoint whose markers may go.
+    pub purge: Checkpoint,
+    /// The checkpoints of bases that are ahead of `held` or `purge`.
+    pub cuts: BTreeMap<Index, Checkpoint>,
+    /// What stands between `held` and `newest`.
+    lacking: Vec<Span>,
+    /// A stable checkpoint, and the one that must be held before its markers go.
+    awaited: Option<(Checkpoint, Index)>,
+    row_due: bool,
+    purge_due: bool,
+}
+
+/// The checkpoint before the first.
+pub fn nothing() -> Checkpoint {
+    Checkpoint { index: Index(0), cut: Arc::default() }
+}
+
+impl Progress {
+    pub fn load(store: &mut Store) -> Progress {
+        let (read, admitted) = store.load(Kind::Progress.slot(READ)).unwrap_or_default();
+        let held = store.load(Kind::Progress.slot(HELD)).unwrap_or_else(nothing);
+        let purge = store.load(Kind::Progress.slot(PURGE)).unwrap_or_else(nothing);
+        let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
+        let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
+        let (newest, stable, lacking, awaited) = (nothing(), Index(0), Vec::new(), None);
+        Progress { read, admitted, newest, stable, held, purge, cuts, lacking, awaited, row_due: true, purge_due: true }
+    }
+
+    pub fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
+        if checkpoint.index > self.purge.index && self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
+            store.save(Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
+        }
+    }
+}
+
+impl Library {
+    pub fn read(&self) -> Index {
+        self.progress.read
+    }
+
+    /// The invariant: a change with a basis older than stable is dead, unless the newest cut has it.
+    pub(super) fn is_late(&self, basis: Index, span: Span) -> bool {
+        basis < self.progress.stable && !self.progress.newest.cut.covers(span)
+    }
+
+    /// Must follow every change to the ledger, before anything else is sent or received (`ledger-first`).
+    pub fn read_ledger(&mut self, ledger: &Ledger, me: Option<PeerId>) {
+        self.me = me;
+        (self.progress.newest, self.progress.stable) = (ledger.newest().clone(), ledger.stable().index);
+        let before = (self.progress.read, self.progress.admitted);
+        self.outcomes.read(ledger, me);
+        self.withdraw_dead(ledger);
+        if let Some(member) = me.and_then(|me| ledger.roster().get(me)).filter(|member| member.admitted > before.1) {
+            if before.1 > Index(0) {
+                self.report_unharmed(&member.held_at_removal);
+            }
+            self.progress.admitted = member.admitted;
+            self.progress.row_due = true;
+        }
+        self.progress.read = ledger.index();
+        if before != (self.progress.read, self.progress.admitted) {
+            self.store.save(Kind::Progress.slot(READ), &(self.progress.read, self.progress.admitted));
+        }
+        self.progress.lacking = ledger.newest().cut.without(&self.have).spans().collect();
+        self.progress.purge_due = true;
+        self.stranded_may_move();
+    }
+
+    /// Every document holds this checkpoint: a neighbour has sent all of it, or it lies within `have`.
+    pub fn hold(&mut self, checkpoint: Checkpoint) {
+        if checkpoint.index <= self.progress.held.index || checkpoint.index > self.progress.newest.index {
+            return;
+        }
+        self.have.merge(&checkpoint.cut);
+        self.store.save(Kind::Progress.slot(HELD), &checkpoint);
+        self.witness(|_| Witness::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
+        self.progress.held = checkpoint;
+        (self.progress.row_due, self.progress.purge_due) = (true, true);
+        self.forget_cuts();
+        self.stranded_may_move();
+        self.tidying.look_again(self.now);
+    }
+
+    /// Holds the newest checkpoint and purges, as far as that has become possible. Returns a row if one is due.
+    pub fn advance_progress(&mut self, ledger: &Ledger) -> Option<Row> {
+        let progress = &mut self.progress;
+        if progress.held.index < progress.newest.index {
+            while progress.lacking.pop_if(|span| self.have.covers(*span)).is_some() {}
+            if progress.lacking.is_empty() {
+                self.hold(self.progress.newest.clone());
+            }
+        }
+        if std::mem::take(&mut self.progress.purge_due) {
+            self.advance_purge(ledger);
+        }
+        std::mem::take(&mut self.progress.row_due).then(|| self.row(ledger)).flatten()
+    }
+
+    /// A row names the edits that it waits for, so it must be made again when one of them may have died.
+    pub fn renew_row(&mut self) {
+        self.progress.row_due = true;
+    }
+
+    fn row(&self, ledger: &Ledger) -> Option<Row> {
+        let is_member = |peer| ledger.roster().get(peer).is_some_and(|member| member.standing == Standing::Member);
+        let member = self.me.filter(|&me| is_member(me) && self.progress.held.index > Index(0))?;
+        // Nobody else can be counted on to hand these in before they become late.
+        let is_ours = |span: &Span| {
+            let author = PeerId::author_of(span.start.stream);
+            author == member || !is_member(author)
+        };
+        let owed = self.have.spans().filter(is_ours).collect::<Version>().without(&self.progress.newest.cut);
+        Some(Row { member, acknowledged: self.progress.held.index, owed })
+    }
+
+    fn advance_purge(&mut self, ledger: &Ledger) {
+        let progress = &mut self.progress;
+        let holds = |by: Index| progress.held.index >= by || !Rule::HoldBeforePurge.holds();
+        if progress.awaited.is_none() || holds(ledger.newest().index) {
+            progress.awaited = Some((ledger.stable().clone(), ledger.newest().index));
+        }
+        let Some((stable, _)) = progress.awaited.take_if(|(_, by)| holds(*by)) else { return };
+        if stable.index <= progress.purge.index || !ledger.all_acknowledged_stable() {
+            return;
+        }
+        self.store.save(Kind::Progress.slot(PURGE), &stable);
+        self.witness(|_| Witness::MayDiscard { checkpoint: stable.index, cut: stable.cut.clone(), epoch: ledger.epoch() });
+        self.progress.purge = stable;
+        self.forget_cuts();
+        self.tidying.look_again(self.now);
+    }
+
+    fn forget_cuts(&mut self) {
+        let (entries, store, Progress { cuts, held, purge, .. }) = (&self.entries, &mut self.store, &mut self.progress);
+        cuts.retain(|&index, _| {
+            let mut bases = entries.iter().map(|entry| &entry.base);
+            let in_use = bases.any(|base| (base.at == index && index > held.index) || base.purged == index);
+            let keep = index > purge.index && in_use;
+            if !keep {
+                store.delete(Kind::Cut.slot(index.0 as u32));
+            }
+            keep
+        });
+    }
+}

@@ -1,0 +1,122 @@
+//! Telling a user what became of each edit that the fleet lacked after a removal or a restore.
+
+use super::Library;
+use crate::api::{Outcome, Report};
+use crate::change::{Change, DocId, Index};
+use crate::identity::PeerId;
+use crate::ledger::Ledger;
+use crate::store::{Kind, Slot};
+use driftline_text::{self as text, Document, Edit, Id, Span, Version};
+use rustc_hash::FxHashMap;
+
+const REPORTS: Slot = Kind::Reports.slot(0);
+
+/// Which of this peer's edits did not keep their place, by the word of whoever carried them.
+#[derive(Default)]
+pub struct Outcomes {
+    read: Index,
+    moved: Version,
+    gone: Version,
+    /// What was last reported after a revocation, so that it is not written again at every checkpoint.
+    refused: FxHashMap<DocId, Version>,
+}
+
+impl Outcomes {
+    pub fn read(&mut self, ledger: &Ledger, me: Option<PeerId>) {
+        let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
+        for (_, claim) in ledger.claims_after(self.read) {
+            self.moved.extend(claim.moved.spans().filter(is_ours));
+            self.gone = self.gone.without(&claim.ids);
+            self.gone.extend(claim.gone.spans().filter(is_ours));
+        }
+        self.read = ledger.index();
+    }
+
+    pub fn note(&mut self, span: Span, outcome: text::Outcome) {
+        match outcome {
+            text::Outcome::Moved => self.moved.insert(span),
+            text::Outcome::AlreadyGone => self.gone.insert(span),
+            text::Outcome::Exact if self.gone.touches(span) => self.gone = self.gone.without(&Version::from_iter([span])),
+            text::Outcome::Exact => {}
+        }
+    }
+
+    fn of(&self, span: Span) -> Outcome {
+        match (self.moved.touches(span), self.gone.touches(span)) {
+            (true, _) => Outcome::Moved,
+            (_, true) => Outcome::AlreadyGone,
+            _ => Outcome::Exact,
+        }
+    }
+}
+
+impl Library {
+    /// One report for each edit, oldest first. An edit that was issued again twice has the later outcome.
+    pub fn reports(&mut self) -> Vec<Report> {
+        let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
+        for mut report in self.store.load_all::<Report>(REPORTS) {
+            let place = *places.entry(report.ids.start).or_insert(reports.len());
+            let Some(earlier) = reports.get_mut(place) else {
+                reports.push(report);
+                continue;
+            };
+            if (earlier.outcome, report.outcome) == (Outcome::Moved, Outcome::Exact) {
+                report.outcome = Outcome::Moved;
+            }
+            if report.id.is_empty() {
+                report.id = std::mem::take(&mut earlier.id);
+            }
+            *earlier = report;
+        }
+        reports
+    }
+
+    /// For changes that were stranded, and that `copy` holds again.
+    pub(super) fn report_reissued(&mut self, doc: DocId, changes: Vec<Change>, copy: &Document) {
+        self.report(doc, changes, copy, |outcomes, span| outcomes.of(span));
+    }
+
+    /// On being admitted again: for the changes that the fleet lacked and that are still alive.
+    pub(super) fn report_unharmed(&mut self, fleet_had: &Version) {
+        let me = self.me;
+        let lacked = |span: Span| Some(PeerId::author_of(span.start.stream)) == me && !fleet_had.covers(span);
+        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|&tip| lacked(tip.into()))).collect::<Vec<_>>() {
+            let (changes, copy) = (self.changes(doc, lacked), self.fleet_copy(doc).unwrap_or_default());
+            self.counts.add("returned unharmed", changes.len() as u64);
+            self.report_reissued(doc, changes, &copy);
+        }
+    }
+
+    /// For a revoked peer, whose stranded changes nobody will carry, unless someone did so before.
+    pub(super) fn report_refused(&mut self, doc: DocId, cut: &Version) {
+        let refused = self.stranded[&doc].ids.without(cut);
+        if self.outcomes.refused.get(&doc) != Some(&refused) {
+            let (changes, copy) = (self.stranded_changes(doc), self.old_copy(doc));
+            self.report(doc, changes, &copy, |known, span| if cut.covers(span) { known.of(span) } else { Outcome::Refused });
+            self.counts.bump("refused");
+            self.outcomes.refused.insert(doc, refused);
+        }
+    }
+
+    fn report(&mut self, doc: DocId, mut changes: Vec<Change>, copy: &Document, outcome: impl Fn(&Outcomes, Span) -> Outcome) {
+        changes.retain(|change| Some(PeerId::author_of(change.span().start.stream)) == self.me);
+        let receipts = self.receipts.of(&mut self.store, &changes.iter().map(Change::span).collect());
+        let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
+        for change in changes {
+            let (ids, mut text, mut place) = (change.span(), String::new(), None);
+            for edit in &change.edits {
+                match edit {
+                    Edit::Insert { id, text: inserted, .. } => {
+                        text.push_str(inserted);
+                        place = place.or(Some(*id));
+                    }
+                    Edit::Delete { targets, .. } => place = place.or(targets.first().map(|target| target.start)),
+                }
+            }
+            // Without a receipt, an empty change only created the document.
+            let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
+            let (doc, position) = (self.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
+            self.store.push(REPORTS, &Report { id, ids, doc, outcome: outcome(&self.outcomes, ids), text, position });
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Reading and editing on behalf of this peer's clients.
+
+use super::carry::carry;
+use super::entry::is_valid_name;
+use super::{Library, News};
+use crate::api::{Rejection, Reply, Revision, Witness};
+use crate::change::{Change, DocId, MAX_CHANGE_BYTES, MAX_NAME_BYTES};
+use crate::codec::write_change;
+use driftline_text::{Document, Edit, Error, Id, Span, Splice};
+use rand::Rng;
+use smallvec::SmallVec;
+
+const MAX_PATCHES: usize = 10_000;
+
+impl Library {
+    pub fn existing(&self, name: &str) -> Result<DocId, Rejection> {
+        if !is_valid_name(name) {
+            return Err(Rejection::BadName);
+        }
+        self.find(name).filter(|&doc| self.entry(doc).exists).ok_or(Rejection::NoSuchDocument)
+    }
+
+    pub fn create(&mut self, name: &str) -> Result<Reply, Rejection> {
+        match self.existing(name) {
+            Err(Rejection::NoSuchDocument) => {
+                let doc = self.intern(name);
+                self.issue(doc, Vec::new(), None).map(|_| Reply::Done)
+            }
+            found => found.map(|_| Reply::Done),
+        }
+    }
+
+    pub fn text(&mut self, doc: DocId, confirmed: bool) -> Result<Reply, Rejection> {
+        let document = &self.view(doc)?.document;
+        let (text, markers) = (document.text(), document.markers());
+        Ok(Reply::Text { text, revision: self.entry(doc).revision, markers, confirmed })
+    }
+
+    /// Starts or ends one watch. A watched document keeps its view.
+    pub fn watch(&mut self, doc: DocId, open: bool, watching: bool) {
+        let entry = self.entry_mut(doc);
+        if !watching && entry.watchers == 0 {
+            return;
+        }
+        entry.watchers = if watching { entry.watchers + 1 } else { entry.watchers - 1 };
+        if open {
+            self.want(doc, watching);
+        }
+        if !watching {
+            self.make_room_for(0);
+            self.tidying.look_later(self.now);
+        }
+    }
+
+    pub fn edit(&mut self, doc: DocId, id: String, base: Option<Revision>, patches: Vec<Splice>) -> Result<Reply, Rejection> {
+        self.save_once(doc, id, |library| {
+            if patches.len() > MAX_PATCHES {
+                return Err(Rejection::TooLarge);
+            }
+            let current = library.entry(doc).revision;
+            let view = library.view(doc)?;
+            let unseen = match base {
+                Some(base) if base != current => view.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
+                _ => Vec::new(),
+            };
+            carry(patches, &unseen, view.document.len()).ok_or(Rejection::OutOfRange)
+        })
+    }
+
+    pub fn append(&mut self, doc: DocId, id: String, text: String) -> Result<Reply, Rejection> {
+        self.save_once(doc, id, |library| {
+            Ok(vec![Splice { position: library.view(doc)?.document.len(), deleted: 0, inserted: text.into() }])
+        })
+    }
+
+    fn save_once(
+        &mut self,
+        doc: DocId,
+        id: String,
+        splices: impl FnOnce(&mut Library) -> Result<Vec<Splice>, Rejection>,
+    ) -> Result<Reply, Rejection> {
+        if !(1..=MAX_NAME_BYTES).contains(&id.len()) {
+            return Err(Rejection::BadId);
+        }
+        if let Some(receipt) = self.receipts.find(&mut self.store, doc, &id) {
+            self.counts.bump("retry of a saved edit");
+            return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids });
+        }
+        let splices = splices(self)?;
+        let (revision, ids) = self.issue(doc, splices, Some(&id))?;
+        self.receipts.file(&mut self.store, self.now, id, doc, ids, revision);
+        Ok(Reply::Saved { revision, ids })
+    }
+
+    /// Makes one change of `splices`, which fit the visible text.
+    fn issue(&mut self, doc: DocId, mut splices: Vec<Splice>, edit_id: Option<&str>) -> Result<(Revision, Span), Rejection> {
+        let me = self.me.ok_or(Rejection::Joining)?;
+        let basis = self.level(doc).index;
+        // On the old copy, or on one that cleanup has passed by, a change would be dead at birth.
+        let stranded = self.shows_old_copy(doc) || basis < self.progress.stable;
+        let next = if stranded { &mut self.next_unsent } else { &mut self.next_sent };
+        let first = *next.get_or_insert_with(|| Id { stream: me.stream(self.rng.random()), counter: 0 });
+
+        splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
+        let edits = edits_of(&mut self.view(doc)?.document, first, &splices).ok();
+        let Some(change) = edits.map(|edits| Change { basis, edits }).filter(fits) else {
+            // Only the view has been touched, and nobody has seen that.
+            let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
+            self.view(doc)?.document = document;
+            return Err(Rejection::TooLarge);
+        };
+        let ids = change.span();
+        self.witness(|library| Witness::Issued { doc: library.name(doc).clone(), change: change.clone(), stranded });
+        self.announce(doc, splices, Some(ids), edit_id);
+        let revision = self.entry(doc).revision;
+        if stranded {
+            self.next_unsent = Some(ids.end());
+            self.strand_from_birth(doc, change);
+        } else {
+            self.next_sent = Some(ids.end());
+            self.journal(doc, &change);
+            self.news.push(News::Change(doc, change));
+        }
+        self.store.want_seal();
+        Ok((revision, ids))
+    }
+}
+
+fn edits_of(document: &mut Document, mut id: Id, splices: &[Splice]) -> Result<SmallVec<[Edit; 1]>, Error> {
+    let mut edits = SmallVec::new();
+    for splice in splices {
+        if splice.deleted > 0 {
+            edits.push(document.delete(id, splice.position, splice.deleted)?);
+            id = id.plus(1);
+        }
+        if !splice.inserted.is_empty() {
+            let insert = document.insert(id, splice.position, &splice.inserted)?;
+            id = insert.span().end();
+            edits.push(insert);
+        }
+    }
+    if edits.is_empty() {
+        edits.push(document.delete(id, 0, 0)?);
+    }
+    Ok(edits)
+}
+
+/// Half the limit is left for the longer anchors and keys of a re-issue.
+fn fits(change: &Change) -> bool {
+    let mut record = Vec::new();
+    write_change(&mut record, change);
+    record.len() <= MAX_CHANGE_BYTES / 2
+}

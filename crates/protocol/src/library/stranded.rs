@@ -1,0 +1,151 @@
+//! Stranded changes: withdrawn, and kept with the old copy of their document until the fleet has them again.
+//!
+//! They are let go once this peer holds a live version of each, whoever issued it. Should that version die too, it is
+//! stranded afresh from the journal, so a saved change is always in one of the two places.
+
+use super::Library;
+use super::base::apply;
+use crate::change::{Change, DocId};
+use crate::identity::PeerId;
+use crate::store::{self, Kind};
+use driftline_text::{Document, Outcome, Span, Version};
+use serde::{Deserialize, Serialize};
+
+/// What stays in memory about one document's stranded changes.
+#[derive(Default)]
+pub struct Stranded {
+    pub ids: Version,
+    pub changes: usize,
+    /// Those that lost their place when two old copies were made one.
+    pub moved: Version,
+    /// The other edits that the old copy holds, and perhaps edits to other documents.
+    others: Version,
+}
+
+impl Stranded {
+    pub fn shows(&self, ids: Span) -> bool {
+        self.ids.touches(ids) || self.others.touches(ids)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldCopy {
+    snapshot: Vec<u8>,
+    /// How many of the stranded changes it holds. The later ones were made on it.
+    changes: usize,
+    moved: Version,
+    others: Version,
+}
+
+/// A change as it was issued again, and what that did to it.
+pub struct Reanchored {
+    pub change: Change,
+    pub outcome: Outcome,
+}
+
+impl Library {
+    /// A user's own edits never vanish from before their eyes. Someone else's may, until they are issued again.
+    pub(super) fn shows_old_copy(&self, doc: DocId) -> bool {
+        let is_ours = |&stream| Some(PeerId::author_of(stream)) == self.me;
+        self.stranded.get(&doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
+    }
+
+    pub(super) fn load_stranded(&mut self, doc: DocId) {
+        let changes = self.stranded_changes(doc);
+        let slot = Kind::OldCopy.slot(doc.0);
+        match self.store.load(slot).filter(|_| (doc.0 as usize) < self.entries.len()) {
+            Some(old) => self.set_stranded(doc, &changes, old),
+            None => self.store.fail(store::damaged(slot)),
+        }
+    }
+
+    pub(super) fn stranded_changes(&mut self, doc: DocId) -> Vec<Change> {
+        self.store.load_all(Kind::Stranded.slot(doc.0))
+    }
+
+    pub(super) fn old_copy(&mut self, doc: DocId) -> Document {
+        let slot = Kind::OldCopy.slot(doc.0);
+        let old = self.store.load::<OldCopy>(slot);
+        let Some((Ok(mut document), held)) = old.map(|old| (Document::from_snapshot(&old.snapshot), old.changes)) else {
+            return self.store.fail(store::damaged(slot));
+        };
+        self.stranded_changes(doc).iter().skip(held).for_each(|change| apply(&mut document, change));
+        document
+    }
+
+    /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
+    pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>) {
+        let mut moved = Version::default();
+        if let Some(earlier) = self.stranded.get(&doc) {
+            // A document has one old copy, so what was stranded before moves onto this one.
+            self.counts.bump("stranded twice");
+            moved = earlier.moved.clone();
+            let (held, waiting) = self.stranded_changes(doc).into_iter().partition(|change| self.holds(doc, change.span()));
+            self.report_reissued(doc, held, &copy);
+            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, waiting) {
+                moved.extend((outcome == Outcome::Moved).then(|| change.span()));
+                dead.push(change);
+            }
+        }
+        let mut others = self.have.clone();
+        others.merge(&self.level(doc).cut);
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, others };
+        self.store.save(Kind::OldCopy.slot(doc.0), &old);
+        self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
+        self.set_stranded(doc, &dead, old);
+    }
+
+    /// Keeps a change that was just made on the view, and must not be sent as it is.
+    pub(super) fn strand_from_birth(&mut self, doc: DocId, change: Change) {
+        self.counts.bump("stranded from birth");
+        self.may_issue.insert(change.span());
+        if !self.shows_old_copy(doc) {
+            self.ensure_exists(doc);
+            let copy = self.entry(doc).view.as_ref().expect("the change was made on it").document.clone();
+            self.strand(doc, copy, vec![change]);
+            return self.replace_view(doc, None);
+        }
+        self.store.push(Kind::Stranded.slot(doc.0), &change);
+        let stranded = self.stranded.entry(doc).or_default();
+        stranded.ids.insert(change.span());
+        stranded.changes += 1;
+    }
+
+    pub(super) fn unstrand(&mut self, doc: DocId) {
+        self.store.delete(Kind::Stranded.slot(doc.0));
+        self.store.delete(Kind::OldCopy.slot(doc.0));
+        if self.stranded.remove(&doc).is_some() {
+            self.want(doc, false);
+        }
+    }
+
+    /// Issues `changes` again on `copy`, each where it stood in the old copy.
+    pub(super) fn reanchor(&mut self, doc: DocId, copy: &mut Document, changes: Vec<Change>) -> Vec<Reanchored> {
+        let (old, level) = (self.old_copy(doc), self.level(doc).clone());
+        let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
+        let Ok(reissued) = copy.reanchor(&old, &edits, &level.cut) else {
+            return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
+        };
+        let mut reissued = reissued.into_iter();
+        let one = |change: &Change| {
+            let (edits, outcomes): (_, Vec<_>) = reissued.by_ref().take(change.edits.len()).unzip();
+            let outcome = if outcomes.contains(&Outcome::Moved) {
+                Outcome::Moved
+            } else if outcomes.contains(&Outcome::Exact) {
+                Outcome::Exact
+            } else {
+                Outcome::AlreadyGone
+            };
+            Reanchored { change: Change { basis: level.index, edits }, outcome }
+        };
+        changes.iter().map(one).collect()
+    }
+
+    fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, others, .. }: OldCopy) {
+        let stranded = Stranded { ids: changes.iter().map(Change::span).collect(), changes: changes.len(), moved, others };
+        if self.stranded.insert(doc, stranded).is_none() {
+            self.want(doc, true);
+        }
+        self.stranded_may_move();
+    }
+}

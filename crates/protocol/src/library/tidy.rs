@@ -1,0 +1,141 @@
+//! Deciding when a fold or a purge is worth its cost, and doing them a little at a time.
+//!
+//! A fold reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet,
+//! everything is tidied, and no marker is left in memory or on disk.
+
+use super::Library;
+use super::entry::Entry;
+use crate::api::Witness;
+use crate::change::DocId;
+use crate::time::Time;
+use driftline_text::PurgeCursor;
+use std::time::Duration;
+
+/// A journal is folded once it outgrows both this and its base.
+const SMALL_JOURNAL_BYTES: u64 = 48 << 10;
+/// How long markers may wait on disk for company: many of them, and a few.
+const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
+const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
+/// How long a view may go unpurged, and how long one is kept after its last use.
+const VIEW_WAIT: Duration = Duration::from_secs(120);
+
+/// One step's work, and the pause after it, in which edits get their turn.
+const STEP_BYTES: u64 = 128 << 10;
+const STEP_RUNS: usize = 20_000;
+const PAUSE: Duration = Duration::from_millis(25);
+
+pub struct Tidying {
+    look_at: Time,
+    step_at: Time,
+    to_fold: Vec<DocId>,
+    to_purge: Vec<DocId>,
+    /// The markers that were folded away are in the log until the next flush.
+    flush_after: bool,
+}
+
+impl Tidying {
+    pub fn new(now: Time) -> Tidying {
+        Tidying { look_at: now + VIEW_WAIT, step_at: Time::NEVER, to_fold: Vec::new(), to_purge: Vec::new(), flush_after: false }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.look_at.min(self.step_at)
+    }
+
+    pub fn look_again(&mut self, now: Time) {
+        self.look_at = self.look_at.min(now + PAUSE);
+    }
+
+    pub fn look_later(&mut self, now: Time) {
+        self.look_at = self.look_at.min(now + VIEW_WAIT);
+    }
+}
+
+impl Library {
+    /// A peer that is not a member folds nothing: its reports will be made from its journals.
+    pub fn tidy(&mut self, is_member: bool) {
+        if self.tidying.look_at <= self.now {
+            self.tidying.look_at = Time::NEVER;
+            self.look(is_member);
+        }
+        if self.tidying.step_at <= self.now {
+            self.step();
+        }
+    }
+
+    fn look(&mut self, is_member: bool) {
+        let quiet = self.progress.purge.cut.includes(&self.have);
+        let to_fold = self.docs_where(|entry| is_member && !entry.damaged && self.is_worth_folding(entry, quiet));
+        self.tidying.to_fold = to_fold.collect();
+        self.tidying.flush_after |= quiet && !self.tidying.to_fold.is_empty();
+        for doc in self.viewed.clone() {
+            self.look_at_view(doc, quiet);
+        }
+        if self.stranded.is_empty() && is_member {
+            self.receipts.expire(&mut self.store, self.now, &self.progress.held.cut);
+        }
+        self.tidying.step_at = self.tidying.step_at.min(self.now);
+    }
+
+    fn is_worth_folding(&self, entry: &Entry, quiet: bool) -> bool {
+        let (base, waited) = (&entry.base, self.now - entry.untidy_since);
+        let outgrown = entry.journal.bytes > SMALL_JOURNAL_BYTES.max(base.bytes) && base.at < self.progress.held.index;
+        let many = (base.markers + entry.journal.deleted) * 2 > base.live_bytes.max(4096);
+        let purges = base.purged < self.progress.purge.index;
+        let overdue = waited > if many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
+        !entry.is_tidy() && (outgrown || quiet || (purges && overdue))
+    }
+
+    fn look_at_view(&mut self, doc: DocId, quiet: bool) {
+        let (now, level, old_copy) = (self.now, self.purge_level(doc).index, self.shows_old_copy(doc));
+        let entry = &mut self.entries[doc.0 as usize];
+        let Some(view) = &mut entry.view else { return };
+        if entry.watchers == 0 && now - view.used >= VIEW_WAIT {
+            return self.drop_view(doc);
+        }
+        let unpurged = view.purged.0 < level && !old_copy;
+        let many = view.document.markers() * 8 > view.document.live_bytes() as u64;
+        if unpurged && view.purging.is_none() && (quiet || many || now - view.purged.1 >= VIEW_WAIT) {
+            (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
+            self.tidying.to_purge.push(doc);
+        } else if unpurged || entry.watchers == 0 {
+            self.tidying.look_later(now);
+        }
+    }
+
+    fn step(&mut self) {
+        let mut spent = 0;
+        while spent < STEP_BYTES {
+            if let Some(doc) = self.tidying.to_purge.pop() {
+                spent += self.purge_view(doc);
+            } else if let Some(doc) = self.tidying.to_fold.pop() {
+                spent += 2048 + self.entry(doc).base.bytes + self.entry(doc).journal.bytes;
+                self.fold(doc);
+            } else {
+                if std::mem::take(&mut self.tidying.flush_after) {
+                    self.store.want_flush();
+                }
+                self.tidying.step_at = Time::NEVER;
+                return;
+            }
+        }
+        self.tidying.step_at = self.now + PAUSE;
+    }
+
+    /// Returns the work done, in bytes.
+    fn purge_view(&mut self, doc: DocId) -> u64 {
+        let stable = self.purge_level(doc).clone();
+        let Some(view) = &mut self.entries[doc.0 as usize].view else { return 0 };
+        let Some(cursor) = &mut view.purging else { return 0 };
+        let (markers, bytes) = (view.document.markers(), view.document.heap_bytes() as u64);
+        if view.document.purge_some(&stable.cut, cursor, STEP_RUNS) {
+            view.purging = None;
+        } else {
+            self.tidying.to_purge.push(doc);
+        }
+        if view.document.markers() < markers {
+            self.witness(|library| Witness::Discarded { doc: library.name(doc).clone(), checkpoint: stable.index });
+        }
+        bytes
+    }
+}

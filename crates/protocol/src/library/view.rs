@@ -1,0 +1,171 @@
+//! Views: the documents that someone is reading or editing, ready in memory.
+
+use super::Library;
+use super::base::apply;
+use crate::api::{Output, Rejection, Revision};
+use crate::change::{Change, DocId, Index};
+use crate::store::{self, Kind};
+use crate::time::Time;
+use driftline_text::{Document, PurgeCursor, Span, Splice};
+use std::collections::VecDeque;
+
+/// How many splices back a client's `base` may lie: most of a minute on the busiest documents.
+const HISTORY_SPLICES: usize = 2048;
+
+/// A [`Splice`] without its text.
+#[derive(Clone, Copy)]
+pub struct Shift {
+    pub position: u32,
+    pub deleted: u32,
+    pub inserted: u32,
+}
+
+pub struct View {
+    pub document: Document,
+    /// How the text has moved lately, each shift with the revision that it led away from.
+    history: VecDeque<(Revision, Shift)>,
+    /// The oldest revision that `history` reaches back to.
+    oldest: Revision,
+    pub used: Time,
+    /// The checkpoint that it was last purged to, and when.
+    pub purged: (Index, Time),
+    pub purging: Option<PurgeCursor>,
+}
+
+impl View {
+    /// None if it is not a revision that this view remembers.
+    pub fn shifts_since(&self, base: Revision, current: Revision) -> Option<Vec<Shift>> {
+        let since = self.history.iter().filter(|(revision, _)| revision.0 >= base.0);
+        (self.oldest.0..=current.0).contains(&base.0).then(|| since.map(|&(_, shift)| shift).collect())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.document.heap_bytes() + self.history.capacity() * size_of::<(Revision, Shift)>()
+    }
+
+    fn remember(&mut self, from: Revision, splice: &Splice) {
+        if self.history.len() == HISTORY_SPLICES
+            && let Some((forgotten, _)) = self.history.pop_front()
+        {
+            self.oldest = Revision(forgotten.0 + 1);
+        }
+        let [position, deleted, inserted] =
+            [splice.position, splice.deleted, splice.inserted.chars().count()].map(|count| count as u32);
+        self.history.push_back((from, Shift { position, deleted, inserted }));
+    }
+}
+
+impl Library {
+    pub(super) fn view(&mut self, doc: DocId) -> Result<&mut View, Rejection> {
+        let now = self.now;
+        if self.entry(doc).view.is_none() {
+            let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
+            self.make_room_for(document.heap_bytes());
+            let (purged, oldest) = ((self.purge_level(doc).index, now), self.entry(doc).revision);
+            let view = View { document, history: VecDeque::new(), oldest, used: now, purged, purging: None };
+            self.entry_mut(doc).view = Some(Box::new(view));
+            self.viewed.insert(doc);
+            self.tidying.look_later(now);
+        }
+        let view = self.entry_mut(doc).view.as_deref_mut().expect("built above");
+        view.used = now;
+        Ok(view)
+    }
+
+    /// What this peer's user sees of a document.
+    pub(super) fn visible_copy(&mut self, doc: DocId) -> Option<Document> {
+        if self.shows_old_copy(doc) { Some(self.old_copy(doc)) } else { self.fleet_copy(doc) }
+    }
+
+    /// Base and journal together. None if the base is damaged.
+    pub(super) fn fleet_copy(&mut self, doc: DocId) -> Option<Document> {
+        let base = self.load_base(doc)?;
+        Some(self.with_journal(doc, base))
+    }
+
+    /// For work that cannot wait for a damaged base to be repaired.
+    pub(super) fn fleet_copy_or_fail(&mut self, doc: DocId) -> Document {
+        self.fleet_copy(doc).unwrap_or_else(|| self.store.fail(store::damaged(Kind::Base.slot(doc.0))))
+    }
+
+    fn with_journal(&mut self, doc: DocId, mut document: Document) -> Document {
+        self.scan_journal(doc, |mut record, _| {
+            crate::codec::read_change(&mut record).iter().for_each(|change| apply(&mut document, change));
+        });
+        let purge = self.purge_level(doc);
+        if self.entry(doc).base.purged < purge.index && !self.entry(doc).is_tidy() {
+            document.purge(&purge.cut);
+        }
+        document
+    }
+
+    /// Puts a change that was just journalled before the user.
+    pub(super) fn show(&mut self, doc: DocId, change: &Change) {
+        if self.stranded.contains_key(&doc) {
+            self.stranded_may_move();
+            if self.shows_old_copy(doc) {
+                return;
+            }
+        }
+        let mut splices = Vec::new();
+        if let Some(view) = &mut self.entry_mut(doc).view {
+            for edit in &change.edits {
+                let _garbage = view.document.apply_reporting(edit, &mut splices);
+            }
+        }
+        self.announce(doc, splices, Some(change.span()), None);
+    }
+
+    /// The visible copy has changed as a whole. `base` saves loading it again.
+    pub(super) fn replace_view(&mut self, doc: DocId, base: Option<Document>) {
+        let mut splices = Vec::new();
+        if let Some(mut view) = self.entry_mut(doc).view.take() {
+            let document = match base {
+                Some(base) => self.with_journal(doc, base),
+                None if self.shows_old_copy(doc) => self.old_copy(doc),
+                None => self.fleet_copy_or_fail(doc),
+            };
+            splices = view.document.splices_to(&document);
+            (view.document, view.purging) = (document, None);
+            self.entry_mut(doc).view = Some(view);
+            if splices.is_empty() {
+                return;
+            }
+        }
+        self.announce(doc, splices, None, None);
+    }
+
+    /// Moves on to the next revision, and tells those who watch.
+    pub(super) fn announce(&mut self, doc: DocId, splices: Vec<Splice>, ids: Option<Span>, edit_id: Option<&str>) {
+        let entry = &mut self.entries[doc.0 as usize];
+        if let Some(view) = &mut entry.view {
+            splices.iter().for_each(|splice| view.remember(entry.revision, splice));
+        }
+        entry.revision.0 += 1;
+        if entry.watchers > 0 {
+            let (doc, revision, edit_id) = (entry.name.clone(), entry.revision, edit_id.map(String::from));
+            self.outputs.push(Output::Changed { doc, revision, splices, ids, edit_id });
+        }
+    }
+
+    /// Puts away the views that nobody watches, those longest unused first, until the rest fit the budget.
+    pub(super) fn make_room_for(&mut self, bytes: usize) {
+        let idle = self.viewed.iter().map(|&doc| (doc, self.entry(doc))).filter(|(_, entry)| entry.watchers == 0);
+        let mut idle: Vec<_> =
+            idle.filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.heap_bytes()))).collect();
+        idle.sort_unstable();
+        let mut total = bytes + idle.iter().map(|&(.., bytes)| bytes).sum::<usize>();
+        for (_, doc, bytes) in idle {
+            if total <= self.memory_budget_bytes {
+                break;
+            }
+            total -= bytes;
+            self.drop_view(doc);
+        }
+    }
+
+    pub(super) fn drop_view(&mut self, doc: DocId) {
+        self.entry_mut(doc).view = None;
+        self.viewed.remove(&doc);
+    }
+}

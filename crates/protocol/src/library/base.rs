@@ -2,7 +2,7 @@
 
 use super::entry::BaseFacts;
 use super::journal::Journal;
-use super::{Library, News};
+use super::{Haste, Library, News};
 use crate::api::Witness;
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
@@ -15,6 +15,7 @@ pub struct NetChange {
     pub since: Checkpoint,
     pub at: Checkpoint,
     pub purged: Checkpoint,
+    pub preview: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -36,7 +37,7 @@ impl Library {
 
     /// Whether the journal alone cannot bring a neighbour up from `level`.
     pub fn needs_base(&self, doc: DocId, level: Index) -> bool {
-        self.entry(doc).base.changed > level
+        self.entry(doc).base.changed > level || self.preview(doc).is_some_and(|at| at.index > level)
     }
 
     /// Roughly the bytes that it takes to bring a neighbour up from `level`.
@@ -93,19 +94,25 @@ impl Library {
     }
 
     /// For a neighbour whose copy holds `level`. None if the base is damaged.
-    pub fn net_change(&mut self, doc: DocId, level: &Checkpoint) -> Option<NetChange> {
+    pub fn net_change(&mut self, doc: DocId, level: &Checkpoint, haste: Haste) -> Option<NetChange> {
+        if let Some(at) = self.preview(doc) {
+            return Some(self.pass_on_preview(doc, at.clone()));
+        }
         let base = self.fold(doc)?;
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
         // What was purged here can no longer be told as a change.
-        let since = if purged.index > level.index { super::progress::nothing() } else { level.clone() };
-        Some(NetChange { bytes: base.delta(&since.cut, &at.cut), since, at, purged })
+        let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
+        let preview = self.thin_out(doc, &base, &since.cut, haste);
+        let (preview, bytes) = (preview.is_some(), preview.unwrap_or_else(|| base.delta(&since.cut, &at.cut)));
+        Some(NetChange { since, at, purged, preview, bytes })
     }
 
     /// Replaces the base, unless it is as new already.
     pub fn install(&mut self, doc: DocId, change: NetChange) -> Result<(), Unfit> {
-        let NetChange { since, at, mut purged, bytes } = change;
+        let NetChange { since, at, mut purged, preview, bytes } = change;
         let damaged = self.entry(doc).damaged;
-        if !damaged && at.index <= self.level(doc).index {
+        let known = if preview { self.shown(doc) } else { self.level(doc) };
+        if at.index <= known.index && (preview || !damaged) {
             return Ok(());
         }
         if at.index < self.entry(doc).base.at || at.index > self.progress.newest.index || purged.index > at.index {
@@ -123,9 +130,13 @@ impl Library {
             self.changes(doc, |span| since.cut.covers(span)).iter().for_each(|change| apply(&mut old, change));
         }
         let base = old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?;
+        if preview {
+            self.install_preview(doc, base, since.index, &at);
+            return Ok(());
+        }
         self.counts.bump(if since.index > Index(0) { "base by net change" } else { "base by snapshot" });
 
-        self.news.push(News::Base(doc, self.level(doc).clone()));
+        self.news.push(News::Base(doc, self.shown(doc).clone()));
         self.progress.keep_cut(&mut self.store, &at);
         self.progress.keep_cut(&mut self.store, &purged);
         let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
@@ -137,12 +148,22 @@ impl Library {
         self.store.put(Kind::Base.slot(doc.0), &snapshot);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);
         self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
+        if self.preview(doc).is_some_and(|preview| preview.index <= at.index) {
+            self.drop_preview(doc);
+        }
+        if self.preview(doc).is_none() {
+            self.show_base(doc, base);
+        }
+        Ok(())
+    }
+
+    /// Puts a base or a preview that has just come before the user.
+    pub(super) fn show_base(&mut self, doc: DocId, base: Document) {
         if !self.shows_old_copy(doc) {
             self.replace_view(doc, Some(base));
         }
         self.stranded_may_move();
         self.witness_growth(doc);
-        Ok(())
     }
 
     /// A document that the fleet is founded with.

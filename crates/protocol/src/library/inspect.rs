@@ -30,6 +30,10 @@ impl Library {
         Ok(same_peer.map(|runs| (PeerId::author_of(runs[0].0), runs.iter().map(|run| run.1).sum())).collect())
     }
 
+    pub fn is_watched(&self, doc: DocId) -> bool {
+        self.entry(doc).watchers > 0
+    }
+
     pub fn revision(&self, doc: DocId) -> Revision {
         self.entry(doc).revision
     }
@@ -38,7 +42,7 @@ impl Library {
         let (entry, purged) = (self.entry(doc), self.purge_level(doc).index);
         let (revision, base) = (entry.revision, entry.base);
         let (live_bytes, markers) = match entry.measured {
-            _ if entry.is_tidy() && !self.shows_old_copy(doc) => (base.live_bytes, base.markers),
+            _ if entry.is_tidy() && !self.shows_old_copy(doc) && self.preview(doc).is_none() => (base.live_bytes, base.markers),
             Some((then, level, bytes, markers)) if then == revision && (level == purged || markers == 0) => (bytes, markers),
             _ => {
                 let measure = |document: &Document| (document.live_bytes() as u64, document.markers());
@@ -56,7 +60,8 @@ impl Library {
         if self.shows_old_copy(doc) {
             return self.stranded[&doc].shows(ids);
         }
-        self.holds(doc, ids) && !self.entry(doc).damaged
+        let hidden = self.previews.get(&doc).is_some_and(|preview| preview.hidden.touches(ids));
+        self.holds(doc, ids) && !hidden && !self.entry(doc).damaged
     }
 
     pub fn markers(&self) -> u64 {

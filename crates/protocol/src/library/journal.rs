@@ -57,7 +57,7 @@ impl Library {
     }
 
     pub(super) fn holds(&self, doc: DocId, span: Span) -> bool {
-        self.have.touches(span) || self.ahead(doc).is_some_and(|at| at.cut.touches(span))
+        self.have.touches(span) || self.preview(doc).or(self.ahead(doc)).is_some_and(|at| at.cut.touches(span))
     }
 
     /// Whether the journal has anything that `known` lacks.

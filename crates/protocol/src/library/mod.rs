@@ -8,6 +8,7 @@ mod carry;
 mod entry;
 mod inspect;
 mod journal;
+mod preview;
 mod progress;
 mod receipts;
 mod reissue;
@@ -18,10 +19,10 @@ mod tidy;
 mod view;
 mod withdraw;
 
-pub use base::{NetChange, Unfit};
+pub use base::NetChange;
 pub use entry::is_valid_name;
 pub use journal::Arrival;
-pub use progress::nothing;
+pub use preview::Haste;
 
 use crate::api::{Output, Witness};
 use crate::change::{Change, DocId, Index};
@@ -66,6 +67,7 @@ pub struct Library {
     by_name: FxHashMap<Arc<str>, DocId>,
     /// The documents that have a view.
     viewed: BTreeSet<DocId>,
+    previews: BTreeMap<DocId, preview::Preview>,
     stranded: BTreeMap<DocId, Stranded>,
     receipts: Receipts,
 
@@ -109,6 +111,7 @@ impl Library {
             entries: Vec::new(),
             by_name: FxHashMap::default(),
             viewed: BTreeSet::new(),
+            previews: BTreeMap::new(),
             stranded: BTreeMap::new(),
             tail: Vec::new(),
             progress,
@@ -132,7 +135,17 @@ impl Library {
         for doc in library.store.numbers(Kind::Stranded) {
             library.load_stranded(DocId(doc));
         }
+        library.load_previews();
         library
+    }
+
+    pub fn me(&self) -> Option<PeerId> {
+        self.me
+    }
+
+    /// What the council needs to keep its own records, and to vote.
+    pub fn store_and_have(&mut self) -> (&mut Store, &Version) {
+        (&mut self.store, &self.have)
     }
 
     pub fn have(&self) -> &Version {

@@ -9,7 +9,6 @@ use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 const HELD: u32 = 0;
 const PURGE: u32 = 1;
@@ -35,19 +34,14 @@ pub struct Progress {
     purge_due: bool,
 }
 
-/// The checkpoint before the first.
-pub fn nothing() -> Checkpoint {
-    Checkpoint { index: Index(0), cut: Arc::default() }
-}
-
 impl Progress {
     pub fn load(store: &mut Store) -> Progress {
         let (read, admitted) = store.load(Kind::Progress.slot(READ)).unwrap_or_default();
-        let held = store.load(Kind::Progress.slot(HELD)).unwrap_or_else(nothing);
-        let purge = store.load(Kind::Progress.slot(PURGE)).unwrap_or_else(nothing);
+        let held = store.load(Kind::Progress.slot(HELD)).unwrap_or_default();
+        let purge = store.load(Kind::Progress.slot(PURGE)).unwrap_or_default();
         let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
         let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
-        let (newest, stable, lacking, awaited) = (nothing(), Index(0), Vec::new(), None);
+        let (newest, stable, lacking, awaited) = (Checkpoint::default(), Index(0), Vec::new(), None);
         Progress { read, admitted, newest, stable, held, purge, cuts, lacking, awaited, row_due: true, purge_due: true }
     }
 
@@ -101,6 +95,7 @@ impl Library {
         self.witness(|_| Witness::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
         self.progress.held = checkpoint;
         (self.progress.row_due, self.progress.purge_due) = (true, true);
+        self.drop_overtaken_previews();
         self.forget_cuts();
         self.stranded_may_move();
         self.tidying.look_again(self.now);
@@ -160,7 +155,7 @@ impl Library {
         cuts.retain(|&index, _| {
             let mut bases = entries.iter().map(|entry| &entry.base);
             let in_use = bases.any(|base| (base.at == index && index > held.index) || base.purged == index);
-            let keep = index > purge.index && in_use;
+            let keep = in_use && index > purge.index;
             if !keep {
                 store.delete(Kind::Cut.slot(index.0 as u32));
             }

@@ -65,7 +65,8 @@ impl Library {
                 continue;
             }
             let Some(waiting) = self.waiting(doc, ledger) else { continue };
-            let ready = me.standing == Standing::Member && self.level(doc).index >= self.progress.stable && is_fresh(doc);
+            let current = self.level(doc).index >= self.progress.stable && self.preview(doc).is_none() && is_fresh(doc);
+            let ready = current && me.is_member();
             if waiting.is_empty() || (ready && self.may_issue.includes(&waiting)) {
                 self.reissue(doc, &waiting);
             } else if ready {

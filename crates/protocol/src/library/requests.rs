@@ -95,7 +95,7 @@ impl Library {
     /// Makes one change of `splices`, which fit the visible text.
     fn issue(&mut self, doc: DocId, mut splices: Vec<Splice>, edit_id: Option<&str>) -> Result<(Revision, Span), Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
-        let basis = self.level(doc).index;
+        let basis = self.shown(doc).index;
         // On the old copy, or on one that cleanup has passed by, a change would be dead at birth.
         let stranded = self.shows_old_copy(doc) || basis < self.progress.stable;
         let next = if stranded { &mut self.next_unsent } else { &mut self.next_sent };

@@ -88,7 +88,7 @@ impl Library {
             }
         }
         let mut others = self.have.clone();
-        others.merge(&self.level(doc).cut);
+        others.merge(&self.shown(doc).cut);
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, others };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());

@@ -87,13 +87,13 @@ impl Library {
     }
 
     fn look_at_view(&mut self, doc: DocId, quiet: bool) {
-        let (now, level, old_copy) = (self.now, self.purge_level(doc).index, self.shows_old_copy(doc));
+        let (now, level, interim) = (self.now, self.purge_level(doc).index, self.shows_old_copy(doc) || self.preview(doc).is_some());
         let entry = &mut self.entries[doc.0 as usize];
         let Some(view) = &mut entry.view else { return };
         if entry.watchers == 0 && now - view.used >= VIEW_WAIT {
             return self.drop_view(doc);
         }
-        let unpurged = view.purged.0 < level && !old_copy;
+        let unpurged = view.purged.0 < level && !interim;
         let many = view.document.markers() * 8 > view.document.live_bytes() as u64;
         if unpurged && view.purging.is_none() && (quiet || many || now - view.purged.1 >= VIEW_WAIT) {
             (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));

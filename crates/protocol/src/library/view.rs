@@ -2,11 +2,12 @@
 
 use super::Library;
 use super::base::apply;
+use super::preview::apply_to_preview;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::store::{self, Kind};
 use crate::time::Time;
-use driftline_text::{Document, PurgeCursor, Span, Splice};
+use driftline_text::{Document, PurgeCursor, Span, Splice, Version};
 use std::collections::VecDeque;
 
 /// How many splices back a client's `base` may lie: most of a minute on the busiest documents.
@@ -79,7 +80,7 @@ impl Library {
 
     /// Base and journal together. None if the base is damaged.
     pub(super) fn fleet_copy(&mut self, doc: DocId) -> Option<Document> {
-        let base = self.load_base(doc)?;
+        let base = if self.preview(doc).is_some() { self.load_preview(doc) } else { self.load_base(doc)? };
         Some(self.with_journal(doc, base))
     }
 
@@ -89,6 +90,12 @@ impl Library {
     }
 
     fn with_journal(&mut self, doc: DocId, mut document: Document) -> Document {
+        if let Some(at) = self.preview(doc).cloned() {
+            let (changes, mut hidden) = (self.changes(doc, |span| !at.cut.covers(span)), Version::default());
+            changes.iter().for_each(|change| apply_to_preview(&mut document, change, &mut hidden, &mut Vec::new()));
+            self.previews.entry(doc).and_modify(|preview| preview.hidden = hidden);
+            return document;
+        }
         self.scan_journal(doc, |mut record, _| {
             crate::codec::read_change(&mut record).iter().for_each(|change| apply(&mut document, change));
         });
@@ -108,10 +115,19 @@ impl Library {
             }
         }
         let mut splices = Vec::new();
-        if let Some(view) = &mut self.entry_mut(doc).view {
-            for edit in &change.edits {
-                let _garbage = view.document.apply_reporting(edit, &mut splices);
+        match (&mut self.entries[doc.0 as usize].view, self.previews.get_mut(&doc)) {
+            (Some(view), None) => {
+                for edit in &change.edits {
+                    let _garbage = view.document.apply_reporting(edit, &mut splices);
+                }
             }
+            (Some(view), Some(preview)) => apply_to_preview(&mut view.document, change, &mut preview.hidden, &mut splices),
+            // Only a view can tell whether this one is hidden.
+            (None, Some(preview)) if change.basis < preview.at.index || !preview.hidden.is_empty() => {
+                self.announce(doc, splices, None, None);
+                return drop(self.view(doc));
+            }
+            (None, _) => {}
         }
         self.announce(doc, splices, Some(change.span()), None);
     }
@@ -131,6 +147,9 @@ impl Library {
             if splices.is_empty() {
                 return;
             }
+        } else if let Some(preview) = base.filter(|_| self.preview(doc).is_some()) {
+            // Finds out which changes are hidden.
+            self.with_journal(doc, preview);
         }
         self.announce(doc, splices, None, None);
     }

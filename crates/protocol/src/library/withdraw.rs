@@ -40,10 +40,13 @@ impl Library {
         self.news.push(News::Lost);
     }
 
-    fn withdraw(&mut self, doc: DocId, dead: Vec<Change>) {
+    fn withdraw(&mut self, doc: DocId, mut dead: Vec<Change>) {
         let ids: Version = dead.iter().map(Change::span).collect();
         self.counts.add("changes withdrawn", dead.len() as u64);
         let copy = self.fleet_copy_or_fail(doc);
+        // A change that was never shown has no place in the old copy. Whoever sent it can carry it.
+        let hidden = self.previews.get(&doc).map(|preview| &preview.hidden);
+        dead.retain(|change| hidden.is_none_or(|hidden| !hidden.touches(change.span())));
         self.strand(doc, copy, dead);
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);

@@ -206,7 +206,8 @@ impl Store {
         self.disk.used_bytes()
     }
 
-    fn check(&self) -> Result<(), DiskError> {
+    /// Fails if a read has failed.
+    pub fn check(&self) -> Result<(), DiskError> {
         self.failure.clone().map_or(Ok(()), Err)
     }
 

@@ -18,6 +18,7 @@ pub enum Kind {
     Stranded,
     Receipts,
     Reports,
+    Preview,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

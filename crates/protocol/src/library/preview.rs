@@ -1,0 +1,133 @@
+//! Previews: the visible text first, and its markers after.
+//!
+//! After a long absence, most of a busy document's net change is markers for text that came and went meanwhile. A
+//! preview is the sender's base without those. It is a true state of the document and safe to edit, but it is kept
+//! beside the base and never counts as holding a checkpoint, so nothing about cleanup rests on it.
+
+use super::base::{NetChange, Unfit};
+use super::{Library, News};
+use crate::change::{Change, DocId, Index};
+use crate::ledger::Checkpoint;
+use crate::store::{self, Kind};
+use driftline_text::{Document, Edit, Span, Splice, Version};
+
+/// Fewer markers than this cross any link in a moment.
+const FEW_MARKERS: u64 = if cfg!(debug_assertions) { 4 } else { 3_000 };
+
+/// How much it is worth sending some text twice for a document to show sooner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    None,
+    Some,
+    Much,
+}
+
+pub struct Preview {
+    pub at: Checkpoint,
+    /// Base and journal are known to hold this checkpoint.
+    since: Index,
+    /// Journalled changes that need the markers before they can be shown.
+    pub hidden: Version,
+}
+
+impl Library {
+    pub(super) fn load_previews(&mut self) {
+        for doc in self.store.numbers(Kind::Preview).into_iter().map(DocId) {
+            let Some((at, since)) = self.store.load(Kind::Preview.slot(doc.0)) else { continue };
+            self.previews.insert(doc, Preview { at, since, hidden: Version::default() });
+            // Finds out which changes are hidden.
+            self.fleet_copy(doc);
+        }
+    }
+
+    pub fn preview(&self, doc: DocId) -> Option<&Checkpoint> {
+        self.previews.get(&doc).map(|preview| &preview.at)
+    }
+
+    /// The newest checkpoint whose edits the fleet's copy shows.
+    pub fn shown(&self, doc: DocId) -> &Checkpoint {
+        self.preview(doc).unwrap_or_else(|| self.level(doc))
+    }
+
+    pub(super) fn load_preview(&mut self, doc: DocId) -> Document {
+        let slot = Kind::Preview.slot(doc.0);
+        let preview = self.store.load::<(Checkpoint, Index, Vec<u8>)>(slot);
+        let preview = preview.and_then(|(.., bytes)| Document::from_snapshot(&bytes).ok());
+        preview.unwrap_or_else(|| self.store.fail(store::damaged(slot)))
+    }
+
+    /// `base` as a preview, if that is enough smaller than its net change.
+    pub(super) fn thin_out(&mut self, doc: DocId, base: &Document, since: &Version, haste: Haste) -> Option<Vec<u8>> {
+        if haste == Haste::None || base.markers() < FEW_MARKERS {
+            return None;
+        }
+        let (cut, mut kept) = (self.level(doc).cut.clone(), since.clone());
+        for edit in self.changes(doc, |_| true).iter().flat_map(|change| &change.edits) {
+            kept.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
+        }
+        let thin = base.thinned(&kept, &cut);
+        // A marker costs about a byte for each character that it stands for.
+        let saved = base.markers() - thin.markers();
+        let bytes = (saved >= FEW_MARKERS).then(|| thin.delta(since, &cut))?;
+        let worthwhile = bytes.len() as u64 <= if haste == Haste::Much { saved * 3 } else { saved };
+        (worthwhile || cfg!(debug_assertions)).then_some(bytes)
+    }
+
+    /// A preview can only be passed on whole, since it lacks markers that a net change might count on.
+    pub(super) fn pass_on_preview(&mut self, doc: DocId, at: Checkpoint) -> NetChange {
+        let (since, purged) = (Checkpoint::default(), Checkpoint::default());
+        NetChange { bytes: self.load_preview(doc).delta(&since.cut, &at.cut), since, at, purged, preview: true }
+    }
+
+    pub(super) fn install_preview(&mut self, doc: DocId, preview: Document, since: Index, at: &Checkpoint) {
+        self.news.push(News::Base(doc, self.shown(doc).clone()));
+        self.ensure_exists(doc);
+        let since = self.previews.get(&doc).map_or(since, |earlier| earlier.since.max(since));
+        self.store.save(Kind::Preview.slot(doc.0), &(at, since, preview.snapshot_fast()));
+        self.previews.insert(doc, Preview { at: at.clone(), since, hidden: Version::default() });
+        self.counts.bump("preview");
+        self.show_base(doc, preview);
+    }
+
+    /// A document's own base and journal can catch up with its preview.
+    pub(super) fn drop_overtaken_previews(&mut self) {
+        let overtaken = self.previews.iter().filter(|(_, preview)| preview.at.index <= self.progress.held.index);
+        for doc in overtaken.map(|(&doc, _)| doc).collect::<Vec<_>>() {
+            self.drop_preview(doc);
+            self.replace_view(doc, None);
+            self.witness_growth(doc);
+        }
+    }
+
+    pub(super) fn drop_preview(&mut self, doc: DocId) {
+        self.previews.remove(&doc);
+        self.store.delete(Kind::Preview.slot(doc.0));
+    }
+
+    /// A neighbour says that it has sent all of this checkpoint. It may not know that some of that was dropped here
+    /// because a preview seemed to have it.
+    pub fn hold_as_told(&mut self, checkpoint: Checkpoint) -> Result<(), Unfit> {
+        if self.previews.iter().any(|(&doc, preview)| preview.since.max(self.level(doc).index) < checkpoint.index) {
+            return Err(Unfit);
+        }
+        self.hold(checkpoint);
+        Ok(())
+    }
+}
+
+/// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.
+pub fn apply_to_preview(preview: &mut Document, change: &Change, hidden: &mut Version, splices: &mut Vec<Splice>) {
+    let span = change.span();
+    let made_here = |named: Span| named.start.stream == span.start.stream && named.start >= span.start;
+    let can_apply = |edit: &Edit| match edit {
+        Edit::Insert { anchor, .. } => anchor.is_none_or(|id| made_here(id.into()) || preview.position_of(id).is_some()),
+        Edit::Delete { .. } => !edit.names().any(|target| hidden.touches(target)),
+    };
+    if hidden.ranges(span.start.stream).is_empty() && change.edits.iter().all(can_apply) {
+        for edit in &change.edits {
+            let _garbage = preview.apply_thin(edit, splices);
+        }
+    } else {
+        hidden.insert(span);
+    }
+}

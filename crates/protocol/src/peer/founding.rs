@@ -1,0 +1,52 @@
+//! The first disk of a fleet.
+
+use crate::config::Config;
+use crate::council::Council;
+use crate::identity::{PeerId, Profile};
+use crate::ledger::{Ledger, Policy};
+use crate::library::Library;
+use crate::store::{Disk, DiskError, Store};
+use crate::time::{Time, Wall};
+use driftline_text::{Document, Id, Span, Version};
+
+#[derive(Clone, Debug)]
+pub struct Founding {
+    /// Random. It tells this fleet from any other.
+    pub fleet: u64,
+    /// Each with whether it is an operator. There must be at least one.
+    pub members: Vec<(Profile, bool)>,
+    pub policy: Policy,
+    /// Names and texts. They are written in this order, in one stream of the first member.
+    pub documents: Vec<(String, String)>,
+    pub wall: Wall,
+}
+
+/// Writes a first ledger and the documents. Nothing in it belongs to one peer, so every member may start from a copy.
+pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
+    let Founding { fleet, members, policy, documents, wall } = founding;
+    let first = Id { stream: PeerId(0).stream(fleet), counter: 0 };
+    let ids_of = |text: &str| text.chars().count().max(1) as u64;
+    let cut = Version::from_iter([Span { start: first, len: documents.iter().map(|(_, text)| ids_of(text)).sum() }]);
+
+    let config = Config::new(members[0].0.clone());
+    let ledger = Ledger::found(fleet, members, policy, cut, wall);
+    let mut store = Store::open(disk, 0)?;
+    Council::install(&mut store, &ledger);
+    let mut library = Library::open(store, &config, fleet, Time::default(), wall);
+    library.read_ledger(&ledger, None);
+
+    let mut next = first;
+    for (name, text) in &documents {
+        let mut document = Document::new();
+        if !text.is_empty() {
+            document.insert(next, 0, text).map_err(|error| DiskError::Failed(format!("{name}: {error}")))?;
+        }
+        document.purge(&ledger.stable().cut);
+        library.found_document(name, &document, ledger.index());
+        next = next.plus(ids_of(text));
+    }
+    library.hold(ledger.newest().clone());
+    library.advance_progress(&ledger);
+    library.store.want_flush();
+    library.store.commit()
+}

@@ -1,0 +1,143 @@
+//! Looking at a peer between polls.
+
+use super::{Peer, freshness};
+use crate::api::{Health, Listing, Reach, Rejection, Report, Revision, State};
+use crate::council::Council;
+use crate::identity::PeerId;
+use crate::ledger::{Denial, Ledger, Standing};
+use crate::network::Network;
+use driftline_text::{Id, Span, Version};
+use std::sync::Arc;
+
+/// A peer whose disk has everything that it would show.
+pub struct Inspector<'a>(pub(super) &'a mut Peer);
+
+impl Inspector<'_> {
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.0.council.ledger()
+    }
+
+    pub fn council(&self) -> &Council {
+        &self.0.council
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.0.network
+    }
+
+    pub fn me(&self) -> Option<PeerId> {
+        self.0.library.me()
+    }
+
+    /// Why the fleet would not admit this peer, if it has said.
+    pub fn denied(&self) -> Option<Denial> {
+        self.0.denied.filter(|_| !self.0.me().is_some_and(|me| me.is_member()))
+    }
+
+    /// The ids that it holds, leaving out those in bases that came ahead of the rest.
+    pub fn have(&self) -> &Version {
+        self.0.library.have()
+    }
+
+    pub fn state(&self) -> State {
+        let (peer, library) = (&*self.0, &self.0.library);
+        let passed_by = self.ledger().is_some_and(|ledger| library.held().index < ledger.stable().index);
+        match peer.me().map(|me| me.standing) {
+            Some(Standing::Revoked) => State::Revoked,
+            Some(Standing::Removed) => State::Removed,
+            _ if peer.is_joining() => State::Joining,
+            _ if passed_by || library.shows_any_old_copy() => State::Rejoining,
+            _ => State::Member,
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let (peer, library) = (&*self.0, &self.0.library);
+        let freshness = freshness(&peer.links, &peer.network);
+        let ours = library.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
+        let reach = ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
+        Health {
+            state: self.state(),
+            confirmed: peer.is_confirmed(),
+            held: library.held().index,
+            documents: library.docs().count(),
+            markers: library.markers(),
+            memory_bytes: library.store.memory_bytes() + library.views().map(|(_, heap, _)| heap).sum::<usize>(),
+            disk_bytes: library.store.disk_bytes(),
+            reach: if library.shows_any_old_copy() { Reach::ThisPeer } else { reach },
+            stranded: library.stranded_count(),
+            behind: freshness.map_or(0, |freshness| freshness.behind() as usize),
+            behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
+            damaged: library.damaged_docs().map(|doc| library.name(doc).clone()).collect(),
+            counts: library.counts.iter().chain(peer.council.counts()).chain(peer.network.counts()).collect(),
+        }
+    }
+
+    /// Exact, so it loads the documents that have changed since the last call.
+    pub fn documents(&mut self) -> Result<Vec<Listing>, Rejection> {
+        if self.0.is_joining() {
+            return Err(Rejection::Joining);
+        }
+        let library = &mut self.0.library;
+        Ok(library.docs().collect::<Vec<_>>().into_iter().map(|doc| library.listing(doc)).collect())
+    }
+
+    /// Each document, with a number that rises whenever it changes, until the next start.
+    pub fn names(&self) -> Vec<(Arc<str>, u64)> {
+        let library = &self.0.library;
+        library.docs().map(|doc| (library.name(doc).clone(), library.revision(doc).0)).collect()
+    }
+
+    /// The text, without keeping a view.
+    pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
+        let doc = self.0.readable(doc)?;
+        self.0.library.peek(doc)
+    }
+
+    /// Who wrote the text, stretch by stretch.
+    pub fn authors(&mut self, doc: &str) -> Result<(Revision, Vec<(PeerId, usize)>), Rejection> {
+        let doc = self.0.readable(doc)?;
+        Ok((self.0.library.revision(doc), self.0.library.authors(doc)?))
+    }
+
+    pub fn position_of(&mut self, doc: &str, id: Id) -> Option<usize> {
+        self.0.library.position_of(self.0.library.existing(doc).ok()?, id)
+    }
+
+    /// Whether a read would now include this edit.
+    pub fn shows(&self, doc: &str, ids: Span) -> bool {
+        self.0.library.find(doc).is_some_and(|doc| self.0.library.shows(doc, ids))
+    }
+
+    /// Never more than this peer knows for sure.
+    pub fn reach(&self, ids: Span) -> Reach {
+        let (peer, site) = (&*self.0, &self.0.config.profile.site);
+        let Some(ledger) = self.ledger().filter(|_| !peer.library.is_stranded(ids)) else { return Reach::ThisPeer };
+        // A cut is held by a majority of the voters, so by one elsewhere unless this site has the majority.
+        let voters = ledger.voters().iter().filter_map(|&voter| ledger.roster().get(voter));
+        let cut_is_elsewhere = voters.filter(|voter| voter.profile.site == *site).count() * 2 <= ledger.voters().len();
+        if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
+            Reach::Everyone
+        } else if (cut_is_elsewhere && ledger.newest().cut.covers(ids))
+            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids, &peer.network))
+        {
+            Reach::AnotherSite
+        } else {
+            Reach::ThisPeer
+        }
+    }
+
+    /// Whether a neighbour that can be heard has nothing more of this document to send.
+    pub fn is_fresh(&self, doc: &str) -> bool {
+        self.0.library.find(doc).is_some_and(|doc| self.0.is_fresh(doc))
+    }
+
+    pub fn reports(&mut self) -> Vec<Report> {
+        self.0.library.reports()
+    }
+
+    /// Each view's document, heap and live bytes.
+    pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
+        self.0.library.views().collect()
+    }
+}

@@ -1,0 +1,314 @@
+//! One peer: the library, the council and the network, wired together behind one commit.
+//!
+//! A driver hands it whatever has arrived and then calls [`Peer::poll`], which syncs the disk once and only then lets
+//! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
+
+mod founding;
+mod inspector;
+mod motions;
+mod requests;
+
+pub use founding::{Founding, found};
+pub use inspector::Inspector;
+
+use crate::api::{Output, Witness};
+use crate::change::{DocId, Index};
+use crate::config::Config;
+use crate::council::{Context, Council};
+use crate::identity::Key;
+use crate::ledger::{Denial, Ledger, Member};
+use crate::library::Library;
+use crate::network::{Event, LinkId, Network};
+use crate::replication::{Ask, Freshness, Garbage, Link, Surroundings};
+use crate::store::{Disk, DiskError, Store};
+use crate::time::{Time, Wall};
+use motions::Motions;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::VecDeque;
+
+type WitnessSink = Box<dyn FnMut(&Witness) + Send>;
+
+pub struct Peer {
+    config: Config,
+    library: Library,
+    council: Council,
+    network: Network,
+    /// In the order that they came up, which is that of their ids.
+    links: Vec<Link>,
+    motions: Motions,
+
+    /// The roster and the claim that the links last heard of.
+    roster_index: Index,
+    newest_claim: Index,
+    /// It has caught up with another member since it started.
+    confirmed: bool,
+    /// Why the fleet would not have it, if it has said.
+    denied: Option<Denial>,
+    /// Documents that were asked for before they had come, and so are wanted.
+    awaited: VecDeque<DocId>,
+    links_deadline: Time,
+    /// Released by the next poll.
+    synced: Vec<Output>,
+    witness_sink: Option<WitnessSink>,
+}
+
+impl Peer {
+    /// Recovers from `disk`, or begins to join if it is empty. `seed` must be fresh at each start.
+    pub fn open(config: Config, disk: Box<dyn Disk>, seed: u64, now: Time, wall: Wall) -> Result<Peer, DiskError> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut store = Store::open(disk, rng.random())?;
+        let council = Council::open(&mut store, config.profile.key, rng.random(), now);
+        let mut peer = Peer {
+            library: Library::open(store, &config, rng.random(), now, wall),
+            network: Network::new(&config, rng.random(), now),
+            council,
+            config,
+            links: Vec::new(),
+            motions: Motions::default(),
+            roster_index: Index(0),
+            newest_claim: Index(0),
+            confirmed: false,
+            denied: None,
+            awaited: VecDeque::new(),
+            links_deadline: now,
+            synced: Vec::new(),
+            witness_sink: None,
+        };
+        peer.library.store.check()?;
+        peer.read_ledger();
+        peer.library.store.check()?;
+        Ok(peer)
+    }
+
+    /// Shows `sink` each witness before the commit that it belongs to, for a process that may be killed in between.
+    pub fn witness_with(&mut self, sink: WitnessSink) {
+        self.witness_sink = Some(sink);
+    }
+
+    pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
+        self.network.handle_packet(now, from, bytes);
+    }
+
+    /// The transport has learned that this neighbour's process is gone.
+    pub fn handle_reset(&mut self, now: Time, from: Key) {
+        self.network.handle_reset(now, from);
+    }
+
+    /// Does all that is due, commits, and hands over what may now leave. Call it after each batch of inputs, and at the
+    /// deadline. After an error the peer must be dropped; `out` then has only the witnesses of what may be on disk.
+    pub fn poll(&mut self, now: Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        (self.library.now, self.library.wall) = (now, wall);
+        self.network.advance(now);
+        while let Some(event) = self.network.next_event() {
+            self.handle_event(event);
+        }
+        self.advance_fleet();
+        self.speak();
+        let committed = self.commit();
+        out.append(&mut self.synced);
+        committed?;
+        self.network.transmit(now, |to, bytes| out.push(Output::Packet { to, bytes }));
+        Ok(())
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.links_deadline.min(self.network.deadline()).min(self.council.deadline()).min(self.library.deadline())
+    }
+
+    /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.
+    pub fn close(mut self) -> Result<Vec<Output>, DiskError> {
+        self.library.store.want_flush();
+        self.commit()?;
+        self.network.close(|to, bytes| self.synced.push(Output::Packet { to, bytes }));
+        Ok(self.synced)
+    }
+
+    /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
+    pub fn inspect(&mut self) -> Result<Inspector<'_>, DiskError> {
+        self.commit()?;
+        Ok(Inspector(self))
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        if let Some(sink) = &mut self.witness_sink {
+            for output in &self.library.outputs {
+                let Output::Witness(witness) = output else { continue };
+                sink(witness);
+            }
+        }
+        let committed = self.library.store.commit();
+        let leaves = |output: &Output| committed.is_ok() || matches!(output, Output::Witness(_));
+        self.synced.extend(self.library.take_outputs().filter(leaves));
+        committed
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        match event {
+            Event::Up { link, key, local, upward } => {
+                let mut link = Link::open(link, key, local, upward, &mut cx);
+                link.admit(self.council.ledger(), &self.config, &mut cx);
+                self.links.push(link);
+            }
+            Event::Down { link } => self.close_link(link),
+            Event::Message { link, bytes } => {
+                if self.hear(link, &bytes).is_err() {
+                    self.library.counts.bump("garbage on a link");
+                    self.network.drop_link(self.library.now, link);
+                    self.close_link(link);
+                }
+            }
+            Event::Routed { from, bytes } => self.council.handle(cx.now, from, &bytes),
+        }
+        self.spread_news();
+    }
+
+    fn close_link(&mut self, id: LinkId) {
+        if let Some(at) = self.links.iter().position(|link| link.id() == id) {
+            self.links.remove(at).close(&mut self.library);
+            self.retract_for_link(id);
+        }
+    }
+
+    fn hear(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Garbage> {
+        let Some(link) = self.links.iter_mut().find(|link| link.id() == id) else { return Ok(()) };
+        let key = link.key;
+        match link.hear(bytes, &mut self.library)? {
+            Some(Ask::Learn(update)) => {
+                let before = self.council.ledger().map(Ledger::index);
+                self.council.learn(&mut self.library.store, update).map_err(|_| Garbage)?;
+                if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
+                    link.note_read(index);
+                    self.read_ledger();
+                }
+            }
+            Some(Ask::Join(profile, invitation)) => self.pass_on_join(id, profile, invitation),
+            Some(Ask::Return) => self.pass_on_return(id, key),
+            Some(Ask::Denied(denial)) => self.denied = Some(denial),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Follows every change to the ledger: withdraws what is dead, and only then tells the neighbours.
+    fn read_ledger(&mut self) {
+        let Some(ledger) = self.council.ledger() else { return };
+        self.library.read_ledger(ledger, ledger.roster().by_key(&self.config.profile.key).map(|me| me.id));
+        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        let roster_changed = std::mem::replace(&mut self.roster_index, ledger.roster_index()) != self.roster_index;
+        // The same ids will come again as new edits, so what either end believes that the other holds is void.
+        let claimed = std::mem::replace(&mut self.newest_claim, ledger.newest_claim()) != self.newest_claim;
+        if roster_changed {
+            cx.network.set_roster(cx.now, ledger.roster());
+            cx.library.renew_row();
+        }
+        for link in &mut self.links {
+            if roster_changed {
+                link.admit(Some(ledger), &self.config, &mut cx);
+            }
+            if claimed {
+                link.start_over();
+            }
+            link.tell_ledger(ledger, &mut cx);
+        }
+        if roster_changed {
+            self.keep_profile_current();
+        }
+        self.spread_news();
+    }
+
+    fn spread_news(&mut self) {
+        if self.library.news.is_empty() {
+            return;
+        }
+        let mut news = std::mem::take(&mut self.library.news);
+        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        for link in &mut self.links {
+            news.iter().for_each(|news| link.pass_on(news, &mut cx));
+        }
+        news.clear();
+        news.shrink_to(256);
+        self.library.news = news;
+    }
+
+    /// Rows, claims and the council, until the ledger stands still.
+    fn advance_fleet(&mut self) {
+        while let Some(ledger) = self.council.ledger() {
+            let (now, wall, read) = (self.library.now, self.library.wall, ledger.index());
+            let (links, network, alone) = (&self.links, &self.network, self.is_alone());
+            let is_fresh = |doc| alone || freshness(links, network).is_some_and(|freshness| freshness.is_fresh(doc));
+            let claim = self.library.advance_stranded(ledger, is_fresh);
+            // A re-issued change must be offered before a checkpoint can be taken to cover it.
+            self.spread_news();
+            if let Some(row) = self.council.ledger().and_then(|ledger| self.library.advance_progress(ledger)) {
+                self.council.acknowledge(now, row);
+            }
+            claim.into_iter().for_each(|claim| self.submit_claim(claim));
+
+            let (store, have) = self.library.store_and_have();
+            let (parent, contact) = (self.network.parent(), self.network.contact());
+            self.council.advance(now, Context { store, wall, have, read, parent, contact });
+            while let Some((to, bytes)) = self.council.next_message() {
+                self.network.route(to, bytes);
+            }
+            let moved = self.council.ledger().is_some_and(|ledger| ledger.index() != read);
+            if moved {
+                self.read_ledger();
+            }
+            if !self.hear_decisions() && !moved {
+                break;
+            }
+        }
+        self.library.tidy(self.me().is_some_and(Member::is_member));
+        self.spread_news();
+        if !self.confirmed {
+            self.confirm();
+        }
+    }
+
+    fn confirm(&mut self) {
+        let caught_up = freshness(&self.links, &self.network).is_some_and(|freshness| freshness.behind() == 0);
+        self.confirmed = (caught_up || self.is_alone()) && !self.knows_it_is_behind();
+        if self.confirmed {
+            self.awaited.drain(..).for_each(|doc| self.library.want(doc, false));
+            self.spread_news();
+        }
+    }
+
+    fn speak(&mut self) {
+        self.links_deadline = Time::NEVER;
+        let Some(ledger) = self.council.ledger() else { return };
+        let parent = self.links.iter().find(|link| link.upward);
+        let upstream = parent.and_then(|link| link.freshness(&self.network)).filter(|up| up.behind() > 0).cloned();
+        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        for link in &mut self.links {
+            let upstream = upstream.as_ref().filter(|_| !link.upward);
+            self.links_deadline = self.links_deadline.min(link.speak(ledger, upstream, &mut cx));
+        }
+        if !self.library.news.is_empty() {
+            self.links_deadline = self.library.now;
+        }
+    }
+
+    fn me(&self) -> Option<&Member> {
+        self.council.ledger()?.roster().get(self.library.me()?)
+    }
+
+    /// A fleet of one has nobody to catch up with.
+    fn is_alone(&self) -> bool {
+        let mut members = self.council.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+        members.next().is_some_and(|first| Some(first.id) == self.library.me()) && members.next().is_none()
+    }
+
+    /// It has yet to hold a checkpoint, or its own row shows that its disk is older than it once was.
+    fn knows_it_is_behind(&self) -> bool {
+        let row = self.council.ledger().zip(self.library.me()).map_or(Index(0), |(ledger, me)| ledger.row(me));
+        self.library.held().index < row.max(Index(1))
+    }
+}
+
+/// The word that counts on how far behind this peer is: its parent's, or failing that the neighbour's that owes least.
+fn freshness<'a>(links: &'a [Link], network: &Network) -> Option<&'a Freshness> {
+    let heard = links.iter().filter_map(|link| Some((link.upward, link.freshness(network)?)));
+    heard.min_by_key(|&(upward, freshness)| (!upward, freshness.behind())).map(|(_, freshness)| freshness)
+}

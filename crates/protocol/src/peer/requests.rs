@@ -1,0 +1,104 @@
+//! Answering clients, as far as this peer's standing allows.
+
+use super::{Peer, freshness};
+use crate::api::{Output, Rejection, Reply, Request, RequestId};
+use crate::change::{DocId, Index};
+use crate::ledger::Standing;
+use crate::library::is_valid_name;
+use crate::time::Time;
+
+const MAX_AWAITED: usize = 32;
+
+impl Peer {
+    /// The reply comes out of the next poll.
+    pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) {
+        self.library.now = now;
+        let result = self.answer(request);
+        self.library.outputs.push(Output::Reply { id, result });
+        self.spread_news();
+    }
+
+    fn answer(&mut self, request: Request) -> Result<Reply, Rejection> {
+        match request {
+            Request::Create { doc } => match self.writable(&doc) {
+                Ok(_) | Err(Rejection::NoSuchDocument) => self.library.create(&doc),
+                Err(rejection) => Err(rejection),
+            },
+            Request::Read { doc } => {
+                let doc = self.readable(&doc)?;
+                self.library.text(doc, self.is_confirmed())
+            }
+            Request::Edit { doc, id, base, patches } => {
+                let doc = self.writable(&doc)?;
+                self.library.edit(doc, id, base, patches)
+            }
+            Request::Append { doc, id, text } => {
+                let doc = self.writable(&doc)?;
+                self.library.append(doc, id, text)
+            }
+            Request::Watch { doc, open } => {
+                let doc = self.present(&doc)?;
+                let text = self.library.text(doc, self.is_confirmed())?;
+                self.library.watch(doc, open, true);
+                Ok(text)
+            }
+            Request::Unwatch { doc, open } => {
+                self.library.watch(self.library.existing(&doc)?, open, false);
+                Ok(Reply::Done)
+            }
+        }
+    }
+
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.confirmed && !self.knows_it_is_behind()
+    }
+
+    pub(super) fn is_joining(&self) -> bool {
+        self.library.held().index == Index(0) || self.library.me().is_none()
+    }
+
+    pub(super) fn is_fresh(&self, doc: DocId) -> bool {
+        self.is_alone() || freshness(&self.links, &self.network).is_some_and(|freshness| freshness.is_fresh(doc))
+    }
+
+    /// While joining, a document can be used as soon as it has come in full.
+    fn present(&mut self, name: &str) -> Result<DocId, Rejection> {
+        if self.is_joining() {
+            self.await_fresh(name)?;
+        }
+        self.library.existing(name)
+    }
+
+    /// A peer that has found its disk to be old catches up before it answers, unless it has nobody to catch up with.
+    pub(super) fn readable(&mut self, name: &str) -> Result<DocId, Rejection> {
+        if self.knows_it_is_behind() && freshness(&self.links, &self.network).is_some() {
+            self.await_fresh(name)?;
+        }
+        self.present(name)
+    }
+
+    fn writable(&mut self, name: &str) -> Result<DocId, Rejection> {
+        if self.me().is_some_and(|me| me.standing == Standing::Revoked) {
+            return Err(Rejection::Revoked);
+        }
+        self.present(name)
+    }
+
+    /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.
+    fn await_fresh(&mut self, name: &str) -> Result<(), Rejection> {
+        if !is_valid_name(name) {
+            return Err(Rejection::BadName);
+        }
+        let doc = self.library.intern(name);
+        if self.is_fresh(doc) || self.library.is_watched(doc) && self.is_joining() {
+            return Ok(());
+        }
+        if !self.awaited.contains(&doc) {
+            self.awaited.push_back(doc);
+            self.library.want(doc, true);
+            let surplus = self.awaited.len().saturating_sub(MAX_AWAITED);
+            self.awaited.drain(..surplus).for_each(|doc| self.library.want(doc, false));
+        }
+        Err(Rejection::Joining)
+    }
+}

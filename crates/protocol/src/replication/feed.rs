@@ -1,0 +1,189 @@
+//! Keeping track of what a neighbour lacks.
+//!
+//! Each document is either *owed* or live. A live document's changes are sent as they come. When the link cannot take
+//! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
+//! from the library as the link has room, the wanted ones first, and are then live again.
+
+use super::message::Message;
+use super::outbox::Outbox;
+use super::tell::Told;
+use super::transfer::{Cargo, Transfer};
+use super::{Freshness, Surroundings};
+use crate::change::{DocId, Index};
+use crate::ledger::Checkpoint;
+use crate::library::Library;
+use driftline_text::{Id, Span, Version};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// What a neighbour holds, or will once all that was sent has arrived.
+#[derive(Default)]
+pub struct Holdings {
+    pub held: Checkpoint,
+    pub have: Version,
+    /// Documents whose bases, or previews, are ahead of `held`.
+    pub ahead: FxHashMap<DocId, Checkpoint>,
+    pub previews: BTreeMap<DocId, Preview>,
+    pub lost: BTreeSet<DocId>,
+}
+
+/// The neighbour shows this document as of `at`, but has its markers only up to `whole`.
+pub struct Preview {
+    pub at: Index,
+    pub whole: Checkpoint,
+}
+
+#[derive(Default)]
+pub struct Feed {
+    pub serial: u32,
+    pub read: Index,
+    pub announced: bool,
+    pub(super) theirs: Holdings,
+    /// Each owed document, with the checkpoint that the neighbour's copy is sure to show.
+    pub(super) owed: FxHashMap<DocId, Checkpoint>,
+    pub(super) wanted_queue: Vec<DocId>,
+    pub(super) queue: VecDeque<DocId>,
+    /// Previewed documents, whose markers come when nothing else is owed.
+    pub(super) marker_queue: VecDeque<DocId>,
+    pub(super) transfers: [Option<Transfer>; 2],
+    /// This peer cannot send these yet.
+    pub(super) parked: Vec<DocId>,
+    pub(super) told: Told,
+}
+
+/// One turn at the link.
+pub struct Turn<'a, 'b> {
+    pub cx: &'a mut Surroundings<'b>,
+    pub outbox: &'a mut Outbox,
+    pub wanted: &'a BTreeSet<DocId>,
+    /// How far this peer is itself behind its parent.
+    pub upstream: Option<&'a Freshness>,
+}
+
+impl Turn<'_, '_> {
+    pub fn send(&mut self, message: &Message) {
+        self.outbox.send(self.cx.now, self.cx.network, message);
+    }
+}
+
+impl Feed {
+    pub fn new(serial: u32, read: Index, theirs: Holdings, library: &Library, wanted: &BTreeSet<DocId>) -> Feed {
+        let marker_queue = theirs.previews.keys().copied().collect();
+        let mut feed = Feed { serial, read, theirs, marker_queue, ..Feed::default() };
+        let nothing = Checkpoint::default();
+        for doc in library.docs() {
+            if feed.lacks_any_of(doc, library) {
+                feed.owe(doc, &nothing, wanted.contains(&doc));
+            }
+        }
+        feed
+    }
+
+    /// Whether the neighbour is yet to get this change, of a document that is live.
+    pub fn is_due(&self, doc: DocId, span: Span) -> bool {
+        let ahead = || self.theirs.ahead.get(&doc).is_some_and(|at| at.cut.covers(span));
+        !self.owed.contains_key(&doc) && !self.has(span) && !ahead()
+    }
+
+    pub fn has(&self, ids: Span) -> bool {
+        self.theirs.have.covers(ids)
+    }
+
+    /// The neighbour has this change, or is about to be sent it.
+    pub fn note_change(&mut self, span: Span) {
+        self.theirs.have.insert(span);
+    }
+
+    /// The neighbour has this base, or has been sent it.
+    pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, preview: bool) {
+        let whole = self.whole_level(doc).clone();
+        if preview && at.index > self.level(doc).index {
+            if self.theirs.previews.insert(doc, Preview { at: at.index, whole }).is_none() {
+                self.marker_queue.push_back(doc);
+            }
+        } else if let Some(known) = self.theirs.previews.get_mut(&doc).filter(|_| !preview && at.index > whole.index) {
+            known.whole = at.clone();
+            if at.index >= known.at {
+                self.theirs.previews.remove(&doc);
+            }
+        }
+        if at.index > self.theirs.ahead.get(&doc).unwrap_or(&self.theirs.held).index {
+            self.theirs.ahead.insert(doc, at.clone());
+        }
+    }
+
+    pub fn note_held(&mut self, held: &Checkpoint) {
+        if held.index > self.theirs.held.index {
+            self.theirs.have.merge(&held.cut);
+            self.theirs.ahead.retain(|_, at| at.index > held.index);
+            self.theirs.previews.retain(|_, preview| preview.at > held.index);
+            self.theirs.held = held.clone();
+        }
+    }
+
+    /// The neighbour lacks something of this document, but shows `level` of it.
+    pub fn owe(&mut self, doc: DocId, level: &Checkpoint, wanted: bool) {
+        if !self.owed.contains_key(&doc) {
+            self.owed.insert(doc, level.clone());
+            if wanted { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
+        }
+    }
+
+    pub fn promote(&mut self, doc: DocId) {
+        if let Some(at) = self.owed.get(&doc).and_then(|_| self.queue.iter().position(|&queued| queued == doc)) {
+            self.wanted_queue.extend(self.queue.remove(at));
+        }
+    }
+
+    /// Changes read from a journal may have died since, so they are read again.
+    pub fn reread(&mut self) {
+        for lane in &mut self.transfers {
+            let stale = lane.take_if(|transfer| matches!(transfer.cargo, Cargo::Changes(_)));
+            self.wanted_queue.extend(stale.map(|transfer| transfer.doc));
+        }
+    }
+
+    /// The library has moved on, and may now have what was missing.
+    pub fn unpark(&mut self) {
+        self.queue.extend(self.parked.drain(..));
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        let queued = self.wanted_queue.len() + self.queue.len() + self.marker_queue.len();
+        queued > 0 || self.transfers.iter().any(Option::is_some)
+    }
+
+    pub fn take_turn(&mut self, turn: &mut Turn) {
+        if !std::mem::replace(&mut self.announced, true) {
+            turn.send(&Message::Feeding { serial: self.serial });
+        }
+        if self.has_backlog() {
+            self.pay_off(turn);
+        }
+        self.tell_holds(turn);
+        self.tell_progress(turn);
+    }
+
+    /// The newest checkpoint that the neighbour's copy is sure to show.
+    pub(super) fn level(&self, doc: DocId) -> &Checkpoint {
+        newest([self.owed.get(&doc), self.theirs.ahead.get(&doc)], &self.theirs.held)
+    }
+
+    /// The newest checkpoint that the neighbour's copy is sure to hold, markers and all.
+    pub(super) fn whole_level(&self, doc: DocId) -> &Checkpoint {
+        match self.theirs.previews.get(&doc) {
+            Some(preview) => newest([Some(&preview.whole)], &self.theirs.held),
+            None => self.level(doc),
+        }
+    }
+
+    pub(super) fn lacks_any_of(&self, doc: DocId, library: &Library) -> bool {
+        let level = self.level(doc);
+        let known = |id: Id| self.theirs.have.contains(id) || level.cut.contains(id);
+        self.theirs.lost.contains(&doc) || library.needs_base(doc, level.index) || library.has_news_for(doc, known)
+    }
+}
+
+fn newest<'a, const N: usize>(levels: [Option<&'a Checkpoint>; N], least: &'a Checkpoint) -> &'a Checkpoint {
+    levels.into_iter().flatten().fold(least, |best, level| if level.index > best.index { level } else { best })
+}

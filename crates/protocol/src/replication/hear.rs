@@ -1,0 +1,174 @@
+//! Acting on what a neighbour says. Everything is decoded even when it is ignored, to keep the codecs in step.
+
+use super::Link;
+use super::feed::{Feed, Holdings, Preview};
+use super::intake::Stage;
+use super::message::{CHANGES, Lane, Mention, Message, Subscription};
+use crate::change::{DocId, Index};
+use crate::codec::{Malformed, decode_version};
+use crate::identity::{Invitation, Profile};
+use crate::ledger::{Checkpoint, Denial, Update};
+use crate::library::{Arrival, Library, NetChange, News, is_valid_name};
+
+const MAX_WANTED: usize = 20_000;
+
+/// The neighbour said something that no sound peer says. The link is dropped.
+#[derive(Debug)]
+pub struct Garbage;
+
+impl From<Malformed> for Garbage {
+    fn from(_: Malformed) -> Garbage {
+        Garbage
+    }
+}
+
+/// What a neighbour says that is the council's business.
+pub enum Ask {
+    Learn(Update),
+    Join(Profile, Invitation),
+    Return,
+    Denied(Denial),
+}
+
+impl Link {
+    pub fn hear(&mut self, bytes: &[u8], library: &mut Library) -> Result<Option<Ask>, Garbage> {
+        if let [CHANGES, batch @ ..] = bytes {
+            return self.hear_changes(batch, library).map(|()| None);
+        }
+        let fed = self.intake.stage == Stage::Fed;
+        match postcard::from_bytes(bytes).map_err(|_| Garbage)? {
+            Message::Hello { read } => self.note_read(read),
+            Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
+            Message::Join { profile, invitation } => return Ok(Some(Ask::Join(profile, invitation))),
+            Message::Return => return Ok(Some(Ask::Return)),
+            Message::Denied(denial) => return Ok(self.known.then_some(Ask::Denied(denial))),
+            Message::Ledger { newest, stable, rest } => {
+                let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
+                self.outbox.share(&newest);
+                return Ok(self.known.then(|| Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
+            }
+            Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,
+            Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
+            Message::Feeding { serial } => {
+                if (serial, Stage::Asked) == (self.intake.serial, self.intake.stage) {
+                    self.intake.stage = Stage::Fed;
+                }
+            }
+            Message::Base { lane, doc, since, at, purged, preview, len } => {
+                let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
+                if fed {
+                    let change = NetChange { since, at, purged, preview, bytes: Vec::new() };
+                    self.intake.begin_base(lane, intern(library, doc)?, change, len)?;
+                }
+            }
+            Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, library)?,
+            Message::Holds(mention) => {
+                let checkpoint = self.resolve(mention)?;
+                self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
+                if fed && library.hold_as_told(checkpoint).is_err() {
+                    self.intake.reset();
+                }
+            }
+            Message::Owed { count, fresh } if fed => {
+                self.intake.freshness.update(count, fresh.iter().filter_map(|name| library.find(name)).collect());
+                library.stranded_may_move();
+            }
+            Message::Piece { .. } | Message::Owed { .. } => {}
+        }
+        Ok(None)
+    }
+
+    /// The neighbour has read the ledger at least this far.
+    pub fn note_read(&mut self, read: Index) {
+        self.their_read = self.their_read.max(Some(read));
+    }
+
+    fn hear_changes(&mut self, batch: &[u8], library: &mut Library) -> Result<(), Garbage> {
+        // Only a peer that has subscribed is sent changes, and it subscribes only to members.
+        if self.intake.serial == 0 {
+            return Err(Garbage);
+        }
+        let mut names = Ok(());
+        let doc_of = |name: &str| intern(library, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
+        self.changes.decode(batch, doc_of, &mut self.decoded)?;
+        names?;
+        for (doc, change) in self.decoded.drain(..) {
+            if self.intake.stage != Stage::Fed {
+                break;
+            }
+            self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
+            match library.receive(doc, &change) {
+                Arrival::New => library.news.push(News::Change(doc, change)),
+                Arrival::Duplicate => {}
+                // What follows may depend on it, so take no more until the sender has read as far as this peer.
+                Arrival::Dead => self.intake.reset(),
+            }
+        }
+        self.decoded.shrink_to(256);
+        Ok(())
+    }
+
+    fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
+        if let Some((doc, change)) = self.intake.add_piece(lane, bytes)? {
+            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.preview));
+            if library.install(doc, change).is_err() {
+                library.counts.bump("unfit base");
+                self.intake.reset();
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_subscription(&mut self, subscription: Subscription, library: &mut Library) -> Result<(), Garbage> {
+        let Subscription { serial, read, held, have, ahead, previews, lost } = subscription;
+        let held = self.resolve(held)?;
+        let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, ..Holdings::default() };
+        theirs.ahead.extend(self.resolve_all(ahead, library)?);
+        for (doc, at) in self.resolve_all(previews, library)? {
+            let (index, base) = (at.index, theirs.ahead.insert(doc, at));
+            theirs.previews.insert(doc, Preview { at: index, whole: base.unwrap_or_default() });
+        }
+        theirs.lost.extend(lost.iter().filter_map(|name| library.find(name)));
+        self.note_read(read);
+        self.feed = Some(Feed::new(serial, read, theirs, library, &self.wanted));
+        Ok(())
+    }
+
+    fn hear_wish(&mut self, name: &str, wanted: bool, library: &mut Library) -> Result<(), Garbage> {
+        let heeded = !self.upward && (self.wanted.len() < MAX_WANTED || !wanted);
+        let Some(doc) = self.doc_of(name, library)?.filter(|_| heeded) else { return Ok(()) };
+        let is_news = if wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
+        if is_news {
+            library.want(doc, wanted);
+            self.feed.iter_mut().filter(|_| wanted).for_each(|feed| feed.promote(doc));
+        }
+        Ok(())
+    }
+
+    /// A stranger cannot add names to the catalogue.
+    fn doc_of(&self, name: &str, library: &mut Library) -> Result<Option<DocId>, Garbage> {
+        if self.known { intern(library, name).map(Some) } else { Ok(library.find(name)) }
+    }
+
+    fn resolve(&mut self, mention: Mention) -> Result<Checkpoint, Garbage> {
+        match mention {
+            Mention::Shared(index) => self.outbox.shared(index).cloned().ok_or(Garbage),
+            Mention::Coded(index, bytes) => Ok(Checkpoint { index, cut: self.cuts.decode(&bytes)? }),
+        }
+    }
+
+    fn resolve_all(&mut self, groups: Vec<(Mention, Vec<String>)>, library: &mut Library) -> Result<Vec<(DocId, Checkpoint)>, Garbage> {
+        let mut docs = Vec::new();
+        for (at, names) in groups {
+            let at = self.resolve(at)?;
+            for name in names {
+                docs.extend(self.doc_of(&name, library)?.map(|doc| (doc, at.clone())));
+            }
+        }
+        Ok(docs)
+    }
+}
+
+fn intern(library: &mut Library, name: &str) -> Result<DocId, Garbage> {
+    is_valid_name(name).then(|| library.intern(name)).ok_or(Garbage)
+}

@@ -1,0 +1,233 @@
+//! One neighbour: who may be told what, and when to say it.
+
+use super::feed::{Feed, Turn};
+use super::intake::{Freshness, Intake, Stage};
+use super::message::{Mention, Message, Subscription};
+use super::outbox::Outbox;
+use crate::change::{Change, DocId, Index};
+use crate::codec::{ChangeDecoder, VersionDecoder, encode_version};
+use crate::config::Config;
+use crate::identity::Key;
+use crate::ledger::{Checkpoint, Denial, Ledger, Standing};
+use crate::library::{Library, News};
+use crate::network::{LinkId, Network};
+use crate::time::Time;
+use driftline_rules::Rule;
+use driftline_text::Span;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How much may gather for a congested link before documents become owed: any document, and a wanted one.
+const BATCH_BYTES: usize = 6 << 10;
+const WANTED_BATCH_BYTES: usize = 12 << 10;
+
+pub struct Surroundings<'a> {
+    pub now: Time,
+    pub library: &'a mut Library,
+    pub network: &'a mut Network,
+}
+
+pub struct Link {
+    pub key: Key,
+    /// Whether it leads to this peer's parent, and whether it stays within the site.
+    pub upward: bool,
+    pub local: bool,
+    /// The neighbour is in the roster or is a contact, so the ledger may pass.
+    pub(super) known: bool,
+    /// Both ends are members, so documents may pass.
+    syncing: bool,
+    /// How far the neighbour has read, or will have. None before its greeting.
+    pub(super) their_read: Option<Index>,
+    pub(super) wanted: BTreeSet<DocId>,
+
+    pub(super) outbox: Outbox,
+    pub(super) feed: Option<Feed>,
+    pub(super) intake: Intake,
+    pub(super) changes: ChangeDecoder,
+    pub(super) cuts: VersionDecoder,
+    pub(super) decoded: Vec<(DocId, Change)>,
+}
+
+impl Link {
+    pub fn open(id: LinkId, key: Key, local: bool, upward: bool, cx: &mut Surroundings) -> Link {
+        let mut link = Link {
+            key,
+            upward,
+            local,
+            known: false,
+            syncing: false,
+            their_read: None,
+            wanted: BTreeSet::new(),
+            outbox: Outbox::new(id, local, cx.network.rate_kbit(id)),
+            feed: None,
+            intake: Intake::default(),
+            changes: ChangeDecoder::new(),
+            cuts: VersionDecoder::new(),
+            decoded: Vec::new(),
+        };
+        link.send(&Message::Hello { read: cx.library.read() }, cx);
+        for doc in cx.library.wanted_docs().collect::<Vec<_>>() {
+            link.tell_wanted(doc, true, cx);
+        }
+        link
+    }
+
+    pub fn close(self, library: &mut Library) {
+        self.wanted.into_iter().for_each(|doc| library.want(doc, false));
+    }
+
+    pub fn id(&self) -> LinkId {
+        self.outbox.link
+    }
+
+    /// Decides afresh what may pass, and asks to be let in if this peer is not a member.
+    pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut Surroundings) {
+        let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
+        let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
+        self.known = theirs.is_some() || (ledger.is_none() && config.contacts.contains(&self.key));
+        self.syncing = ours == Some(Standing::Member) && theirs == Some(Standing::Member);
+        if !self.syncing {
+            self.intake.reset();
+        }
+        match (ours, config.invitation) {
+            (None, Some(invitation)) if self.known => {
+                self.send(&Message::Join { profile: config.profile.clone(), invitation }, cx);
+            }
+            (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => self.send(&Message::Return, cx),
+            _ => {}
+        }
+    }
+
+    pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
+        self.send(&Message::Denied(denial), cx);
+    }
+
+    /// None unless the neighbour is a member that can be heard.
+    pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
+        (self.syncing && network.is_alive(self.id())).then_some(&self.intake.freshness)
+    }
+
+    /// Whether the neighbour has confirmed that it has this change.
+    pub fn has_delivered(&self, ids: Span, network: &Network) -> bool {
+        let quiet = self.outbox.batch_bytes() == 0 && network.is_delivered(self.id());
+        self.syncing && quiet && self.feed.as_ref().is_some_and(|feed| feed.has(ids))
+    }
+
+    /// What this peer holds is not what it said, or ids have been claimed: both feeds must take stock again.
+    pub fn start_over(&mut self) {
+        self.intake.reset();
+        self.feed.iter_mut().for_each(Feed::reread);
+    }
+
+    pub fn pass_on(&mut self, news: &News, cx: &mut Surroundings) {
+        match news {
+            News::Change(doc, change) => self.offer(*doc, change, cx),
+            News::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
+                feed.owe(*doc, level, self.wanted.contains(doc));
+                feed.unpark();
+            }),
+            News::Wanted(doc, wanted) => self.tell_wanted(*doc, *wanted, cx),
+            News::Lost => self.start_over(),
+        }
+    }
+
+    fn offer(&mut self, doc: DocId, change: &Change, cx: &mut Surroundings) {
+        let span = change.span();
+        if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
+            return;
+        }
+        let batched = self.outbox.batch_bytes();
+        let has_room = batched < BATCH_BYTES || (batched < WANTED_BATCH_BYTES && self.wanted.contains(&doc));
+        let flows = has_room && self.may_feed(cx);
+        let Some(feed) = &mut self.feed else { return };
+        if !flows || !feed.announced {
+            return feed.owe(doc, cx.library.shown(doc), self.wanted.contains(&doc));
+        }
+        feed.note_change(span);
+        self.outbox.push(doc, cx.library.name(doc), change);
+        if self.outbox.batch_bytes() >= BATCH_BYTES && cx.network.room(cx.now, self.id()) > 0 {
+            self.outbox.send_batch(cx.now, cx.network);
+        }
+    }
+
+    /// `ledger-first`: each end has read as far as the other before a change is sent.
+    fn may_feed(&self, cx: &Surroundings) -> bool {
+        let read = cx.library.read();
+        let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
+        self.syncing && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
+    }
+
+    /// A link that is down is told nothing, so that it gets one update for however long it was away.
+    pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut Surroundings) {
+        let behind = self.their_read.filter(|&read| read < ledger.index() && self.known);
+        let Some(read) = behind.filter(|_| cx.network.is_alive(self.id())) else { return };
+        let update = ledger.update_since(read);
+        let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.outbox.mention(checkpoint));
+        let bytes = self.outbox.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
+        cx.library.counts.add("stability-bytes", if self.local { 0 } else { bytes as u64 });
+        self.outbox.share(&update.newest);
+        self.their_read = Some(ledger.index());
+    }
+
+    /// Says whatever is due. Returns when to call again, if nothing happens before.
+    pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
+        self.tell_ledger(ledger, cx);
+        if self.syncing && self.intake.stage == Stage::Unsubscribed && cx.network.is_alive(self.id()) {
+            self.subscribe(cx);
+        }
+        if self.outbox.batch_due() <= cx.now && cx.network.room(cx.now, self.id()) > 0 {
+            self.outbox.send_batch(cx.now, cx.network);
+        }
+        let (mut deadline, mut backlog) = (Time::NEVER, false);
+        if self.may_feed(cx)
+            && let Some(feed) = &mut self.feed
+        {
+            feed.take_turn(&mut Turn { cx, outbox: &mut self.outbox, wanted: &self.wanted, upstream });
+            (deadline, backlog) = (feed.deadline(), feed.has_backlog());
+        }
+        let batch_due = self.outbox.batch_due();
+        if !backlog && batch_due > cx.now {
+            deadline.min(batch_due)
+        } else if cx.network.room(cx.now, self.id()) > 0 {
+            cx.now
+        } else {
+            cx.network.wake_on_room(self.id());
+            deadline
+        }
+    }
+
+    fn subscribe(&mut self, cx: &mut Surroundings) {
+        let library = &*cx.library;
+        self.intake.serial += 1;
+        self.intake.stage = Stage::Asked;
+        let subscription = Subscription {
+            serial: self.intake.serial,
+            read: library.read(),
+            held: self.outbox.mention(library.held()),
+            have: encode_version(library.have(), &library.held().cut),
+            ahead: self.by_checkpoint(library, Library::ahead),
+            previews: self.by_checkpoint(library, Library::preview),
+            lost: library.damaged_docs().map(|doc| library.name(doc).to_string()).collect(),
+        };
+        self.send(&Message::Subscribe(subscription), cx);
+    }
+
+    fn by_checkpoint(&mut self, library: &Library, of: fn(&Library, DocId) -> Option<&Checkpoint>) -> Vec<(Mention, Vec<String>)> {
+        let mut groups = BTreeMap::new();
+        for (doc, at) in library.docs().filter_map(|doc| Some((doc, of(library, doc)?))) {
+            groups.entry(at.index).or_insert((at, Vec::new())).1.push(library.name(doc).to_string());
+        }
+        groups.into_values().map(|(at, names)| (self.outbox.mention(at), names)).collect()
+    }
+
+    /// Wishes only travel towards the root, where most edits come from.
+    fn tell_wanted(&mut self, doc: DocId, wanted: bool, cx: &mut Surroundings) {
+        if self.upward {
+            let name = cx.library.name(doc).clone();
+            self.send(&Message::Want { doc: &name, wanted }, cx);
+        }
+    }
+
+    fn send(&mut self, message: &Message, cx: &mut Surroundings) {
+        self.outbox.send(cx.now, cx.network, message);
+    }
+}

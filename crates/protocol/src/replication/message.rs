@@ -1,0 +1,66 @@
+//! The messages of one link. They arrive in order and exactly once, so later ones may lean on earlier ones.
+
+use crate::change::Index;
+use crate::identity::{Invitation, Profile};
+use crate::ledger::Denial;
+use serde::{Deserialize, Serialize};
+
+/// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
+pub const CHANGES: u8 = 0xff;
+
+/// A checkpoint, as a link mentions it.
+#[derive(Serialize, Deserialize)]
+pub enum Mention {
+    /// One that a recent ledger update on this link carried.
+    Shared(Index),
+    Coded(Index, Vec<u8>),
+}
+
+/// Two bases may be under way at once, so that a wanted document need not wait for a large one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Wanted,
+    Ordinary,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// The first message, with how far the sender has read the ledger.
+    Hello { read: Index },
+    /// From a peer that the roster may not have.
+    Join { profile: Profile, invitation: Invitation },
+    /// From a peer that has read of its removal.
+    Return,
+    Denied(Denial),
+    Ledger { newest: Mention, stable: Mention, rest: &'a [u8] },
+
+    /// Starts the feed towards the sender afresh.
+    Subscribe(Subscription),
+    /// The sender, or a peer beneath it, now wants this document first, or no longer does.
+    Want { doc: &'a str, wanted: bool },
+
+    /// What follows answers this subscription.
+    Feeding { serial: u32 },
+    /// A net change of `len` bytes follows in pieces.
+    Base { lane: Lane, doc: &'a str, since: Mention, at: Mention, purged: Mention, preview: bool, len: u32 },
+    Piece { lane: Lane, bytes: &'a [u8] },
+    /// The receiver has now been sent all of this checkpoint.
+    Holds(Mention),
+    /// How many documents are still to come, and the wanted ones that are not among them.
+    Owed { count: u32, fresh: Vec<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Subscription {
+    pub serial: u32,
+    /// The feed waits until its sender has read the ledger this far, and so has withdrawn what is dead.
+    pub read: Index,
+    pub held: Mention,
+    /// Coded against the held cut.
+    pub have: Vec<u8>,
+    /// The documents whose bases are ahead of it, and those that have previews.
+    pub ahead: Vec<(Mention, Vec<String>)>,
+    pub previews: Vec<(Mention, Vec<String>)>,
+    /// The documents whose bases are damaged.
+    pub lost: Vec<String>,
+}

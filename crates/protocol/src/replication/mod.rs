@@ -1,0 +1,14 @@
+//! What two neighbours say to each other: the ledger first, and then a feed of documents in each direction.
+
+mod feed;
+mod hear;
+mod intake;
+mod link;
+mod message;
+mod outbox;
+mod tell;
+mod transfer;
+
+pub use hear::{Ask, Garbage};
+pub use intake::Freshness;
+pub use link::{Link, Surroundings};

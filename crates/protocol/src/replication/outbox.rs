@@ -1,0 +1,87 @@
+//! The sending end of a link: its codecs, and the batch of changes that is gathering.
+
+use super::message::{CHANGES, Mention, Message};
+use crate::change::{Change, DocId, Index};
+use crate::codec::{ChangeEncoder, VersionEncoder};
+use crate::ledger::Checkpoint;
+use crate::network::{LinkId, Network};
+use crate::store;
+use crate::time::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
+const SHARED_KEPT: usize = 8;
+const SHARED_MENTIONED: usize = 3;
+
+/// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
+const THIN_LINK_PACE: Duration = Duration::from_millis(200);
+const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+const FAST_LINK_KBIT: u32 = 5_000;
+
+pub struct Outbox {
+    pub link: LinkId,
+    /// Whether bytes are dear here, and worth spending time to save.
+    pub thin: bool,
+    changes: ChangeEncoder,
+    cuts: VersionEncoder,
+    shared: VecDeque<Checkpoint>,
+    next_batch: Time,
+}
+
+impl Outbox {
+    pub fn new(link: LinkId, local: bool, rate_kbit: u32) -> Outbox {
+        let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
+        let thin = !local && rate_kbit < FAST_LINK_KBIT;
+        Outbox { link, thin, changes, cuts, shared: VecDeque::new(), next_batch: Time::default() }
+    }
+
+    pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
+        self.changes.push(doc, name, change);
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
+    }
+
+    pub fn batch_due(&self) -> Time {
+        if self.changes.is_empty() { Time::NEVER } else { self.next_batch }
+    }
+
+    pub fn send_batch(&mut self, now: Time, network: &mut Network) {
+        if !self.changes.is_empty() {
+            network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
+            self.next_batch = now + if self.thin { THIN_LINK_PACE } else { FAST_LINK_PACE };
+        }
+    }
+
+    /// Sends it after the changes that came before it. Returns its size.
+    pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
+        self.send_batch(now, network);
+        let bytes = store::encode(message);
+        let len = bytes.len();
+        network.send(self.link, bytes);
+        len
+    }
+
+    /// Mentions must be sent in the order that they are made.
+    pub fn mention(&mut self, checkpoint: &Checkpoint) -> Mention {
+        if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
+            Mention::Shared(checkpoint.index)
+        } else {
+            Mention::Coded(checkpoint.index, self.cuts.encode(&checkpoint.cut))
+        }
+    }
+
+    /// A ledger update has carried this checkpoint, in either direction.
+    pub fn share(&mut self, checkpoint: &Checkpoint) {
+        if self.shared(checkpoint.index).is_none() {
+            self.shared.push_back(checkpoint.clone());
+            self.shared.drain(..self.shared.len().saturating_sub(SHARED_KEPT));
+        }
+    }
+
+    pub fn shared(&self, index: Index) -> Option<&Checkpoint> {
+        self.shared.iter().find(|shared| shared.index == index)
+    }
+}

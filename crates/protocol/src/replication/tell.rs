@@ -1,0 +1,64 @@
+//! Telling a neighbour how far it has come: the checkpoint that it now holds, and what is still owed.
+
+use super::Freshness;
+use super::feed::{Feed, Turn};
+use super::message::Message;
+use crate::change::{DocId, Index};
+use crate::time::Time;
+use std::time::Duration;
+
+const PROGRESS_PACE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Told {
+    /// The checkpoint that this peer held when it last looked for one to tell of.
+    looked: Index,
+    owed: Option<(u32, Vec<DocId>)>,
+    progress_at: Time,
+}
+
+impl Feed {
+    pub fn deadline(&self) -> Time {
+        let settled = self.owed.is_empty() && self.told.owed.as_ref().is_some_and(|(count, _)| *count == 0);
+        if settled { Time::NEVER } else { self.told.progress_at }
+    }
+
+    pub(super) fn tell_holds(&mut self, turn: &mut Turn) {
+        let held = turn.cx.library.held();
+        let newer = std::mem::replace(&mut self.told.looked, held.index) < held.index;
+        if newer {
+            self.unpark();
+        }
+        let indebted = !self.owed.is_empty() || !self.theirs.previews.is_empty();
+        if held.index <= self.theirs.held.index || (indebted && !newer) {
+            return;
+        }
+        let levels = self.owed.keys().chain(self.theirs.previews.keys()).map(|&doc| self.whole_level(doc));
+        let least = levels.fold(held, |least, level| if level.index < least.index { level } else { least }).clone();
+        if least.index > self.theirs.held.index {
+            let mention = turn.outbox.mention(&least);
+            turn.send(&Message::Holds(mention));
+            self.note_held(&least);
+        }
+    }
+
+    pub(super) fn tell_progress(&mut self, turn: &mut Turn) {
+        // A peer that has not joined yet is nobody to be caught up with.
+        let joining = turn.cx.library.held().index == Index(0);
+        let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
+        if count > 0 && turn.cx.now < self.told.progress_at {
+            return;
+        }
+        // While nothing is owed this keeps moving on, so a debt is only worth a word if it lasts.
+        self.told.progress_at = turn.cx.now + PROGRESS_PACE;
+        let is_fresh = |doc: &DocId| {
+            !self.owed.contains_key(doc) && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))
+        };
+        let fresh = if count > 0 { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
+        if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1) != (count, &fresh)) {
+            let names = fresh.iter().map(|&doc| turn.cx.library.name(doc).to_string()).collect();
+            turn.send(&Message::Owed { count, fresh: names });
+            self.told.owed = Some((count, fresh));
+        }
+    }
+}

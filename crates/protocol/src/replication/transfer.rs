@@ -1,0 +1,152 @@
+//! Paying off owed documents, a piece at a time.
+
+use super::feed::{Feed, Turn};
+use super::message::{Lane, Message};
+use crate::change::{Change, DocId};
+use crate::ledger::Checkpoint;
+use crate::library::{Haste, NetChange};
+use std::collections::VecDeque;
+
+/// How much is put on the link at a time. Live changes wait for no more than this.
+const PIECE_BYTES: usize = 2500;
+/// How many documents one turn may look at, so that a fast link does not hold up everything else.
+const DOCS_PER_TURN: usize = 32;
+
+pub enum Cargo {
+    Base { bytes: Vec<u8>, sent: usize, preview: bool },
+    Changes(VecDeque<Change>),
+}
+
+pub struct Transfer {
+    pub doc: DocId,
+    pub cargo: Cargo,
+    /// What the neighbour's copy will show once this has arrived.
+    level: Checkpoint,
+}
+
+impl Feed {
+    pub(super) fn pay_off(&mut self, turn: &mut Turn) {
+        let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
+        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.cx.now, turn.outbox.link) > 0 {
+            let urgent = self.transfers[Lane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
+            let lane = if urgent { Lane::Wanted } else { self.ordinary_lane() };
+            let doc = match self.transfers[lane as usize].take() {
+                Some(transfer) => self.continue_transfer(lane, transfer, turn),
+                None => self.next_doc(turn),
+            };
+            if let Some(doc) = doc {
+                looked_at += 1;
+                self.transfers[lane as usize] = self.begin_transfer(lane, doc, turn);
+            }
+        }
+        if turn.outbox.batch_bytes() > batched {
+            turn.outbox.send_batch(turn.cx.now, turn.cx.network);
+        }
+    }
+
+    /// Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
+    fn ordinary_lane(&self) -> Lane {
+        let under_way = self.transfers[Lane::Ordinary as usize].as_ref();
+        let only_markers = under_way.is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
+        if only_markers && !self.queue.is_empty() { Lane::Wanted } else { Lane::Ordinary }
+    }
+
+    /// Of the wanted documents the cheapest goes first, which keeps the fewest waiting.
+    fn next_doc(&mut self, turn: &Turn) -> Option<DocId> {
+        let cost = |doc| turn.cx.library.cost_from(doc, self.level(doc).index);
+        match (0..self.wanted_queue.len()).min_by_key(|&at| cost(self.wanted_queue[at])) {
+            Some(at) => Some(self.wanted_queue.swap_remove(at)),
+            None => self.queue.pop_front().or_else(|| self.marker_queue.pop_front()),
+        }
+    }
+
+    fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
+        let library = &mut *turn.cx.library;
+        if !self.owed.contains_key(&doc) || !self.lacks_any_of(doc, library) {
+            self.owed.remove(&doc);
+            return self.begin_markers(lane, doc, turn);
+        }
+        let level = self.level(doc).clone();
+        let change = if self.theirs.lost.contains(&doc) {
+            let able = library.level(doc).index >= self.theirs.held.index && library.preview(doc).is_none();
+            able.then(|| library.net_change(doc, &Checkpoint::default(), Haste::None)).flatten()
+        } else if library.needs_base(doc, level.index) {
+            let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
+                (false, _) => Haste::None,
+                (true, false) => Haste::Some,
+                (true, true) => Haste::Much,
+            };
+            library.net_change(doc, self.whole_level(doc), haste)
+        } else {
+            let changes = library.changes(doc, |span| !self.has(span) && !level.cut.covers(span));
+            return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: library.shown(doc).clone() });
+        };
+        self.begin_base(lane, doc, change, turn)
+    }
+
+    /// The document is live. If that is only thanks to a preview, its markers follow once nothing else is owed.
+    fn begin_markers(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
+        let needed = self.theirs.previews.get(&doc)?.at;
+        if self.transfers.iter().flatten().any(|transfer| transfer.doc == doc) {
+            return None;
+        }
+        if lane == Lane::Wanted || !self.queue.is_empty() {
+            self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
+            return None;
+        }
+        let library = &mut *turn.cx.library;
+        let able = library.level(doc).index >= needed && library.preview(doc).is_none();
+        let change = able.then(|| library.net_change(doc, self.whole_level(doc), Haste::None)).flatten();
+        self.begin_base(lane, doc, change, turn)
+    }
+
+    fn begin_base(&mut self, lane: Lane, doc: DocId, change: Option<NetChange>, turn: &mut Turn) -> Option<Transfer> {
+        let Some(NetChange { since, at: level, purged, preview, bytes }) = change else {
+            self.parked.push(doc);
+            return None;
+        };
+        let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
+        let name = turn.cx.library.name(doc).clone();
+        turn.send(&Message::Base { lane, doc: &name, since, at, purged, preview, len: bytes.len() as u32 });
+        Some(Transfer { doc, cargo: Cargo::Base { bytes, sent: 0, preview }, level })
+    }
+
+    /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.
+    fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
+        let doc = transfer.doc;
+        match &mut transfer.cargo {
+            Cargo::Base { bytes, sent, preview } => {
+                let piece = &bytes[*sent..bytes.len().min(*sent + PIECE_BYTES)];
+                turn.send(&Message::Piece { lane, bytes: piece });
+                *sent += piece.len();
+                if *sent == bytes.len() {
+                    self.theirs.lost.remove(&doc);
+                    self.note_base(doc, &transfer.level, *preview);
+                    return Some(doc);
+                }
+            }
+            Cargo::Changes(changes) => {
+                while turn.outbox.batch_bytes() < PIECE_BYTES
+                    && let Some(change) = changes.pop_front()
+                {
+                    // The other lane may have been at the same document.
+                    if !self.has(change.span()) {
+                        turn.outbox.push(doc, turn.cx.library.name(doc), &change);
+                        self.note_change(change.span());
+                    }
+                }
+                if turn.outbox.batch_bytes() >= PIECE_BYTES {
+                    turn.outbox.send_batch(turn.cx.now, turn.cx.network);
+                }
+                if changes.is_empty() {
+                    if let Some(level) = self.owed.get_mut(&doc).filter(|level| level.index < transfer.level.index) {
+                        *level = transfer.level;
+                    }
+                    return Some(doc);
+                }
+            }
+        }
+        self.transfers[lane as usize] = Some(transfer);
+        None
+    }
+}

@@ -13,6 +13,28 @@ pub struct Config {
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
     pub witness: bool,
+    pub thresholds: Thresholds,
+}
+
+/// Sizes at which a peer changes tack. They decide only what things cost, never what is right.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// A journal is folded once it outgrows both this and its base.
+    pub journal_bytes: u64,
+    /// Fewer markers than this cross any link in a moment, and are not worth a preview.
+    pub preview_markers: u64,
+    /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
+    pub piece_bytes: usize,
+    /// How much may gather for a congested link before documents become owed. Wanted ones may gather twice this.
+    pub batch_bytes: usize,
+}
+
+impl Thresholds {
+    pub const USUAL: Thresholds =
+        Thresholds { journal_bytes: 48 << 10, preview_markers: 3_000, piece_bytes: 2_500, batch_bytes: 6 << 10 };
+
+    /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
+    pub const TINY: Thresholds = Thresholds { journal_bytes: 0, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };
 }
 
 impl Config {
@@ -20,6 +42,6 @@ impl Config {
 
     pub fn new(profile: Profile) -> Config {
         let memory_budget_bytes = Config::DEFAULT_MEMORY_BUDGET_BYTES;
-        Config { profile, contacts: Vec::new(), invitation: None, memory_budget_bytes, witness: false }
+        Config { profile, contacts: Vec::new(), invitation: None, memory_budget_bytes, witness: false, thresholds: Thresholds::USUAL }
     }
 }

@@ -9,6 +9,11 @@ pub mod council;
 pub mod counts;
 pub mod identity;
 pub mod ledger;
+mod library;
 pub mod network;
+mod peer;
+mod replication;
 pub mod store;
 pub mod time;
+
+pub use peer::{Founding, Inspector, Peer, found};

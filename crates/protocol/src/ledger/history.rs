@@ -40,7 +40,8 @@ impl Ledger {
     pub(super) fn enrol(&mut self, profile: Profile, operator: bool) -> PeerId {
         let id = PeerId(u16::try_from(self.roster.len()).expect("joining checks for room"));
         let (standing, index, since) = (Standing::Member, self.index(), self.age());
-        self.roster.put(Member { id, profile, operator, standing, admitted: index, epoch: 0, since, changed: index });
+        let held_at_removal = Default::default();
+        self.roster.put(Member { id, profile, operator, standing, admitted: index, held_at_removal, epoch: 0, since, changed: index });
         id
     }
 
@@ -65,6 +66,9 @@ impl Ledger {
                 (peer.standing, peer.epoch, peer.since) = (standing, number, age);
                 if peer.is_member() {
                     peer.admitted = index;
+                } else {
+                    let its_own = self.newest.cut.spans().filter(|span| PeerId::author_of(span.start.stream) == id);
+                    peer.held_at_removal = its_own.collect();
                 }
             }
         }

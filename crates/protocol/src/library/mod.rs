@@ -26,7 +26,7 @@ pub use preview::Haste;
 
 use crate::api::{Output, Witness};
 use crate::change::{Change, DocId, Index};
-use crate::config::Config;
+use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
@@ -62,6 +62,7 @@ pub struct Library {
     pub counts: Counts,
     pub now: Time,
     pub wall: Wall,
+    pub thresholds: Thresholds,
 
     entries: Vec<Entry>,
     by_name: FxHashMap<Arc<str>, DocId>,
@@ -108,6 +109,7 @@ impl Library {
             counts: Counts::default(),
             now,
             wall,
+            thresholds: config.thresholds,
             entries: Vec::new(),
             by_name: FxHashMap::default(),
             viewed: BTreeSet::new(),

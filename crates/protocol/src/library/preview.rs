@@ -11,9 +11,6 @@ use crate::ledger::Checkpoint;
 use crate::store::{self, Kind};
 use driftline_text::{Document, Edit, Span, Splice, Version};
 
-/// Fewer markers than this cross any link in a moment.
-const FEW_MARKERS: u64 = if cfg!(debug_assertions) { 4 } else { 3_000 };
-
 /// How much it is worth sending some text twice for a document to show sooner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
@@ -58,7 +55,8 @@ impl Library {
 
     /// `base` as a preview, if that is enough smaller than its net change.
     pub(super) fn thin_out(&mut self, doc: DocId, base: &Document, since: &Version, haste: Haste) -> Option<Vec<u8>> {
-        if haste == Haste::None || base.markers() < FEW_MARKERS {
+        let few = self.thresholds.preview_markers;
+        if haste == Haste::None || base.markers() <= few {
             return None;
         }
         let (cut, mut kept) = (self.level(doc).cut.clone(), since.clone());
@@ -68,9 +66,9 @@ impl Library {
         let thin = base.thinned(&kept, &cut);
         // A marker costs about a byte for each character that it stands for.
         let saved = base.markers() - thin.markers();
-        let bytes = (saved >= FEW_MARKERS).then(|| thin.delta(since, &cut))?;
+        let bytes = (saved > few).then(|| thin.delta(since, &cut))?;
         let worthwhile = bytes.len() as u64 <= if haste == Haste::Much { saved * 3 } else { saved };
-        (worthwhile || cfg!(debug_assertions)).then_some(bytes)
+        (worthwhile || few == 0).then_some(bytes)
     }
 
     /// A preview can only be passed on whole, since it lacks markers that a net change might count on.
@@ -125,7 +123,7 @@ pub fn apply_to_preview(preview: &mut Document, change: &Change, hidden: &mut Ve
     };
     if hidden.ranges(span.start.stream).is_empty() && change.edits.iter().all(can_apply) {
         for edit in &change.edits {
-            let _garbage = preview.apply_thin(edit, splices);
+            let _garbage = preview.apply_reporting(edit, splices);
         }
     } else {
         hidden.insert(span);

@@ -11,8 +11,6 @@ use crate::time::Time;
 use driftline_text::PurgeCursor;
 use std::time::Duration;
 
-/// A journal is folded once it outgrows both this and its base.
-const SMALL_JOURNAL_BYTES: u64 = 48 << 10;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
@@ -79,7 +77,7 @@ impl Library {
 
     fn is_worth_folding(&self, entry: &Entry, quiet: bool) -> bool {
         let (base, waited) = (&entry.base, self.now - entry.untidy_since);
-        let outgrown = entry.journal.bytes > SMALL_JOURNAL_BYTES.max(base.bytes) && base.at < self.progress.held.index;
+        let outgrown = entry.journal.bytes > self.thresholds.journal_bytes.max(base.bytes) && base.at < self.progress.held.index;
         let many = (base.markers + entry.journal.deleted) * 2 > base.live_bytes.max(4096);
         let purges = base.purged < self.progress.purge.index;
         let overdue = waited > if many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };

@@ -26,6 +26,9 @@ use motions::Motions;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 
+/// Others would rather not have a parent that is owed more documents than this.
+const FAR_BEHIND_DOCS: u32 = 20;
+
 type WitnessSink = Box<dyn FnMut(&Witness) + Send>;
 
 pub struct Peer {
@@ -280,6 +283,7 @@ impl Peer {
         let Some(ledger) = self.council.ledger() else { return };
         let parent = self.links.iter().find(|link| link.upward);
         let upstream = parent.and_then(|link| link.freshness(&self.network)).filter(|up| up.behind() > 0).cloned();
+        self.network.set_behind(upstream.as_ref().is_some_and(|upstream| upstream.behind() > FAR_BEHIND_DOCS));
         let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
         for link in &mut self.links {
             let upstream = upstream.as_ref().filter(|_| !link.upward);

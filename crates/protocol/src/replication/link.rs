@@ -16,10 +16,6 @@ use driftline_rules::Rule;
 use driftline_text::Span;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How much may gather for a congested link before documents become owed: any document, and a wanted one.
-const BATCH_BYTES: usize = 6 << 10;
-const WANTED_BATCH_BYTES: usize = 12 << 10;
-
 pub struct Surroundings<'a> {
     pub now: Time,
     pub library: &'a mut Library,
@@ -135,8 +131,8 @@ impl Link {
         if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
             return;
         }
-        let batched = self.outbox.batch_bytes();
-        let has_room = batched < BATCH_BYTES || (batched < WANTED_BATCH_BYTES && self.wanted.contains(&doc));
+        let (batched, limit) = (self.outbox.batch_bytes(), cx.library.thresholds.batch_bytes);
+        let has_room = batched < limit || (batched < 2 * limit && self.wanted.contains(&doc));
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
         if !flows || !feed.announced {
@@ -144,7 +140,7 @@ impl Link {
         }
         feed.note_change(span);
         self.outbox.push(doc, cx.library.name(doc), change);
-        if self.outbox.batch_bytes() >= BATCH_BYTES && cx.network.room(cx.now, self.id()) > 0 {
+        if self.outbox.batch_bytes() >= limit && cx.network.room(cx.now, self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
     }

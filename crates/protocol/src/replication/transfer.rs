@@ -7,8 +7,6 @@ use crate::ledger::Checkpoint;
 use crate::library::{Haste, NetChange};
 use std::collections::VecDeque;
 
-/// How much is put on the link at a time. Live changes wait for no more than this.
-const PIECE_BYTES: usize = 2500;
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
 const DOCS_PER_TURN: usize = 32;
 
@@ -113,10 +111,10 @@ impl Feed {
 
     /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.
     fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
-        let doc = transfer.doc;
+        let (doc, piece_bytes) = (transfer.doc, turn.cx.library.thresholds.piece_bytes);
         match &mut transfer.cargo {
             Cargo::Base { bytes, sent, preview } => {
-                let piece = &bytes[*sent..bytes.len().min(*sent + PIECE_BYTES)];
+                let piece = &bytes[*sent..bytes.len().min(*sent + piece_bytes)];
                 turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();
                 if *sent == bytes.len() {
@@ -126,7 +124,7 @@ impl Feed {
                 }
             }
             Cargo::Changes(changes) => {
-                while turn.outbox.batch_bytes() < PIECE_BYTES
+                while turn.outbox.batch_bytes() < piece_bytes
                     && let Some(change) = changes.pop_front()
                 {
                     // The other lane may have been at the same document.
@@ -135,7 +133,7 @@ impl Feed {
                         self.note_change(change.span());
                     }
                 }
-                if turn.outbox.batch_bytes() >= PIECE_BYTES {
+                if turn.outbox.batch_bytes() >= piece_bytes {
                     turn.outbox.send_batch(turn.cx.now, turn.cx.network);
                 }
                 if changes.is_empty() {

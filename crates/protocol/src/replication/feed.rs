@@ -14,6 +14,7 @@ use crate::ledger::Checkpoint;
 use crate::library::Library;
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a neighbour holds, or will once all that was sent has arrived.
@@ -123,8 +124,8 @@ impl Feed {
 
     /// The neighbour lacks something of this document, but shows `level` of it.
     pub fn owe(&mut self, doc: DocId, level: &Checkpoint, wanted: bool) {
-        if !self.owed.contains_key(&doc) {
-            self.owed.insert(doc, level.clone());
+        if let Entry::Vacant(debt) = self.owed.entry(doc) {
+            debt.insert(level.clone());
             if wanted { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
         }
     }

@@ -95,7 +95,10 @@ pub enum Output {
         edit_id: Option<String>,
     },
     /// The council's answer to [`Peer::submit`](crate::Peer::submit).
-    Decided { id: RequestId, result: Result<(), Denial> },
+    Decided {
+        id: RequestId,
+        result: Result<(), Denial>,
+    },
     Witness(Witness),
 }
 

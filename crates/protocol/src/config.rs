@@ -42,6 +42,13 @@ impl Config {
 
     pub fn new(profile: Profile) -> Config {
         let memory_budget_bytes = Config::DEFAULT_MEMORY_BUDGET_BYTES;
-        Config { profile, contacts: Vec::new(), invitation: None, memory_budget_bytes, witness: false, thresholds: Thresholds::USUAL }
+        Config {
+            profile,
+            contacts: Vec::new(),
+            invitation: None,
+            memory_budget_bytes,
+            witness: false,
+            thresholds: Thresholds::USUAL,
+        }
     }
 }

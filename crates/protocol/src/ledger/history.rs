@@ -41,7 +41,17 @@ impl Ledger {
         let id = PeerId(u16::try_from(self.roster.len()).expect("joining checks for room"));
         let (standing, index, since) = (Standing::Member, self.index(), self.age());
         let held_at_removal = Default::default();
-        self.roster.put(Member { id, profile, operator, standing, admitted: index, held_at_removal, epoch: 0, since, changed: index });
+        self.roster.put(Member {
+            id,
+            profile,
+            operator,
+            standing,
+            admitted: index,
+            held_at_removal,
+            epoch: 0,
+            since,
+            changed: index,
+        });
         id
     }
 

@@ -58,7 +58,7 @@ impl Library {
             return Some(Document::new());
         }
         let bytes = self.store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
-        let base = bytes.and_then(|bytes| Document::from_snapshot(&bytes).ok());
+        let base = bytes.and_then(|bytes| Document::from_own_snapshot(&bytes).ok());
         if base.is_none() && !std::mem::replace(&mut self.entry_mut(doc).damaged, true) {
             self.counts.bump("damaged base");
             self.news.push(News::Lost);

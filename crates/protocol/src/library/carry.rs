@@ -77,7 +77,8 @@ pub fn carry(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Option<Vec<S
 
 fn fit(patches: &[Splice], len: usize) -> bool {
     let after = |len: usize, patch: &Splice| {
-        (patch.position.checked_add(patch.deleted)? <= len).then(|| len - patch.deleted + patch.inserted.chars().count())
+        (patch.position.checked_add(patch.deleted)? <= len)
+            .then(|| len - patch.deleted + patch.inserted.chars().count())
     };
     patches.iter().try_fold(len, after).is_some()
 }

@@ -60,7 +60,9 @@ pub fn is_valid_name(name: &str) -> bool {
 impl Library {
     pub(super) fn load_entries(&mut self) {
         for number in self.store.numbers(Kind::Entry) {
-            let Some((name, base, changed)) = self.store.load::<(String, _, _)>(Kind::Entry.slot(number)) else { return };
+            let Some((name, base, changed)) = self.store.load::<(String, _, _)>(Kind::Entry.slot(number)) else {
+                return;
+            };
             // Names that never came to exist leave gaps in the numbers.
             while self.entries.len() <= number as usize {
                 self.push_entry("".into());

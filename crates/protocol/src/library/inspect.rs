@@ -42,8 +42,12 @@ impl Library {
         let (entry, purged) = (self.entry(doc), self.purge_level(doc).index);
         let (revision, base) = (entry.revision, entry.base);
         let (live_bytes, markers) = match entry.measured {
-            _ if entry.is_tidy() && !self.shows_old_copy(doc) && self.preview(doc).is_none() => (base.live_bytes, base.markers),
-            Some((then, level, bytes, markers)) if then == revision && (level == purged || markers == 0) => (bytes, markers),
+            _ if entry.is_tidy() && !self.shows_old_copy(doc) && self.preview(doc).is_none() => {
+                (base.live_bytes, base.markers)
+            }
+            Some((then, level, bytes, markers)) if then == revision && (level == purged || markers == 0) => {
+                (bytes, markers)
+            }
             _ => {
                 let measure = |document: &Document| (document.live_bytes() as u64, document.markers());
                 let (bytes, markers) = self.look_at(doc, measure).unwrap_or((base.live_bytes, base.markers));

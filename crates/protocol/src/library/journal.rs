@@ -89,7 +89,12 @@ impl Library {
     }
 
     /// Hands `take` the changes inside `cut`. Returns the others, encoded and summed up.
-    pub(super) fn split_journal(&mut self, doc: DocId, cut: &Version, mut take: impl FnMut(Change)) -> (Vec<u8>, Journal) {
+    pub(super) fn split_journal(
+        &mut self,
+        doc: DocId,
+        cut: &Version,
+        mut take: impl FnMut(Change),
+    ) -> (Vec<u8>, Journal) {
         let (mut bytes, mut journal) = (Vec::new(), Journal::default());
         self.scan_journal(doc, |record, span| {
             let Ok(change) = read_change(&mut &*record) else { return };

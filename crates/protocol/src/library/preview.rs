@@ -49,7 +49,7 @@ impl Library {
     pub(super) fn load_preview(&mut self, doc: DocId) -> Document {
         let slot = Kind::Preview.slot(doc.0);
         let preview = self.store.load::<(Checkpoint, Index, Vec<u8>)>(slot);
-        let preview = preview.and_then(|(.., bytes)| Document::from_snapshot(&bytes).ok());
+        let preview = preview.and_then(|(.., bytes)| Document::from_own_snapshot(&bytes).ok());
         preview.unwrap_or_else(|| self.store.fail(store::damaged(slot)))
     }
 
@@ -118,7 +118,9 @@ pub fn apply_to_preview(preview: &mut Document, change: &Change, hidden: &mut Ve
     let span = change.span();
     let made_here = |named: Span| named.start.stream == span.start.stream && named.start >= span.start;
     let can_apply = |edit: &Edit| match edit {
-        Edit::Insert { anchor, .. } => anchor.is_none_or(|id| made_here(id.into()) || preview.position_of(id).is_some()),
+        Edit::Insert { anchor, .. } => {
+            anchor.is_none_or(|id| made_here(id.into()) || preview.position_of(id).is_some())
+        }
         Edit::Delete { .. } => !edit.names().any(|target| hidden.touches(target)),
     };
     if hidden.ranges(span.start.stream).is_empty() && change.edits.iter().all(can_apply) {

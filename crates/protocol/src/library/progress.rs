@@ -144,7 +144,11 @@ impl Library {
             return;
         }
         self.store.save(Kind::Progress.slot(PURGE), &stable);
-        self.witness(|_| Witness::MayDiscard { checkpoint: stable.index, cut: stable.cut.clone(), epoch: ledger.epoch() });
+        self.witness(|_| Witness::MayDiscard {
+            checkpoint: stable.index,
+            cut: stable.cut.clone(),
+            epoch: ledger.epoch(),
+        });
         self.progress.purge = stable;
         self.forget_cuts();
         self.tidying.look_again(self.now);

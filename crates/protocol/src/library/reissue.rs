@@ -98,7 +98,8 @@ impl Library {
         let refused: Version = lacking.spans().filter(is_revoked).collect();
         // A change carried before its author was revoked may be alive, and then what names it must keep doing so.
         let mut recent_claims = ledger.claims_after(self.progress.stable);
-        let coming = ledger.newest().cut.overlaps(&lacking) || recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused));
+        let coming =
+            ledger.newest().cut.overlaps(&lacking) || recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused));
         (!coming).then(|| lacking.without(&refused))
     }
 

@@ -36,7 +36,9 @@ impl Outcomes {
         match outcome {
             text::Outcome::Moved => self.moved.insert(span),
             text::Outcome::AlreadyGone => self.gone.insert(span),
-            text::Outcome::Exact if self.gone.touches(span) => self.gone = self.gone.without(&Version::from_iter([span])),
+            text::Outcome::Exact if self.gone.touches(span) => {
+                self.gone = self.gone.without(&Version::from_iter([span]))
+            }
             text::Outcome::Exact => {}
         }
     }
@@ -80,7 +82,8 @@ impl Library {
     pub(super) fn report_unharmed(&mut self, fleet_had: &Version) {
         let me = self.me;
         let lacked = |span: Span| Some(PeerId::author_of(span.start.stream)) == me && !fleet_had.covers(span);
-        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|&tip| lacked(tip.into()))).collect::<Vec<_>>() {
+        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|&tip| lacked(tip.into()))).collect::<Vec<_>>()
+        {
             let (changes, copy) = (self.changes(doc, lacked), self.fleet_copy(doc).unwrap_or_default());
             self.counts.add("returned unharmed", changes.len() as u64);
             self.report_reissued(doc, changes, &copy);
@@ -92,13 +95,24 @@ impl Library {
         let refused = self.stranded[&doc].ids.without(cut);
         if self.outcomes.refused.get(&doc) != Some(&refused) {
             let (changes, copy) = (self.stranded_changes(doc), self.old_copy(doc));
-            self.report(doc, changes, &copy, |known, span| if cut.covers(span) { known.of(span) } else { Outcome::Refused });
+            self.report(
+                doc,
+                changes,
+                &copy,
+                |known, span| if cut.covers(span) { known.of(span) } else { Outcome::Refused },
+            );
             self.counts.bump("refused");
             self.outcomes.refused.insert(doc, refused);
         }
     }
 
-    fn report(&mut self, doc: DocId, mut changes: Vec<Change>, copy: &Document, outcome: impl Fn(&Outcomes, Span) -> Outcome) {
+    fn report(
+        &mut self,
+        doc: DocId,
+        mut changes: Vec<Change>,
+        copy: &Document,
+        outcome: impl Fn(&Outcomes, Span) -> Outcome,
+    ) {
         changes.retain(|change| Some(PeerId::author_of(change.span().start.stream)) == self.me);
         let receipts = self.receipts.of(&mut self.store, &changes.iter().map(Change::span).collect());
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();

@@ -52,7 +52,13 @@ impl Library {
         }
     }
 
-    pub fn edit(&mut self, doc: DocId, id: String, base: Option<Revision>, patches: Vec<Splice>) -> Result<Reply, Rejection> {
+    pub fn edit(
+        &mut self,
+        doc: DocId,
+        id: String,
+        base: Option<Revision>,
+        patches: Vec<Splice>,
+    ) -> Result<Reply, Rejection> {
         self.save_once(doc, id, |library| {
             if patches.len() > MAX_PATCHES {
                 return Err(Rejection::TooLarge);
@@ -93,7 +99,12 @@ impl Library {
     }
 
     /// Makes one change of `splices`, which fit the visible text.
-    fn issue(&mut self, doc: DocId, mut splices: Vec<Splice>, edit_id: Option<&str>) -> Result<(Revision, Span), Rejection> {
+    fn issue(
+        &mut self,
+        doc: DocId,
+        mut splices: Vec<Splice>,
+        edit_id: Option<&str>,
+    ) -> Result<(Revision, Span), Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
         let basis = self.shown(doc).index;
         // On the old copy, or on one that cleanup has passed by, a change would be dead at birth.

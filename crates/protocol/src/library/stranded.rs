@@ -66,7 +66,8 @@ impl Library {
     pub(super) fn old_copy(&mut self, doc: DocId) -> Document {
         let slot = Kind::OldCopy.slot(doc.0);
         let old = self.store.load::<OldCopy>(slot);
-        let Some((Ok(mut document), held)) = old.map(|old| (Document::from_snapshot(&old.snapshot), old.changes)) else {
+        let Some((Ok(mut document), held)) = old.map(|old| (Document::from_own_snapshot(&old.snapshot), old.changes))
+        else {
             return self.store.fail(store::damaged(slot));
         };
         self.stranded_changes(doc).iter().skip(held).for_each(|change| apply(&mut document, change));
@@ -80,7 +81,8 @@ impl Library {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved = earlier.moved.clone();
-            let (held, waiting) = self.stranded_changes(doc).into_iter().partition(|change| self.holds(doc, change.span()));
+            let (held, waiting) =
+                self.stranded_changes(doc).into_iter().partition(|change| self.holds(doc, change.span()));
             self.report_reissued(doc, held, &copy);
             for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, waiting) {
                 moved.extend((outcome == Outcome::Moved).then(|| change.span()));
@@ -142,7 +144,8 @@ impl Library {
     }
 
     fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, others, .. }: OldCopy) {
-        let stranded = Stranded { ids: changes.iter().map(Change::span).collect(), changes: changes.len(), moved, others };
+        let stranded =
+            Stranded { ids: changes.iter().map(Change::span).collect(), changes: changes.len(), moved, others };
         if self.stranded.insert(doc, stranded).is_none() {
             self.want(doc, true);
         }

@@ -33,7 +33,13 @@ pub struct Tidying {
 
 impl Tidying {
     pub fn new(now: Time) -> Tidying {
-        Tidying { look_at: now + VIEW_WAIT, step_at: Time::NEVER, to_fold: Vec::new(), to_purge: Vec::new(), flush_after: false }
+        Tidying {
+            look_at: now + VIEW_WAIT,
+            step_at: Time::NEVER,
+            to_fold: Vec::new(),
+            to_purge: Vec::new(),
+            flush_after: false,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -77,7 +83,8 @@ impl Library {
 
     fn is_worth_folding(&self, entry: &Entry, quiet: bool) -> bool {
         let (base, waited) = (&entry.base, self.now - entry.untidy_since);
-        let outgrown = entry.journal.bytes > self.thresholds.journal_bytes.max(base.bytes) && base.at < self.progress.held.index;
+        let outgrown =
+            entry.journal.bytes > self.thresholds.journal_bytes.max(base.bytes) && base.at < self.progress.held.index;
         let many = (base.markers + entry.journal.deleted) * 2 > base.live_bytes.max(4096);
         let purges = base.purged < self.progress.purge.index;
         let overdue = waited > if many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
@@ -85,7 +92,8 @@ impl Library {
     }
 
     fn look_at_view(&mut self, doc: DocId, quiet: bool) {
-        let (now, level, interim) = (self.now, self.purge_level(doc).index, self.shows_old_copy(doc) || self.preview(doc).is_some());
+        let (now, level, interim) =
+            (self.now, self.purge_level(doc).index, self.shows_old_copy(doc) || self.preview(doc).is_some());
         let entry = &mut self.entries[doc.0 as usize];
         let Some(view) = &mut entry.view else { return };
         if entry.watchers == 0 && now - view.used >= VIEW_WAIT {

@@ -121,7 +121,9 @@ impl Library {
                     let _garbage = view.document.apply_reporting(edit, &mut splices);
                 }
             }
-            (Some(view), Some(preview)) => apply_to_preview(&mut view.document, change, &mut preview.hidden, &mut splices),
+            (Some(view), Some(preview)) => {
+                apply_to_preview(&mut view.document, change, &mut preview.hidden, &mut splices)
+            }
             // Only a view can tell whether this one is hidden.
             (None, Some(preview)) if change.basis < preview.at.index || !preview.hidden.is_empty() => {
                 self.announce(doc, splices, None, None);
@@ -170,8 +172,9 @@ impl Library {
     /// Puts away the views that nobody watches, those longest unused first, until the rest fit the budget.
     pub(super) fn make_room_for(&mut self, bytes: usize) {
         let idle = self.viewed.iter().map(|&doc| (doc, self.entry(doc))).filter(|(_, entry)| entry.watchers == 0);
-        let mut idle: Vec<_> =
-            idle.filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.heap_bytes()))).collect();
+        let mut idle: Vec<_> = idle
+            .filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.heap_bytes())))
+            .collect();
         idle.sort_unstable();
         let mut total = bytes + idle.iter().map(|&(.., bytes)| bytes).sum::<usize>();
         for (_, doc, bytes) in idle {

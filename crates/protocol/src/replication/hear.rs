@@ -157,7 +157,11 @@ impl Link {
         }
     }
 
-    fn resolve_all(&mut self, groups: Vec<(Mention, Vec<String>)>, library: &mut Library) -> Result<Vec<(DocId, Checkpoint)>, Garbage> {
+    fn resolve_all(
+        &mut self,
+        groups: Vec<(Mention, Vec<String>)>,
+        library: &mut Library,
+    ) -> Result<Vec<(DocId, Checkpoint)>, Garbage> {
         let mut docs = Vec::new();
         for (at, names) in groups {
             let at = self.resolve(at)?;

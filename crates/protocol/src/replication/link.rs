@@ -207,7 +207,11 @@ impl Link {
         self.send(&Message::Subscribe(subscription), cx);
     }
 
-    fn by_checkpoint(&mut self, library: &Library, of: fn(&Library, DocId) -> Option<&Checkpoint>) -> Vec<(Mention, Vec<String>)> {
+    fn by_checkpoint(
+        &mut self,
+        library: &Library,
+        of: fn(&Library, DocId) -> Option<&Checkpoint>,
+    ) -> Vec<(Mention, Vec<String>)> {
         let mut groups = BTreeMap::new();
         for (doc, at) in library.docs().filter_map(|doc| Some((doc, of(library, doc)?))) {
             groups.entry(at.index).or_insert((at, Vec::new())).1.push(library.name(doc).to_string());

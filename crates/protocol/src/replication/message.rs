@@ -26,28 +26,56 @@ pub enum Lane {
 #[derive(Serialize, Deserialize)]
 pub enum Message<'a> {
     /// The first message, with how far the sender has read the ledger.
-    Hello { read: Index },
+    Hello {
+        read: Index,
+    },
     /// From a peer that the roster may not have.
-    Join { profile: Profile, invitation: Invitation },
+    Join {
+        profile: Profile,
+        invitation: Invitation,
+    },
     /// From a peer that has read of its removal.
     Return,
     Denied(Denial),
-    Ledger { newest: Mention, stable: Mention, rest: &'a [u8] },
+    Ledger {
+        newest: Mention,
+        stable: Mention,
+        rest: &'a [u8],
+    },
 
     /// Starts the feed towards the sender afresh.
     Subscribe(Subscription),
     /// The sender, or a peer beneath it, now wants this document first, or no longer does.
-    Want { doc: &'a str, wanted: bool },
+    Want {
+        doc: &'a str,
+        wanted: bool,
+    },
 
     /// What follows answers this subscription.
-    Feeding { serial: u32 },
+    Feeding {
+        serial: u32,
+    },
     /// A net change of `len` bytes follows in pieces.
-    Base { lane: Lane, doc: &'a str, since: Mention, at: Mention, purged: Mention, preview: bool, len: u32 },
-    Piece { lane: Lane, bytes: &'a [u8] },
+    Base {
+        lane: Lane,
+        doc: &'a str,
+        since: Mention,
+        at: Mention,
+        purged: Mention,
+        preview: bool,
+        len: u32,
+    },
+    Piece {
+        lane: Lane,
+        bytes: &'a [u8],
+    },
     /// The receiver has now been sent all of this checkpoint.
     Holds(Mention),
     /// How many documents are still to come, and the wanted ones that are not among them.
-    Owed { count: u32, fresh: Vec<String> },
+    Owed {
+        count: u32,
+        fresh: Vec<String>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,203 @@
+//! `members`, and the commands with which operators change the fleet.
+
+use super::words::{ago, bytes, count, date, list, span, table};
+use super::{Format, say};
+use crate::Client;
+use crate::http::fleet::{self, Fleet, Member};
+use crate::http::operate::{self, Agreed, Expelled, Invited};
+use anyhow::{Result, ensure};
+use clap::Args;
+use driftline_protocol::ledger::Standing;
+
+#[derive(Args)]
+struct Wait {
+    /// How long to wait for the council
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = seconds)]
+    wait: u32,
+}
+
+impl Wait {
+    fn path(&self, verb: &str) -> String {
+        format!("/v1/fleet/{verb}?wait={}", self.wait)
+    }
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    Ok(humantime::parse_duration(text)?.as_secs().try_into()?)
+}
+
+pub async fn members(peer: &Client, format: Format) -> Result<()> {
+    format.print(&peer.get::<Fleet>("/v1/fleet").await?, |fleet| {
+        let members = fleet.members.iter().map(|member| {
+            let contact = if member.in_contact { "now".into() } else { member.last_contact.map_or("-".into(), ago) };
+            let (name, site) = (member.name.clone(), member.site.clone());
+            [name, site, role(member), contact, member.acked.to_string(), hindrance(fleet, member)]
+        });
+        let history = fleet.history.iter().map(|epoch| {
+            let (event, by) = (format!("{:?}", epoch.event).to_lowercase(), epoch.by.clone().unwrap_or("-".into()));
+            [epoch.epoch.to_string(), date(epoch.at), event, list(&epoch.names), by, epoch.reason.clone()]
+        });
+        format!(
+            "{}\n{}\nThe newest checkpoint is {}, and everyone holds {}. {}",
+            table(["name", "site", "standing", "contact", "acked", "holds up cleanup"], members),
+            table(["epoch", "when", "event", "who", "by", "reason"], history),
+            fleet.checkpoint,
+            fleet.stable,
+            policy_in_words(&fleet.policy),
+        )
+    })
+}
+
+fn role(member: &Member) -> String {
+    let offices =
+        [(member.operator, ", operator"), (member.voter, ", voter")].map(|(is, name)| if is { name } else { "" });
+    match member.standing {
+        Standing::Member => format!("member{}", offices.concat()),
+        Standing::Removed => "removed".into(),
+        Standing::Revoked => "revoked".into(),
+    }
+}
+
+fn hindrance(fleet: &Fleet, member: &Member) -> String {
+    let blocker = fleet.blockers.iter().find(|it| it.name == member.name && member.standing == Standing::Member);
+    blocker.map_or(String::new(), |it| format!("since {}{}", date(it.since), if it.warned { ", warned" } else { "" }))
+}
+
+#[derive(Args)]
+pub struct Invite {
+    /// How many peers may join with it
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    uses: u32,
+    /// How long it is good for
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = seconds)]
+    expires: u32,
+    /// Those who join with it are operators
+    #[arg(long)]
+    operator: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+pub async fn invite(peer: &Client, Invite { uses, expires, operator, wait }: Invite) -> Result<()> {
+    let invite = operate::Invite { uses, expires_seconds: expires, operator };
+    let Invited { ticket, expires } = peer.post(&wait.path("invite"), &invite).await?;
+    let uses = count(uses, if operator { "operator" } else { "peer" });
+    eprintln!("This admits {uses} until {}, with `driftline join TICKET`. Keep it secret.", date(expires));
+    say(ticket)
+}
+
+#[derive(Args)]
+pub struct Expel {
+    #[arg(value_name = "NAME", required_unless_present = "sites")]
+    names: Vec<String>,
+    /// Everyone at this site
+    #[arg(long = "site", value_name = "SITE")]
+    sites: Vec<String>,
+    /// Why, for the fleet's history and for those concerned
+    #[arg(long, default_value = "", hide_default_value = true)]
+    reason: String,
+    /// Only say what it would free
+    #[arg(long)]
+    preview: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+/// `verb` is "remove" or "revoke".
+pub async fn expel(peer: &Client, Expel { names, sites, reason, preview, wait }: Expel, verb: &str) -> Result<()> {
+    let done: Expelled = peer.post(&wait.path(verb), &operate::Expel { names, sites, reason, preview }).await?;
+    let (who, frees) = (list(&done.names), count(done.frees.markers, "marker"));
+    say(match preview {
+        true => {
+            format!("Nothing has changed. To {verb} {who} would free about {frees} here ({}).", bytes(done.frees.bytes))
+        }
+        false => format!("The council has {verb}d {who}, in epoch {}. That frees about {frees} here.", done.epoch),
+    })?;
+    match &done.still_blocking[..] {
+        [] => Ok(()),
+        others => say(format!("Cleanup also waits for {}.", list(others))),
+    }
+}
+
+#[derive(Args)]
+pub struct Voters {
+    /// Up to seven, best at different, well-connected sites
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Leave the choice to the council, as at first
+    #[arg(long, conflicts_with = "names")]
+    auto: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+pub async fn voters(peer: &Client, Voters { names, auto, wait }: Voters) -> Result<()> {
+    if auto || !names.is_empty() {
+        peer.put::<Agreed>(&wait.path("voters"), &operate::Voters { names }).await?;
+        return say("Agreed. Seats change one at a time; `driftline voters` shows who has them.");
+    }
+    let council = peer.get::<Fleet>("/v1/fleet").await?.council;
+    say(format!("Voters: {}. Last known leader: {}.", council.voters.join(", "), list(council.leader.as_slice())))
+}
+
+#[derive(Args)]
+pub struct Policy {
+    /// Warn of a member that has been silent this long
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    warn_after: Option<u32>,
+    /// Remove one that has been silent this long
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    remove_after: Option<u32>,
+    /// Leave every removal to operators
+    #[arg(long, conflicts_with = "remove_after")]
+    never_remove: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+pub async fn policy(peer: &Client, Policy { warn_after, remove_after, never_remove, wait }: Policy) -> Result<()> {
+    let old = peer.get::<Fleet>("/v1/fleet").await?.policy;
+    let policy = fleet::Policy {
+        warn_after_seconds: warn_after.unwrap_or(old.warn_after_seconds),
+        remove_after_seconds: remove_after.or(old.remove_after_seconds).filter(|_| !never_remove),
+    };
+    if warn_after.is_some() || remove_after.is_some() || never_remove {
+        let warns_first = policy.remove_after_seconds.is_none_or(|removal| removal > policy.warn_after_seconds);
+        ensure!(warns_first, "the warning must come before the removal; set --warn-after too");
+        peer.put::<Agreed>(&wait.path("policy"), &policy).await?;
+    }
+    say(policy_in_words(&policy))
+}
+
+fn policy_in_words(policy: &fleet::Policy) -> String {
+    let removed =
+        policy.remove_after_seconds.map_or("only by an operator".into(), |it| format!("after {}", span(it.into())));
+    format!("A silent member is warned of after {}, and removed {removed}.", span(policy.warn_after_seconds.into()))
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// Why, for the fleet's history
+    #[arg(long)]
+    reason: String,
+    /// Say that the missing voters will never run again, and that nobody else is restoring
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> Result<()> {
+    let fleet: Fleet = peer.get("/v1/fleet").await?;
+    let missing = fleet.members.iter().filter(|member| member.voter && !member.in_contact);
+    let missing = list(&missing.map(|member| member.name.clone()).collect::<Vec<_>>());
+    ensure!(
+        yes,
+        "out of contact among the voters: {missing}. If they are only cut off, wait: editing and delivery work without \
+         a council. If they are lost for good, read \"A lost council\" in docs/operating.md, and add --yes"
+    );
+    peer.post::<Agreed>(&wait.path("restore"), &operate::Restore { reason }).await?;
+    say(format!(
+        "This peer has begun a new council. Nobody was removed, so next revoke those that are lost: {missing}."
+    ))
+}

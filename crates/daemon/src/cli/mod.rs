@@ -1,0 +1,174 @@
+//! The command line. `init`, `join` and `run` work on a peer's folder; the rest are clients of its API.
+
+mod documents;
+mod fleet;
+mod run;
+mod setup;
+mod status;
+mod transfer;
+mod words;
+
+use crate::http::sign_in::SignInCode;
+use crate::{Client, Folder};
+use anyhow::{Context, Result};
+use clap::{Args, Parser, Subcommand};
+use serde::Serialize;
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+use std::process::{ExitCode, Stdio};
+use std::time::{Duration, Instant};
+
+/// A script may start a peer and use it in its next line.
+const TIME_TO_START: Duration = Duration::from_secs(2);
+
+/// Shared documents for stations and ships, over links that keep dropping.
+#[derive(Parser)]
+#[command(name = "driftline", version)]
+struct Line {
+    /// The peer's folder [default: driftline, in the user's data folder]
+    #[arg(long, global = true, env = "DRIFTLINE_DIR")]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Found a fleet, with this peer as its first operator
+    Init(setup::Place),
+    /// Prepare a peer to join a fleet; `run` completes the joining
+    Join(setup::Join),
+    /// Run the peer, in the foreground
+    Run(run::Run),
+    /// Open the peer's page in a browser, signed in
+    Open {
+        /// Only print the link
+        #[arg(long)]
+        print: bool,
+    },
+    /// Say whether edits are safe, who has them, and who holds up cleanup
+    Status(status::Ask),
+    /// List the documents
+    Ls(Format),
+    /// Print a document
+    Cat { doc: String },
+    /// Add standard input to the end of a document, line by line as it comes; creates the document if need be
+    Append { doc: String },
+    /// Find documents by their words
+    Search {
+        #[arg(required = true)]
+        words: Vec<String>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Make documents of a text file, or of all those in a folder
+    Import(transfer::Import),
+    /// Write every document to a file in a folder
+    Export { path: PathBuf },
+    /// Say what became of this peer's edits after a removal or a restore
+    Reports(Format),
+    /// List the roster and its history, and who holds up cleanup
+    Members(Format),
+    /// Print a ticket with which another peer can join
+    Invite(fleet::Invite),
+    /// Stop waiting for members; they return by themselves when next in contact
+    Remove(fleet::Expel),
+    /// Shut members' keys out for good
+    Revoke(fleet::Expel),
+    /// Show or choose the council's voters
+    Voters(fleet::Voters),
+    /// Show or set how long a member may be silent
+    Policy(fleet::Policy),
+    /// Begin a new council on this peer, when the majority of the old one is lost for good
+    RestoreCouncil(fleet::Restore),
+}
+
+#[derive(Args, Clone, Copy)]
+struct Format {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Format {
+    fn print<T: Serialize>(self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
+        say(if self.json { serde_json::to_string_pretty(value)? } else { in_words(value) })
+    }
+}
+
+pub fn main() -> ExitCode {
+    let line = Line::parse();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let _ = writeln!(std::io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn execute(Line { dir, command }: Line) -> Result<()> {
+    let is_default = dir.is_none();
+    let dir = dir.or_else(|| Some(dirs::data_dir()?.join("driftline"))).context("name a folder with --dir")?;
+    let folder = Folder::new(&dir);
+    let run_line = if is_default { "driftline run".into() } else { format!("driftline run --dir {}", dir.display()) };
+    let peer = connect(&folder);
+    match command {
+        Command::Init(place) => setup::init(&folder, place, &run_line),
+        Command::Join(join) => setup::join(&folder, join, &run_line),
+        Command::Run(run) => run::run(&folder, run).await,
+        Command::Open { print } => open(&peer.await?, print).await,
+        Command::Status(ask) => status::status(&peer.await?, ask).await,
+        Command::Ls(format) => documents::list(&peer.await?, format).await,
+        Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
+        Command::Append { doc } => documents::append(&peer.await?, &doc).await,
+        Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
+        Command::Import(import) => transfer::import(&peer.await?, import).await,
+        Command::Export { path } => transfer::export(&peer.await?, &path).await,
+        Command::Reports(format) => documents::reports(&peer.await?, format).await,
+        Command::Members(format) => fleet::members(&peer.await?, format).await,
+        Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
+        Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,
+        Command::Revoke(expel) => fleet::expel(&peer.await?, expel, "revoke").await,
+        Command::Voters(voters) => fleet::voters(&peer.await?, voters).await,
+        Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,
+        Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,
+    }
+}
+
+async fn connect(folder: &Folder) -> Result<Client> {
+    let started = Instant::now();
+    loop {
+        let client = Client::of(folder)?;
+        if tokio::net::TcpStream::connect(client.address).await.is_ok() || started.elapsed() > TIME_TO_START {
+            return Ok(client);
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn open(peer: &Client, only_print: bool) -> Result<()> {
+    let SignInCode { code } = peer.post("/v1/sign-in-codes", &()).await?;
+    let link = format!("http://{}/#code={code}", peer.address);
+    if !only_print {
+        let mut browser = std::process::Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
+        let _ = browser.arg(&link).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        eprintln!("If no browser opens, use this link. It works once, within two minutes.");
+    }
+    say(link)
+}
+
+/// Prints whole lines.
+fn say(text: impl AsRef<str>) -> Result<()> {
+    print(&format!("{}\n", text.as_ref().trim_end_matches('\n')))
+}
+
+/// A reader that has seen enough, like `head`, is no error.
+fn print(text: &str) -> Result<()> {
+    let mut out = std::io::stdout().lock();
+    match out.write_all(text.as_bytes()).and_then(|()| out.flush()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

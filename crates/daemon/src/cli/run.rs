@@ -1,0 +1,99 @@
+//! `run`.
+
+use crate::engine::Engine;
+use crate::folder::{Folder, Running};
+use crate::http::{self, Guard};
+use anyhow::{Context, Result, ensure};
+use axum::serve::ListenerExt;
+use clap::{Args, ValueEnum};
+use std::io::IsTerminal;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// For the last answers to leave, after the peer has stopped.
+const TIME_TO_ANSWER: Duration = Duration::from_millis(20);
+
+#[derive(Args)]
+pub struct Run {
+    /// Speed up every timer, and the link rates with them. For tests
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    clock_scale: f64,
+    /// Let PUT /v1/clock set the wall clock wrong. For tests
+    #[arg(long)]
+    adjustable_clock: bool,
+    /// How to write the log, which goes to standard error
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+    /// How much to log
+    #[arg(long, value_name = "LEVEL", env = "DRIFTLINE_LOG", default_value_t = LevelFilter::INFO)]
+    log: LevelFilter,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub async fn run(folder: &Folder, run: Run) -> Result<()> {
+    ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
+    start_log(run.log_format, run.log);
+    let stop = stop_signal()?;
+    let _lock = folder.lock()?;
+    folder.withdraw_announcement();
+    folder.ensure_token()?;
+    folder.keep_secrets_private()?;
+    let settings = folder.settings()?;
+    let guard = Guard::new(folder.token()?, &settings)?;
+    let listener = TcpListener::bind(settings.http).await;
+    let listener =
+        listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
+    let (engine, handle) = Engine::open(folder, &settings, run.clock_scale)?;
+
+    let running = Running { pid: std::process::id(), http: listener.local_addr()?, listen: engine.address()? };
+    tracing::info!(name = settings.name, listen = %running.listen, http = %running.http, "running; `driftline open` shows the page");
+    if !running.http.ip().is_loopback() {
+        tracing::warn!("the API is open to other machines, and its token travels unencrypted");
+    }
+    if let Err(error) = folder.announce(&running) {
+        tracing::warn!("{error:#}");
+    }
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, http::router(handle, guard, run.adjustable_clock)).into_future());
+
+    // As a task it queues behind the requests that arrived together, and so commits them together.
+    let outcome = tokio::spawn(engine.run(stop)).await;
+    folder.withdraw_announcement();
+    tokio::time::sleep(TIME_TO_ANSWER).await;
+    outcome.context("this is a bug in Driftline; all that was saved is safe, so start it again")??;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn stop_signal() -> Result<impl Future<Output = ()> + use<>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // With a handler for this, a limit on file size is a full disk and not sudden death.
+    let _ = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+fn start_log(format: LogFormat, level: LevelFilter) {
+    // A stranger can make the libraries warn as often as it likes.
+    let libraries = if level == LevelFilter::TRACE { level } else { LevelFilter::OFF };
+    let targets = Targets::new().with_default(libraries).with_target("driftline", level);
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+    let lines = match format {
+        LogFormat::Text => lines.with_ansi(std::io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(targets).init();
+}

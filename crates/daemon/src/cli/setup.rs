@@ -1,0 +1,100 @@
+//! `init` and `join`.
+
+use super::say;
+use crate::folder::Contacts;
+use crate::ticket::Ticket;
+use crate::{Folder, Settings, found_fleet};
+use anyhow::{Result, anyhow, ensure};
+use clap::Args;
+use driftline_protocol::ledger::Policy;
+use std::net::SocketAddr;
+
+#[derive(Args)]
+pub struct Place {
+    /// This peer's name in the fleet [default: the machine's]
+    #[arg(long)]
+    name: Option<String>,
+    /// Peers at one site share its link, and reach each other without it [default: the name]
+    #[arg(long)]
+    site: Option<String>,
+    /// The UDP address on which to talk to other peers [default: 0.0.0.0:7701]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// What others dial, if it differs; "none" behind a NAT
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// The address of the API and the page [default: 127.0.0.1:7700]
+    #[arg(long, value_name = "ADDR")]
+    http: Option<SocketAddr>,
+    /// The rate at which the site's link sends [default: 352]
+    #[arg(long, value_name = "KBIT")]
+    up_kbit: Option<u32>,
+    /// The rate at which it receives [default: 352]
+    #[arg(long, value_name = "KBIT")]
+    down_kbit: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// From `driftline invite`
+    ticket: String,
+    #[command(flatten)]
+    place: Place,
+}
+
+impl Place {
+    fn over(self, base: Settings) -> Settings {
+        let given = |text: String| Some(text).filter(|text| !text.is_empty());
+        let name = self.name.or(given(base.name)).unwrap_or_else(machine_name);
+        Settings {
+            site: self.site.or(given(base.site)).unwrap_or_else(|| name.clone()),
+            name,
+            listen: self.listen.unwrap_or(base.listen),
+            advertise: self.advertise.or(base.advertise),
+            http: self.http.unwrap_or(base.http),
+            up_kbit: self.up_kbit.unwrap_or(base.up_kbit),
+            down_kbit: self.down_kbit.unwrap_or(base.down_kbit),
+            ..base
+        }
+    }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().into()
+}
+
+pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
+    let settings = place.over(Settings::default());
+    found_fleet(&[(folder.path().into(), settings.clone(), true)], Vec::new(), Policy::default())?;
+    let address = settings.profile(folder.secret()?.key(), settings.listen).address;
+    let dialled =
+        address.map_or("It only dials out.".into(), |address| format!("Others will dial it at UDP {address}."));
+    say(format!(
+        "Founded a fleet, with {} at {} as its operator. {dialled}\nIts settings are in {}.\nNext: {run_line}",
+        settings.name,
+        settings.site,
+        folder.path().join("config.toml").display(),
+    ))
+}
+
+pub fn join(folder: &Folder, Join { ticket, place }: Join, run_line: &str) -> Result<()> {
+    let Ticket { invitation, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+    let settings;
+    if folder.holds_a_peer() {
+        // One that was never admitted may try again, with another ticket or name.
+        let shown = folder.path().display();
+        ensure!(
+            folder.contacts()?.invitation.is_some(),
+            "{shown} already holds a member; run it, or choose another --dir"
+        );
+        let _lock = folder.lock()?;
+        settings = place.over(folder.settings()?);
+        folder.save_settings(&settings)?;
+    } else {
+        settings = place.over(Settings::default());
+        folder.create(&settings)?;
+    }
+    let through = contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
+    folder.save_contacts(&Contacts { invitation: Some(invitation), peers: contacts, ..Contacts::default() })?;
+    say(format!("{} at {} is ready to join, through {through}.\nNext: {run_line}", settings.name, settings.site))
+}

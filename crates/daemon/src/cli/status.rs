@@ -1,0 +1,157 @@
+//! `status`: are my edits safe, who has them, who holds up cleanup, since when, and at what cost.
+
+use super::Format;
+use super::words::{self, ago, bytes, count, date, harmless, list, span};
+use crate::Client;
+use crate::http::fleet::Fleet;
+use crate::http::operate::{Expel, Expelled};
+use crate::http::status::Status;
+use anyhow::{Result, bail};
+use clap::Args;
+use driftline_protocol::api::{Reach, State};
+use std::time::Duration;
+
+#[derive(Args)]
+pub struct Ask {
+    /// First wait until this peer has joined and caught up, showing its progress
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
+    if ask.wait {
+        wait(peer).await?;
+    }
+    let status: Status = peer.get("/v1/status").await?;
+    let mut lines = vec![("This peer", standing(&status))];
+    lines.extend(warnings(&status).into_iter().map(|warning| ("Note", warning)));
+    if status.epoch > 0 && !ask.format.json {
+        let fleet: Fleet = peer.get("/v1/fleet").await?;
+        lines.extend([("Your edits", edits(&status, &fleet)), ("Contact", contact(&status, &fleet))]);
+        lines.extend(links(&fleet).into_iter().map(|link| ("", link)));
+        lines.push(("Documents", documents(&status)));
+        lines.extend(cleanup(peer, &status, &fleet).await?);
+    }
+    let lines = lines.iter().map(|(label, text)| format!("{label:12}{}\n", harmless(text)));
+    ask.format.print(&status, |_| lines.collect())
+}
+
+async fn wait(peer: &Client) -> Result<()> {
+    let bar = words::progress("Waiting for contact", 0);
+    loop {
+        let status: Status = peer.get("/v1/status?members=false").await?;
+        match (&status.catch_up, status.state, &status.problem) {
+            (None, State::Member, _) if status.confirmed => break,
+            (_, State::Revoked, _) => bail!("{}", standing(&status)),
+            (Some(catch_up), ..) => {
+                bar.set_message("Catching up");
+                bar.set_length(catch_up.total as u64);
+                bar.set_position((catch_up.total - catch_up.left) as u64);
+            }
+            (None, _, problem) => bar.set_message(problem.clone().unwrap_or("Waiting for contact".into())),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    bar.finish_and_clear();
+    Ok(())
+}
+
+fn standing(status: &Status) -> String {
+    let how = status.removal.as_ref().map_or(String::new(), |removal| {
+        let reason = if removal.reason.is_empty() { String::new() } else { format!(" ({})", removal.reason) };
+        format!(" by {} on {}{reason}", removal.by.as_deref().unwrap_or("the fleet's policy"), date(removal.at))
+    });
+    let what = match status.state {
+        State::Joining if status.epoch == 0 => "is joining, and has not been let in by a member yet".into(),
+        State::Joining => "is joining".into(),
+        State::Member if status.operator => format!("is a member and an operator, in epoch {}", status.epoch),
+        State::Member => format!("is a member, in epoch {}", status.epoch),
+        State::Removed => format!("was removed{how}. It returns by itself once in contact, and you can go on writing"),
+        State::Rejoining => "is returning to the fleet. You can go on writing".into(),
+        State::Revoked => format!("was revoked{how}. It cannot return; `driftline export` saves what it holds"),
+    };
+    format!("{} at {} {what}.", status.name, status.site)
+}
+
+fn warnings(status: &Status) -> Vec<String> {
+    let mut warnings = Vec::new();
+    warnings.extend(status.problem.as_ref().map(|problem| format!("There is a problem: {problem}.")));
+    if !status.damaged.is_empty() {
+        warnings.push(format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
+    }
+    if status.reports > 0 {
+        let edits = count(status.reports, "edit");
+        warnings.push(format!("`driftline reports` says what became of {edits} that the fleet lacked."));
+    }
+    warnings
+}
+
+fn edits(status: &Status, fleet: &Fleet) -> String {
+    let reach = match status.reach {
+        _ if status.stranded > 0 => format!("{} will be sent again after catching up", count(status.stranded, "edit")),
+        _ if status.member_count == 1 => "There is no other member to send them to".into(),
+        Reach::ThisPeer if fleet.sites.len() == 1 => "Not every member has confirmed the newest yet".into(),
+        Reach::ThisPeer => "The newest have not reached another site yet, and will go by themselves".into(),
+        Reach::AnotherSite => "They have reached another site; not every member has confirmed them yet".into(),
+        Reach::Everyone => "Every member has them".into(),
+    };
+    format!("All are safe on this disk. {reach}.")
+}
+
+fn contact(status: &Status, fleet: &Fleet) -> String {
+    let others = fleet.members.iter().filter(|member| member.key != status.key);
+    match (status.member_count, status.in_contact, others.filter_map(|member| member.last_contact).max()) {
+        (1, ..) if status.state == State::Member => "Nobody else has joined; `driftline invite` makes a ticket.".into(),
+        (_, 1, None) => "Nobody can be reached now.".into(),
+        (_, 1, Some(last)) => format!("Nobody can be reached now. The last contact was {}.", ago(last)),
+        (members, reached, _) => {
+            let sites = fleet.sites.iter().filter(|site| site.in_contact > 0).count();
+            format!("{reached} of {members} members, at {sites} of {}.", count(fleet.sites.len(), "site"))
+        }
+    }
+}
+
+fn links(fleet: &Fleet) -> Vec<String> {
+    let links = fleet.links.iter().map(|link| {
+        let state = match link.alive {
+            true if link.local => "at this site".into(),
+            true => format!("{} ms, {} kbit/s", link.rtt_ms, link.rate_kbit),
+            false => "silent".into(),
+        };
+        let [sent, received, queued] = [link.sent_bytes, link.received_bytes, link.queued_bytes].map(bytes);
+        format!("Link to {}: {state}; {sent} sent, {received} received, {queued} waiting.", link.name)
+    });
+    links.collect()
+}
+
+fn documents(status: &Status) -> String {
+    let state = match &status.catch_up {
+        Some(catch_up) => {
+            let time = catch_up.seconds_left.map_or(String::new(), |seconds| format!(", about {}", span(seconds)));
+            format!("Catching up: {} of {} to go{time}", catch_up.left, catch_up.total)
+        }
+        None if !status.confirmed => "Not compared with another member since the start, so they may be old".into(),
+        None => "Up to date with everyone in contact".into(),
+    };
+    let (disk, memory) = (bytes(status.disk_bytes), bytes(status.heap_bytes as u64));
+    format!("{}, taking {disk} of disk and {memory} of memory. {state}.", status.documents)
+}
+
+async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&'static str, String)>> {
+    let kept = count(status.markers, "marker");
+    let Some(first) = fleet.blockers.first() else {
+        return Ok(vec![("Cleanup", format!("Nobody is known to hold it up. Deleted text has left {kept} here."))]);
+    };
+    let held_up = format!("Held up by {}, since {} ({}).", list(&status.blockers), date(first.since), ago(first.since));
+    let mut lines =
+        vec![("Cleanup", held_up), ("", format!("That keeps {kept} here, about {}.", bytes(fleet.cost.bytes)))];
+    let there = fleet.blockers.iter().filter(|blocker| blocker.site == first.site);
+    let names = there.map(|blocker| blocker.name.clone()).collect();
+    let preview: Expelled = peer.post("/v1/fleet/remove", &Expel { names, preview: true, ..Expel::default() }).await?;
+    let (who, frees) = (list(&preview.names), count(preview.frees.markers, "marker"));
+    lines.push(("", format!("Removing {who} would free about {frees} ({}).", bytes(preview.frees.bytes))));
+    lines.extend(first.removal_at.map(|at| ("", format!("The fleet's policy will do that on {} or later.", date(at)))));
+    Ok(lines)
+}

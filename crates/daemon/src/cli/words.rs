@@ -1,0 +1,67 @@
+//! Numbers, times and tables for people.
+
+use crate::engine::system_wall;
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use std::time::{Duration, SystemTime};
+
+const NAMES_IN_A_LIST: usize = 6;
+
+/// "1 marker", "5,120 markers".
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    let number = number.try_into().unwrap_or(u64::MAX);
+    format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+pub fn bytes(number: u64) -> String {
+    DecimalBytes(number).to_string()
+}
+
+/// In the largest unit of which there are two.
+pub fn span(seconds: u64) -> String {
+    let units = [(86_400, "day"), (3600, "hour"), (60, "minute")];
+    let (size, unit) = units.into_iter().find(|(size, _)| seconds >= 2 * size).unwrap_or((1, "second"));
+    count(seconds / size, unit)
+}
+
+pub fn ago(unix_seconds: u64) -> String {
+    format!("{} ago", span(system_wall().unix_seconds.saturating_sub(unix_seconds)))
+}
+
+/// "2027-01-04 10:31 UTC".
+pub fn date(unix_seconds: u64) -> String {
+    let end_of_9999 = 253_402_300_799;
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(end_of_9999));
+    format!("{} UTC", &humantime::format_rfc3339_seconds(time).to_string().replace('T', " ")[..16])
+}
+
+/// "ada, bo and cy".
+pub fn list(names: &[String]) -> String {
+    match names {
+        [] => "nobody".into(),
+        [only] => only.clone(),
+        [rest @ .., last] if names.len() <= NAMES_IN_A_LIST => format!("{} and {last}", rest.join(", ")),
+        _ => format!("{} and {} others", names[..NAMES_IN_A_LIST - 1].join(", "), names.len() + 1 - NAMES_IN_A_LIST),
+    }
+}
+
+/// Other people's text, made unable to command the terminal.
+pub fn harmless(text: &str) -> String {
+    text.chars().flat_map(|c| if c.is_control() { c.escape_default().collect() } else { vec![c] }).collect()
+}
+
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| harmless(&cell)));
+    let rows: Vec<_> = [header.map(str::to_uppercase)].into_iter().chain(rows).collect();
+    let widths: [_; N] = std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+/// Drawn only on a terminal.
+pub fn progress(doing: &'static str, documents: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len} documents, {eta} left");
+    ProgressBar::new(documents as u64).with_message(doing).with_style(style.expect("the template is right"))
+}

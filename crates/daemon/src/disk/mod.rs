@@ -1,0 +1,133 @@
+//! The protocol's [`Disk`] on real files: a log, and a table of blobs, side by side in one folder.
+
+mod blobs;
+mod log;
+mod scratch;
+
+pub use scratch::ScratchDisk;
+
+use blobs::Blobs;
+use driftline_protocol::store::{Blob, Disk, DiskError};
+use log::Log;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+const LOG: &str = "log";
+const BLOBS: &str = "blobs.redb";
+const FORMAT_FILE: &str = "format";
+/// How the files are laid out. What the protocol writes in them has a version of its own.
+const FORMAT: u32 = 1;
+
+pub struct FileDisk {
+    log: Log,
+    blobs: Blobs,
+}
+
+impl FileDisk {
+    /// Opens the disk in the folder `data`, or makes an empty one if there is none.
+    pub fn open(data: &Path) -> Result<FileDisk, DiskError> {
+        if fs::read_dir(data).map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut all| all.next().is_none()) {
+            create(data)?;
+        }
+        check(data)?;
+        Ok(FileDisk { log: Log::open(&data.join(LOG))?, blobs: Blobs::open(&data.join(BLOBS))? })
+    }
+}
+
+/// The folder appears whole or not at all, so a file that is missing from it later was lost.
+fn create(data: &Path) -> Result<(), DiskError> {
+    let draft = data.with_extension("new");
+    let _ = fs::remove_dir_all(&draft);
+    fs::create_dir(&draft).map_err(failure)?;
+    Blobs::create(&draft.join(BLOBS))?;
+    let finish = || {
+        File::create(draft.join(LOG))?.sync_all()?;
+        let mut format = File::create(draft.join(FORMAT_FILE))?;
+        writeln!(format, "{FORMAT}")?;
+        format.sync_all()?;
+        File::open(&draft)?.sync_all()?;
+        rename(&draft, data)
+    };
+    finish().map_err(failure)
+}
+
+fn check(data: &Path) -> Result<(), DiskError> {
+    let damaged = |file| DiskError::Damaged(format!("the file `{file}`"));
+    let format = fs::read(data.join(FORMAT_FILE)).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => damaged(FORMAT_FILE),
+        _ => failure(error),
+    })?;
+    match String::from_utf8_lossy(&format).trim().parse() {
+        Ok(FORMAT) => {}
+        Ok(found) => return Err(DiskError::Format { found, expected: FORMAT }),
+        Err(_) => return Err(damaged(FORMAT_FILE)),
+    }
+    [LOG, BLOBS].into_iter().find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
+}
+
+/// Moves a damaged disk out of the way, and says where to. It may hold the only copy of an edit, so it is never deleted.
+pub fn set_aside(data: &Path, unix_seconds: u64) -> io::Result<PathBuf> {
+    let mut names = (unix_seconds..).map(|number| data.with_extension(format!("damaged-{number}")));
+    let aside = names.find(|name| !name.exists()).expect("there are always more numbers");
+    rename(data, &aside)?;
+    Ok(aside)
+}
+
+/// Whether there is enough space again for a peer to be worth starting.
+pub fn has_room(data: &Path) -> bool {
+    let path = data.with_extension("probe");
+    let written = File::create(&path).and_then(|mut file| file.write_all(&vec![1; 1 << 20]).and(file.sync_data()));
+    let _ = fs::remove_file(path);
+    written.is_ok()
+}
+
+/// Renames, durably.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    File::open(to.parent().unwrap_or(to))?.sync_all()
+}
+
+fn failure(error: io::Error) -> DiskError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => DiskError::Full,
+        _ => DiskError::Failed(error.to_string()),
+    }
+}
+
+impl Disk for FileDisk {
+    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
+        self.log.read()
+    }
+
+    fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.log.append(bytes)
+    }
+
+    fn sync_log(&mut self) -> Result<(), DiskError> {
+        self.log.sync()
+    }
+
+    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
+        self.log.truncate(len)
+    }
+
+    fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
+        self.blobs.read(key)
+    }
+
+    fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
+        self.blobs.keys()
+    }
+
+    fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+        self.blobs.write(&blobs)
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.log.len() + self.blobs.used_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests;

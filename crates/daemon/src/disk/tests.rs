@@ -1,0 +1,89 @@
+use super::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+
+type Model = BTreeMap<u64, Blob>;
+
+fn write_at_random(disk: &mut dyn Disk, model: &mut Model, rng: &mut SmallRng) {
+    let mut batch = BTreeMap::new();
+    for _ in 0..10 {
+        let key = rng.random_range(0..40);
+        let len = [0, 1, 4063, 4064, 4065, 8128, rng.random_range(0..30_000)][rng.random_range(0..7)];
+        let mut bytes = model.get(&key).filter(|_| rng.random()).map_or(Vec::new(), |old| old.to_vec());
+        bytes.resize_with(len, || rng.random());
+        batch.insert(key, rng.random_bool(0.8).then(|| Blob::from(bytes)));
+    }
+    model.retain(|key, _| !batch.contains_key(key));
+    model.extend(batch.iter().filter_map(|(key, blob)| Some((*key, blob.clone()?))));
+    disk.write_blobs(batch.into_iter().collect()).unwrap();
+}
+
+fn contents(disk: &mut dyn Disk) -> Result<Model, DiskError> {
+    disk.blob_keys()?.into_iter().map(|key| Ok((key, disk.read_blob(key)?.unwrap_or_default()))).collect()
+}
+
+fn filled(rng: &mut SmallRng) -> (tempfile::TempDir, PathBuf, Model) {
+    let folder = tempfile::tempdir().unwrap();
+    let (data, mut model) = (folder.path().join("data"), Model::new());
+    for _ in 0..10 {
+        let mut disk = FileDisk::open(&data).unwrap();
+        write_at_random(&mut disk, &mut model, rng);
+        assert_eq!(contents(&mut disk).unwrap(), model);
+    }
+    (folder, data, model)
+}
+
+#[test]
+fn a_scratch_disk_takes_writes_and_leaves_the_files_alone() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let (_folder, data, mut model) = filled(rng);
+    let before = fs::read(data.join(BLOBS)).unwrap();
+    let mut scratch = ScratchDisk::open(&data).unwrap();
+    for _ in 0..10 {
+        write_at_random(&mut scratch, &mut model, rng);
+        assert_eq!(contents(&mut scratch).unwrap(), model);
+    }
+    drop(scratch);
+    assert!(fs::read(data.join(BLOBS)).unwrap() == before);
+}
+
+#[test]
+fn blobs_take_little_more_than_their_size_and_give_it_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(&folder.path().join("data")).unwrap();
+    disk.write_blobs((0..500).map(|key| (key, Some(vec![7; 20_000].into()))).collect()).unwrap();
+    assert!(disk.used_bytes() < 13_000_000, "{}", disk.used_bytes());
+    disk.write_blobs((0..450).map(|key| (key, None)).collect()).unwrap();
+    assert!(disk.used_bytes() < 2_000_000, "{}", disk.used_bytes());
+}
+
+#[test]
+fn a_damaged_page_is_named_or_left_to_the_checksums() {
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let (_folder, data, _) = filled(rng);
+    let whole = fs::read(data.join(BLOBS)).unwrap();
+    let mut named = 0;
+    for page in (0..whole.len() / 4096).filter(|page| whole[page * 4096] != 0).take(100) {
+        let mut bytes = whole.clone();
+        rng.fill(&mut bytes[page * 4096..][..64]);
+        fs::write(data.join(BLOBS), bytes).unwrap();
+        match ScratchDisk::open(&data).and_then(|mut disk| contents(&mut disk)) {
+            Ok(_) => {}
+            Err(DiskError::Damaged(_)) => named += 1,
+            Err(other) => panic!("page {page}: {other}"),
+        }
+    }
+    assert!(named > 0);
+}
+
+#[test]
+fn a_missing_file_is_damage_and_not_an_empty_disk() {
+    for file in [LOG, BLOBS, FORMAT_FILE] {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        drop(FileDisk::open(&data).unwrap());
+        fs::remove_file(data.join(file)).unwrap();
+        assert!(matches!(FileDisk::open(&data), Err(DiskError::Damaged(what)) if what.contains(file)));
+    }
+}

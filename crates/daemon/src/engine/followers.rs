@@ -1,0 +1,196 @@
+//! Who follows what over a live socket. A follower gets every change of what it watches, in order, or is cut off.
+
+use super::clock::since_1970;
+use crate::live::FromPeer;
+use crate::problem::{Code, Problem};
+use axum::extract::ws::Utf8Bytes;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::{Reach, Request};
+use driftline_text::Span;
+use rustc_hash::FxHashMap;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+const MAX_LAG_BYTES: usize = 64 << 20;
+const MAX_AWAITS: usize = 100_000;
+const STATE_PERIOD: Duration = Duration::from_millis(500);
+/// Going through the awaited edits may take one part in this many of the time.
+const AWAITS_SHARE: u32 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct FollowerId(u64);
+
+/// Messages on their way to a client. Each holds its share of the allowed lag until it is dropped.
+pub struct Outbox {
+    sender: mpsc::UnboundedSender<(Utf8Bytes, OwnedSemaphorePermit)>,
+    room: Arc<Semaphore>,
+}
+
+impl Outbox {
+    pub fn new() -> (Outbox, mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Outbox { sender, room: Arc::new(Semaphore::new(MAX_LAG_BYTES)) }, receiver)
+    }
+
+    /// After one message that did not fit, none is ever taken again.
+    fn push(&self, text: Utf8Bytes) {
+        match self.room.clone().try_acquire_many_owned(text.len().min(MAX_LAG_BYTES / 2) as u32) {
+            Ok(share) => drop(self.sender.send((text, share))),
+            Err(_) => self.room.close(),
+        }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.room.is_closed() || self.sender.is_closed()
+    }
+}
+
+struct Follower {
+    outbox: Outbox,
+    watches: HashMap<Arc<str>, Watch>,
+    awaits: Vec<(Arc<str>, Span, u64)>,
+}
+
+struct Watch {
+    open: bool,
+    last_saved: Option<Span>,
+    /// What it was last told: fresh, confirmed, and the reach of `last_saved`.
+    told: Option<(bool, bool, Option<Reach>)>,
+}
+
+/// Work that is put off until it may be done again.
+#[derive(Default)]
+struct Chore {
+    wanted: bool,
+    not_before: Option<Instant>,
+}
+
+impl Chore {
+    fn deadline(&self, now: Instant) -> Option<Instant> {
+        self.wanted.then(|| self.not_before.unwrap_or(now))
+    }
+}
+
+#[derive(Default)]
+pub struct Followers {
+    all: FxHashMap<FollowerId, Follower>,
+    count: u64,
+    states: Chore,
+    awaits: Chore,
+}
+
+impl Followers {
+    pub fn add(&mut self, outbox: Outbox) -> FollowerId {
+        self.count += 1;
+        self.all.insert(FollowerId(self.count), Follower { outbox, watches: HashMap::new(), awaits: Vec::new() });
+        FollowerId(self.count)
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn contains(&self, id: FollowerId) -> bool {
+        self.all.contains_key(&id)
+    }
+
+    /// Closes every socket, because the peer that they followed is gone.
+    pub fn clear(&mut self) {
+        *self = Followers { count: self.count, ..Followers::default() };
+    }
+
+    /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
+    pub fn sweep(&mut self) -> Vec<Request> {
+        let gone = self.all.extract_if(|_, follower| follower.outbox.is_closed());
+        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| Request::Unwatch { doc, open: watch.open }).collect()
+    }
+
+    pub fn watch(&mut self, id: FollowerId, doc: Arc<str>, open: bool) -> Option<Request> {
+        let Some(follower) = self.all.get_mut(&id) else { return Some(Request::Unwatch { doc, open }) };
+        let last_saved = follower.watches.get(&doc).and_then(|watch| watch.last_saved);
+        let replaced = follower.watches.insert(doc.clone(), Watch { open, last_saved, told: None });
+        self.states.not_before = None;
+        replaced.map(|watch| Request::Unwatch { doc, open: watch.open })
+    }
+
+    pub fn unwatch(&mut self, id: FollowerId, doc: Arc<str>) -> Option<Request> {
+        let watch = self.all.get_mut(&id)?.watches.remove(&doc)?;
+        Some(Request::Unwatch { doc, open: watch.open })
+    }
+
+    pub fn await_edit(&mut self, id: FollowerId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
+        match self.all.get_mut(&id) {
+            Some(follower) if follower.awaits.len() < MAX_AWAITS && doc.len() <= 255 => {
+                follower.awaits.push((doc, ids, tag));
+                Ok(())
+            }
+            _ => Err(Code::Busy.because("this socket awaits too much already")),
+        }
+    }
+
+    /// The next `state` speaks of this edit, even if it says the same as the last did.
+    pub fn note_saved(&mut self, id: FollowerId, doc: &str, ids: Span) {
+        if let Some(watch) = self.all.get_mut(&id).and_then(|follower| follower.watches.get_mut(doc))
+            && ids.len > 0
+        {
+            (watch.last_saved, watch.told) = (Some(ids), None);
+        }
+    }
+
+    pub fn tell(&self, id: FollowerId, message: &FromPeer) {
+        if let Some(follower) = self.all.get(&id) {
+            follower.outbox.push(encode(message));
+        }
+    }
+
+    pub fn tell_watchers(&self, doc: &str, message: &FromPeer) {
+        let text = encode(message);
+        self.all.values().filter(|it| it.watches.contains_key(doc)).for_each(|it| it.outbox.push(text.clone()));
+    }
+
+    /// Tells followers what they can only be told by looking. `stirred` says that anything may have changed.
+    pub fn review(&mut self, now: Instant, peer: &Inspector, stirred: bool) {
+        self.states.wanted |= stirred && self.all.values().any(|follower| !follower.watches.is_empty());
+        self.awaits.wanted |= stirred && self.all.values().any(|follower| !follower.awaits.is_empty());
+        if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
+            self.tell_states(peer);
+            self.states = Chore { wanted: false, not_before: Some(now + STATE_PERIOD) };
+        }
+        if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
+            let started = Instant::now();
+            self.tell_shown(peer);
+            self.awaits = Chore { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        self.states.deadline(now).into_iter().chain(self.awaits.deadline(now)).min()
+    }
+
+    fn tell_states(&mut self, peer: &Inspector) {
+        let confirmed = peer.health().confirmed;
+        for Follower { outbox, watches, .. } in self.all.values_mut() {
+            for (doc, watch) in watches {
+                let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.map(|ids| peer.reach(ids)));
+                if watch.told.replace((fresh, confirmed, reach)) != watch.told {
+                    outbox.push(encode(&FromPeer::State { doc: doc.clone(), fresh, confirmed, reach }));
+                }
+            }
+        }
+    }
+
+    fn tell_shown(&mut self, peer: &Inspector) {
+        let at_micros = since_1970().as_micros() as u64;
+        for Follower { outbox, awaits, .. } in self.all.values_mut() {
+            for (.., tag) in awaits.extract_if(.., |(doc, ids, _)| peer.shows(doc, *ids)) {
+                outbox.push(encode(&FromPeer::Shown { tag, at_micros }));
+            }
+        }
+    }
+}
+
+fn encode(message: &FromPeer) -> Utf8Bytes {
+    serde_json::to_string(message).expect("our own messages always encode").into()
+}

@@ -1,0 +1,88 @@
+//! How clients' tasks reach the engine.
+
+use super::Scene;
+use super::followers::{FollowerId, Outbox};
+use crate::live::Wish;
+use crate::problem::{Code, Problem};
+use driftline_protocol::api::{Reply, Request};
+use driftline_protocol::ledger::Motion;
+use std::sync::Arc;
+use tokio::sync::{mpsc, oneshot};
+
+pub type Answer<T> = oneshot::Sender<Result<T, Problem>>;
+
+/// Looks at the peer, and returns what hands over its findings. That is called only if no read failed meanwhile.
+pub type Inspection = Box<dyn FnOnce(Result<&mut Scene, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
+
+pub enum Command {
+    Request(Request, Answer<Reply>),
+    /// Retracted once nobody waits for the answer.
+    Submit(Motion, Answer<()>),
+    Inspect(Inspection),
+    Follow(Outbox, Answer<FollowerId>),
+    /// The follower's next wish is to wait until the last field is dropped.
+    Wish(FollowerId, Arc<str>, Wish, Option<oneshot::Sender<()>>),
+    Refuse(FollowerId, Problem),
+    SetWallOffset(i64, Answer<()>),
+}
+
+/// When the engine has too much to do, callers wait.
+#[derive(Clone)]
+pub struct Handle(pub(super) mpsc::Sender<Command>);
+
+impl Handle {
+    pub async fn request(&self, request: Request) -> Result<Reply, Problem> {
+        self.ask(|answer| Command::Request(request, answer)).await
+    }
+
+    /// Returns once the council has decided.
+    pub async fn submit(&self, motion: Motion) -> Result<(), Problem> {
+        self.ask(|answer| Command::Submit(motion, answer)).await
+    }
+
+    /// The peer stands still meanwhile, so `look` must be quick.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&mut Scene) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.ask(|answer| {
+            Command::Inspect(Box::new(move |scene| {
+                let findings = scene.and_then(look);
+                Box::new(move || drop(answer.send(findings)))
+            }))
+        })
+        .await
+    }
+
+    /// The engine forgets the follower once the other end of its outbox is dropped.
+    pub async fn follow(&self, outbox: Outbox) -> Result<FollowerId, Problem> {
+        self.ask(|answer| Command::Follow(outbox, answer)).await
+    }
+
+    pub async fn wish(&self, follower: FollowerId, doc: Arc<str>, wish: Wish) {
+        // A watch counts from its reply, so an unwatch must not overtake that.
+        let (done, wait) = matches!(wish, Wish::Watch { .. }).then(oneshot::channel).unzip();
+        let _ = self.0.send(Command::Wish(follower, doc, wish, done)).await;
+        if let Some(wait) = wait {
+            let _ = wait.await;
+        }
+    }
+
+    /// Tells a follower that its message made no sense.
+    pub async fn refuse(&self, follower: FollowerId, problem: Problem) {
+        let _ = self.0.send(Command::Refuse(follower, problem)).await;
+    }
+
+    pub async fn set_wall_offset(&self, seconds: i64) -> Result<(), Problem> {
+        self.ask(|answer| Command::SetWallOffset(seconds, answer)).await
+    }
+
+    async fn ask<T>(&self, command: impl FnOnce(Answer<T>) -> Command) -> Result<T, Problem> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.0.send(command(answer)).await;
+        answered.await.unwrap_or_else(|_| match self.0.is_closed() {
+            true => Err(Code::Stopping.because("this peer is stopping")),
+            false => Err(Code::DiskFailed.because("the disk failed while this was being read; ask again")),
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! What a peer has seen of itself since its start, for plots and estimates.
+
+use super::wire::Traffic;
+use crate::heap;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::Health;
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::time::Wall;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use utoipa::ToSchema;
+
+const PERIOD: Duration = Duration::from_secs(5);
+const MAX_SAMPLES: usize = 720;
+/// The speed of a catch-up is taken over this many periods.
+const PACE_PERIODS: usize = 12;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Sample {
+    pub at: u64,
+    pub markers: u64,
+    pub heap_bytes: usize,
+    pub disk_bytes: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+pub struct History {
+    pub samples: Vec<Sample>,
+    pub last_contact: FxHashMap<PeerId, Wall>,
+    pub deadline: Instant,
+    period: Duration,
+    /// A sample is kept once in this many periods. It doubles whenever the samples are thinned.
+    stride: u64,
+    periods: u64,
+    /// How many documents were still to come.
+    behind: VecDeque<(Instant, usize)>,
+}
+
+impl History {
+    pub fn new(now: Instant, clock_scale: f64) -> History {
+        History {
+            samples: Vec::new(),
+            last_contact: FxHashMap::default(),
+            deadline: now,
+            period: PERIOD.div_f64(clock_scale).clamp(Duration::from_secs(1), PERIOD),
+            stride: 1,
+            periods: 0,
+            behind: VecDeque::new(),
+        }
+    }
+
+    pub fn record(&mut self, now: Instant, wall: Wall, peer: &Inspector, health: &Health, traffic: Traffic) {
+        self.last_contact.extend(peer.network().contact().iter().map(|member| (member, wall)));
+        if health.behind > 0 {
+            tracing::info!(
+                documents_left = health.behind,
+                seconds_left = self.seconds_left(health.behind),
+                "catching up"
+            );
+        }
+        self.behind.push_back((now, health.behind));
+        while self.behind.len() > PACE_PERIODS || self.behind.front().is_some_and(|(_, then)| *then < health.behind) {
+            self.behind.pop_front();
+        }
+        if self.periods.is_multiple_of(self.stride) {
+            if self.samples.len() == MAX_SAMPLES {
+                self.samples = self.samples.iter().step_by(2).copied().collect();
+                self.stride *= 2;
+            }
+            self.samples.push(Sample {
+                at: wall.unix_seconds,
+                markers: health.markers,
+                heap_bytes: heap::bytes(),
+                disk_bytes: health.disk_bytes,
+                sent_bytes: traffic.sent_bytes,
+                received_bytes: traffic.received_bytes,
+            });
+        }
+        self.periods += 1;
+    }
+
+    /// Whether a period has ended.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.deadline;
+        if is_due {
+            self.deadline = now + self.period;
+        }
+        is_due
+    }
+
+    /// How long the documents that are `left` will take, at the recent pace.
+    pub fn seconds_left(&self, left: usize) -> Option<u64> {
+        let (since, then) = self.behind.front()?;
+        let done = then.checked_sub(left).filter(|done| *done > 0)?;
+        Some((since.elapsed().as_secs_f64() * left as f64 / done as f64).ceil() as u64)
+    }
+}

@@ -1,0 +1,184 @@
+//! Keeps a peer running on a disk that may fail.
+//!
+//! After any disk error the peer is dropped, and opened again from what the disk really holds. Until that works, a
+//! stand-in on a scratch disk serves reads. It is given no edits, packets or time, so nothing that it does is ever seen.
+
+use super::clock::Clock;
+use crate::disk::{self, FileDisk, ScratchDisk};
+use crate::folder::Folder;
+use crate::problem::Problem;
+use crate::random;
+use anyhow::{Context, Result, bail};
+use driftline_protocol::api::{Output, Request, RequestId};
+use driftline_protocol::config::Config;
+use driftline_protocol::store::{Disk, DiskError};
+use driftline_protocol::time::Time;
+use driftline_protocol::{Inspector, Peer};
+use std::time::{Duration, Instant};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const LAST_BACKOFF: Duration = Duration::from_secs(30);
+
+pub struct Host {
+    folder: Folder,
+    pub config: Config,
+    mode: Mode,
+    backoff: Duration,
+    opened: Instant,
+    pub failures: u64,
+    /// Why the data was set aside, if it was.
+    notice: Option<String>,
+}
+
+enum Mode {
+    Working(Peer),
+    Troubled {
+        error: DiskError,
+        retry: Instant,
+        /// With the time at which it stands still.
+        stand_in: Option<(Peer, Time)>,
+    },
+}
+
+impl Host {
+    pub fn open(folder: Folder, config: Config, clock: &Clock) -> Result<Host> {
+        let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
+        let mode =
+            Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
+        let mut host = Host { folder, config, mode, backoff, opened, failures: 0, notice: None };
+        match host.open_for_real(clock) {
+            Ok(peer) => host.mode = Mode::Working(peer),
+            Err(error) => host.fail(error, clock)?,
+        }
+        Ok(host)
+    }
+
+    pub fn working(&mut self) -> Result<&mut Peer, Problem> {
+        match &mut self.mode {
+            Mode::Working(peer) => Ok(peer),
+            Mode::Troubled { error, .. } => Err((&*error).into()),
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
+        let only_reads = matches!(request, Request::Read { .. } | Request::Watch { .. } | Request::Unwatch { .. });
+        match &mut self.mode {
+            Mode::Troubled { stand_in: Some((peer, then)), .. } if only_reads => {
+                peer.handle_request(*then, id, request)
+            }
+            _ => self.working()?.handle_request(now, id, request),
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        match &mut self.mode {
+            Mode::Working(peer) => peer.poll(clock.now(), clock.wall(), out),
+            Mode::Troubled { stand_in: Some((peer, then)), .. } => {
+                let polled = peer.poll(*then, clock.wall(), out);
+                out.retain(|output| matches!(output, Output::Reply { .. }));
+                polled
+            }
+            Mode::Troubled { .. } => Ok(()),
+        }
+    }
+
+    /// None if there is not even a stand-in.
+    pub fn inspect(&mut self) -> Result<Option<Inspector<'_>>, DiskError> {
+        match &mut self.mode {
+            Mode::Working(peer) | Mode::Troubled { stand_in: Some((peer, _)), .. } => peer.inspect().map(Some),
+            Mode::Troubled { .. } => Ok(None),
+        }
+    }
+
+    pub fn deadline(&self, clock: &Clock) -> Instant {
+        match &self.mode {
+            Mode::Working(peer) => clock.instant(peer.deadline()),
+            Mode::Troubled { retry, .. } => *retry,
+        }
+    }
+
+    /// What its user should know, in a sentence.
+    pub fn trouble(&mut self) -> Option<String> {
+        self.working().err().map(|problem| problem.detail).or_else(|| self.notice.clone())
+    }
+
+    /// Drops the peer. An error from here is one that no retry will cure.
+    pub fn fail(&mut self, error: DiskError, clock: &Clock) -> Result<()> {
+        self.failures += 1;
+        if self.working().is_ok() && self.opened.elapsed() > LAST_BACKOFF {
+            self.backoff = FIRST_BACKOFF;
+        }
+        let retry = self.next_retry();
+        self.mode = Mode::Troubled { error: error.clone(), retry, stand_in: None };
+        let data = self.folder.data();
+        match &error {
+            DiskError::Format { .. } => {
+                bail!("{error}; nothing was changed, so run the version of Driftline that wrote {}", data.display())
+            }
+            DiskError::Damaged(_) if self.config.contacts.is_empty() => {
+                bail!("{error}, and no other peer has a copy; restore {} from a backup", data.display())
+            }
+            DiskError::Damaged(_) => {
+                let aside = disk::set_aside(&data, clock.wall().unix_seconds);
+                let aside = aside.with_context(|| format!("{error}, and {} cannot be set aside", data.display()))?;
+                tracing::error!(%error, kept = %aside.display(), "set the data aside, to fetch it again from other peers");
+                self.notice = Some(format!(
+                    "{error}, so the data was moved to {} and is fetched again; an edit that had not left is only there",
+                    aside.display()
+                ));
+            }
+            DiskError::Full | DiskError::Failed(_) => {
+                tracing::error!(%error, "cannot save anything for now");
+                let stand_in = ScratchDisk::open(&data).and_then(|disk| self.open_on(disk, clock));
+                let stand_in = stand_in.inspect_err(|error| tracing::error!(%error, "cannot serve reads either")).ok();
+                self.mode = Mode::Troubled { error, retry, stand_in: stand_in.map(|peer| (peer, clock.now())) };
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries the disk again if that is due, and says whether the peer was replaced.
+    pub fn retry(&mut self, now: Instant, clock: &Clock) -> Result<bool> {
+        let Mode::Troubled { error, retry, stand_in } = &mut self.mode else { return Ok(false) };
+        if now < *retry {
+            return Ok(false);
+        }
+        if *error == DiskError::Full && !disk::has_room(&self.folder.data()) {
+            *retry = now + Duration::from_secs(2);
+            return Ok(false);
+        }
+        *stand_in = None;
+        match self.open_for_real(clock) {
+            Ok(peer) => {
+                tracing::info!("the disk is open again");
+                (self.mode, self.opened) = (Mode::Working(peer), now);
+            }
+            Err(error) => self.fail(error, clock)?,
+        }
+        Ok(true)
+    }
+
+    /// Stops cleanly, and returns the peer's last outputs.
+    pub fn close(&mut self) -> Result<Vec<Output>, DiskError> {
+        let error = DiskError::Failed("it is closed".into());
+        match std::mem::replace(&mut self.mode, Mode::Troubled { error, retry: self.opened, stand_in: None }) {
+            Mode::Working(peer) => peer.close(),
+            Mode::Troubled { .. } => Ok(Vec::new()),
+        }
+    }
+
+    fn next_retry(&mut self) -> Instant {
+        let retry = Instant::now() + self.backoff;
+        self.backoff = (self.backoff * 2).min(LAST_BACKOFF);
+        retry
+    }
+
+    fn open_for_real(&self, clock: &Clock) -> Result<Peer, DiskError> {
+        self.open_on(FileDisk::open(&self.folder.data())?, clock)
+    }
+
+    fn open_on(&self, disk: impl Disk + 'static, clock: &Clock) -> Result<Peer, DiskError> {
+        Peer::open(self.config.clone(), Box::new(disk), u64::from_le_bytes(random()), clock.now(), clock.wall())
+    }
+}

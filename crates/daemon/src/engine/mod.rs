@@ -1,0 +1,310 @@
+//! Drives one peer. Each turn feeds it all the inputs that wait, polls it once, which is the group commit, and hands out
+//! what comes back.
+//!
+//! The engine shares one thread with the HTTP server, and blocks it while the disk syncs. Every request needs the peer
+//! anyway; what arrives meanwhile waits in the kernel, and makes the next group.
+
+mod clients;
+mod clock;
+mod directory;
+mod followers;
+mod handle;
+mod history;
+mod host;
+mod wire;
+
+pub use clock::system_wall;
+pub use followers::{FollowerId, Outbox};
+pub use handle::Handle;
+pub use history::Sample;
+
+use crate::folder::{Contacts, Folder, Settings};
+use crate::heap;
+use crate::ids::{Ids, Version};
+use crate::live::FromPeer;
+use crate::problem::{Code, Problem};
+use crate::transport::{Event, Transport, WIRE_FORMAT};
+use anyhow::{Context, Result};
+use clients::{Clients, Waiter};
+use clock::Clock;
+use directory::Directory;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::{Output, State};
+use driftline_protocol::config::Config;
+use driftline_protocol::identity::{PeerId, Profile};
+use driftline_protocol::store::DiskError;
+use handle::{Command, Inspection};
+use history::History;
+use host::Host;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
+use wire::{Traffic, Wire};
+
+/// Also the most that one turn takes.
+const MAX_WAITING_COMMANDS: usize = 1024;
+const MISMATCH_MEMORY: Duration = Duration::from_secs(120);
+
+pub struct Engine {
+    folder: Folder,
+    profile: Profile,
+    host: Host,
+    wire: Wire,
+    clock: Clock,
+    clients: Clients,
+    directory: Directory,
+    history: History,
+    commands: mpsc::Receiver<Command>,
+    inspections: Vec<Inspection>,
+    /// The state and epoch that were last logged.
+    logged: Option<(State, u64)>,
+    /// Who was last found to have another wire format, and when.
+    mismatch: Option<(SocketAddr, Instant)>,
+}
+
+/// All that an inspection can see.
+pub struct Scene<'a> {
+    pub peer: Inspector<'a>,
+    pub profile: &'a Profile,
+    pub clock: &'a Clock,
+    pub history: &'a History,
+    pub contacts: &'a Contacts,
+    pub traffic: Traffic,
+    pub trouble: Option<String>,
+    pub connections: usize,
+    pub followers: usize,
+    pub saved_edits: u64,
+    pub disk_failures: u64,
+}
+
+impl Scene<'_> {
+    pub fn name_of(&self, id: PeerId) -> String {
+        let member = self.peer.ledger().and_then(|ledger| ledger.roster().get(id));
+        member.map(|member| member.profile.name.clone()).unwrap_or_default()
+    }
+}
+
+impl Engine {
+    pub fn open(folder: &Folder, settings: &Settings, clock_scale: f64) -> Result<(Engine, Handle)> {
+        let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
+        let socket = wire::bind(settings.listen)?;
+        let mut transport = Transport::new(&secret, WIRE_FORMAT, settings.listen.is_ipv6(), clock_scale)?;
+        // The roster will say it all again.
+        let contacts = folder.contacts().inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
+        let directory = Directory::new(contacts, settings.addresses.clone());
+        transport.set_book(directory.book());
+        let config = Config {
+            contacts: directory.keys(),
+            invitation: directory.contacts.invitation,
+            memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
+            ..Config::new(settings.profile(secret.key(), socket.local_addr()?))
+        };
+        let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
+        let engine = Engine {
+            folder: folder.clone(),
+            profile: config.profile.clone(),
+            host: Host::open(folder.clone(), config, &clock)?,
+            wire: Wire { socket, transport, traffic: Traffic::default() },
+            history: History::new(clock.started, clock_scale),
+            clock,
+            clients: Clients::default(),
+            directory,
+            commands,
+            inspections: Vec::new(),
+            logged: None,
+            mismatch: None,
+        };
+        Ok((engine, Handle(sender)))
+    }
+
+    pub fn address(&self) -> Result<SocketAddr> {
+        Ok(self.wire.socket.local_addr()?)
+    }
+
+    /// Runs until `stop`, or until the disk is beyond hope.
+    pub async fn run(mut self, stop: impl Future<Output = ()>) -> Result<()> {
+        let mut stop = std::pin::pin!(stop);
+        let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut commands = Vec::new();
+        loop {
+            self.turn(&mut commands)?;
+            // Lets answers go out, and new requests in, however busy the peer is.
+            tokio::task::yield_now().await;
+            alarm.as_mut().reset(self.deadline().into());
+            tokio::select! {
+                biased;
+                () = &mut stop => return self.close(),
+                1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
+                _ = self.wire.socket.readable() => {}
+                () = &mut alarm => {}
+            }
+        }
+    }
+
+    fn deadline(&self) -> Instant {
+        let now = Instant::now();
+        let others =
+            [self.wire.transport.deadline(), self.clients.followers.deadline(now), Some(self.history.deadline)];
+        let deadline = others.into_iter().flatten().fold(self.host.deadline(&self.clock), Instant::min);
+        if self.clients.have_asked { now } else { deadline }
+    }
+
+    fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
+        let now = Instant::now();
+        if self.host.retry(now, &self.clock)? {
+            self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
+        }
+        let stirred = self.take_packets(now) || !commands.is_empty() || self.host.deadline(&self.clock) <= now;
+        commands.drain(..).for_each(|command| self.take_command(command));
+        self.clients.sweep(&mut self.host, self.clock.now());
+        if let Err(error) = self.commit().and_then(|()| self.look(stirred)) {
+            self.host.fail(error.clone(), &self.clock)?;
+            self.abandon(&Problem::from(&error));
+        }
+        self.wire.flush();
+        Ok(())
+    }
+
+    /// Says whether there were any.
+    fn take_packets(&mut self, now: Instant) -> bool {
+        self.wire.receive(now);
+        let (time, mut any) = (self.clock.now(), false);
+        while let Some(event) = self.wire.transport.next_event() {
+            any = true;
+            match (event, self.host.working()) {
+                (Event::Packet { from, bytes }, Ok(peer)) => peer.handle_packet(time, from, &bytes),
+                (Event::Reset { from }, Ok(peer)) => peer.handle_reset(time, from),
+                (Event::Mismatch { address }, _) => {
+                    if self.mismatch.is_none_or(|(_, at)| now - at > MISMATCH_MEMORY / 2) {
+                        tracing::warn!(%address, ours = WIRE_FORMAT, "a peer runs another version of Driftline");
+                        self.mismatch = Some((address, now));
+                    }
+                }
+                (_, Err(_)) => {}
+            }
+        }
+        any
+    }
+
+    fn take_command(&mut self, command: Command) {
+        let (host, now) = (&mut self.host, self.clock.now());
+        match command {
+            Command::Request(request, answer) => self.clients.request(host, now, request, Waiter::Caller(answer)),
+            Command::Submit(motion, answer) => self.clients.submit(host, now, motion, answer),
+            Command::Inspect(inspection) => self.inspections.push(inspection),
+            Command::Follow(outbox, answer) => drop(answer.send(Ok(self.clients.followers.add(outbox)))),
+            Command::Wish(follower, doc, wish, done) => self.clients.wish(host, now, follower, (doc, wish), done),
+            Command::Refuse(follower, why) => self.clients.followers.tell(follower, &FromPeer::error(None, None, why)),
+            Command::SetWallOffset(seconds, answer) => {
+                self.clock.wall_offset_seconds = seconds;
+                let _ = answer.send(Ok(()));
+            }
+        }
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        let mut outputs = Vec::new();
+        self.clients.have_asked = false;
+        self.host.poll(&self.clock, &mut outputs)?;
+        // First, because the outputs may name a member that has only just joined.
+        self.read_roster()?;
+        self.hand_out(outputs);
+        Ok(())
+    }
+
+    fn read_roster(&mut self) -> Result<(), DiskError> {
+        let Some(peer) = self.host.inspect()? else { return Ok(()) };
+        let seen = (peer.state(), peer.ledger().map_or(0, |ledger| ledger.epoch()));
+        if self.logged.replace(seen) != self.logged {
+            tracing::info!(state = ?seen.0, epoch = seen.1, "this peer's standing");
+        }
+        if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
+            self.wire.transport.set_book(self.directory.book());
+            self.host.config.contacts = self.directory.keys();
+        }
+        Ok(())
+    }
+
+    fn hand_out(&mut self, outputs: Vec<Output>) {
+        let (now, time) = (Instant::now(), self.clock.now());
+        for output in outputs {
+            match output {
+                Output::Packet { to, bytes } => self.wire.transport.send(now, to, bytes),
+                Output::Reply { id, result } => {
+                    self.clients.reply(&mut self.host, time, id, result.map_err(Into::into))
+                }
+                Output::Decided { id, result } => self.clients.decided(id, result),
+                Output::Changed { doc, revision, splices, ids, edit_id } => {
+                    let change = FromPeer::Change {
+                        doc: doc.clone(),
+                        version: Version(revision),
+                        patches: splices.into_iter().map(Into::into).collect(),
+                        ids: ids.map(Ids),
+                        id: edit_id,
+                        author: ids.and_then(|ids| self.directory.name(PeerId::author_of(ids.start.stream))),
+                    };
+                    self.clients.followers.tell_watchers(&doc, &change);
+                }
+                Output::Witness(_) => {}
+            }
+        }
+        self.wire.flush();
+    }
+
+    /// Serves everyone who only looks at the peer.
+    fn look(&mut self, stirred: bool) -> Result<(), DiskError> {
+        let now = Instant::now();
+        let period_ended = self.history.tick(now);
+        let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };
+        let disk_failures = self.host.failures;
+        let Some(peer) = self.host.inspect()? else {
+            let problem = self.host.working().err().expect("a working peer can be inspected");
+            self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
+            return Ok(());
+        };
+        self.clients.followers.review(now, &peer, stirred);
+        if period_ended {
+            self.history.record(now, self.clock.wall(), &peer, &peer.health(), self.wire.traffic);
+            heap::trim();
+        }
+        let mut scene = Scene {
+            peer,
+            profile: &self.profile,
+            clock: &self.clock,
+            history: &self.history,
+            contacts: &self.directory.contacts,
+            traffic: self.wire.traffic,
+            trouble,
+            connections: self.wire.transport.connection_count(),
+            followers: self.clients.followers.len(),
+            saved_edits: self.clients.saved_edits,
+            disk_failures,
+        };
+        let findings: Vec<_> = self.inspections.drain(..).map(|inspection| inspection(Ok(&mut scene))).collect();
+        // A read that failed shows only now, and what was made of it must not be seen.
+        self.host.inspect()?;
+        findings.into_iter().for_each(|hand_over| hand_over());
+        Ok(())
+    }
+
+    fn trouble(&mut self, now: Instant) -> Option<String> {
+        self.host.trouble().or_else(|| {
+            let (address, _) = self.mismatch.filter(|(_, at)| now - *at < MISMATCH_MEMORY)?;
+            Some(format!("the peer at {address} runs another version of Driftline, so the two cannot talk"))
+        })
+    }
+
+    fn abandon(&mut self, problem: &Problem) {
+        self.clients.abandon(&mut self.host, self.clock.now(), problem);
+        self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
+    }
+
+    fn close(mut self) -> Result<()> {
+        self.commands.close();
+        let outputs = self.host.close().context("could not stop cleanly, though all that was saved is safe")?;
+        self.hand_out(outputs);
+        self.wire.transport.close(Instant::now());
+        self.wire.flush();
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! Whom a peer asks, and believes, while it has no ledger. They come from its ticket, and later from the roster.
+
+use driftline_protocol::identity::{Invitation, Key, Profile};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contacts {
+    /// Kept until this peer is a member.
+    pub invitation: Option<Invitation>,
+    /// Where in the ledger the roster said this. A restored disk has an older one, which must not replace it.
+    pub as_of: u64,
+    /// The best to ask first.
+    pub peers: Vec<Contact>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    #[serde(with = "key_in_hex")]
+    pub key: Key,
+    pub name: String,
+    pub address: Option<String>,
+}
+
+impl From<&Profile> for Contact {
+    fn from(profile: &Profile) -> Contact {
+        Contact { key: profile.key, name: profile.name.clone(), address: profile.address.clone() }
+    }
+}
+
+impl Contacts {
+    /// Everyone else: those at the same site first, as they cost no satellite time, then those with the fastest links.
+    pub fn among<'a>(me: &Profile, members: impl Iterator<Item = &'a Profile>) -> Contacts {
+        let mut others: Vec<_> = members.filter(|other| other.key != me.key).collect();
+        others.sort_by_key(|other| (other.address.is_none(), other.site != me.site, Reverse(other.up_kbit)));
+        Contacts { peers: others.into_iter().map(Contact::from).collect(), ..Contacts::default() }
+    }
+}
+
+mod key_in_hex {
+    use super::Key;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(key: &Key, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { crate::hex(&key.0).serialize(to) } else { key.serialize(to) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Key, D::Error> {
+        if !from.is_human_readable() {
+            return Key::deserialize(from);
+        }
+        let bytes = data_encoding::HEXLOWER.decode(String::deserialize(from)?.as_bytes()).unwrap_or_default();
+        bytes.try_into().map(Key).map_err(|_| D::Error::custom("a key has 64 hex digits"))
+    }
+}

@@ -1,0 +1,42 @@
+//! Founding a fleet.
+
+use super::{Contacts, Folder, Settings};
+use crate::disk::FileDisk;
+use crate::engine::system_wall;
+use crate::random;
+use anyhow::{Context, Result};
+use driftline_protocol::ledger::Policy;
+use driftline_protocol::{Founding, found};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+/// Makes a founding member in each folder, an operator if its flag says so. All of them hold `documents`.
+pub fn found_fleet(
+    peers: &[(PathBuf, Settings, bool)],
+    documents: Vec<(String, String)>,
+    policy: Policy,
+) -> Result<()> {
+    let folders: Vec<_> = peers.iter().map(|(path, ..)| Folder::new(path)).collect();
+    let mut members = Vec::new();
+    for (folder, (_, settings, operator)) in folders.iter().zip(peers) {
+        members.push((settings.profile(folder.create(settings)?.key(), settings.listen), *operator));
+    }
+    for (folder, (me, _)) in folders.iter().zip(&members) {
+        folder.save_contacts(&Contacts::among(me, members.iter().map(|(profile, _)| profile)))?;
+    }
+    let (first, others) = folders.split_first().context("a fleet needs a member")?;
+    let fleet = u64::from_le_bytes(random());
+    let founding = Founding { fleet, members, policy, documents, wall: system_wall() };
+    found(Box::new(FileDisk::open(&first.data())?), founding)?;
+    others.iter().try_for_each(|other| copy(&first.data(), &other.data()))
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for file in fs::read_dir(from)? {
+        let name = file?.file_name();
+        fs::copy(from.join(&name), to.join(&name)).with_context(|| format!("cannot write in {}", to.display()))?;
+        File::open(to.join(name))?.sync_all()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! A peer's folder. Its key, settings and contacts lie apart from its `data`, so that a peer that has lost its data is
+//! still itself, and knows whom to ask.
+
+mod contacts;
+mod founding;
+mod settings;
+
+pub use contacts::{Contact, Contacts};
+pub use founding::found_fleet;
+pub use settings::Settings;
+
+use crate::transport::Secret;
+use crate::{disk, hex, random};
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+const SETTINGS: &str = "config.toml";
+const KEY: &str = "key";
+const TOKEN: &str = "api-token";
+const CONTACTS: &str = "contacts.json";
+const RUNNING: &str = "running.json";
+const PRIVATE: u32 = 0o600;
+
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+}
+
+/// Where the running peer can be found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Running {
+    pub pid: u32,
+    pub http: SocketAddr,
+    pub listen: SocketAddr,
+}
+
+/// Keeps other processes out of a folder until it is dropped, or its process dies.
+pub struct Lock {
+    _file: File,
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> Folder {
+        Folder { path: std::path::absolute(path).unwrap_or_else(|_| path.into()) }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    pub fn holds_a_peer(&self) -> bool {
+        [SETTINGS, KEY].iter().any(|file| self.path.join(file).exists())
+    }
+
+    /// Makes a new peer here, with a key and a token of its own, and no data yet.
+    pub fn create(&self, settings: &Settings) -> Result<Secret> {
+        settings.check()?;
+        let shown = self.path.display();
+        let has_data = fs::read_dir(self.data()).is_ok_and(|mut files| files.next().is_some());
+        ensure!(!self.holds_a_peer() && !has_data, "{shown} already holds a peer; run it, or choose another --dir");
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
+        made.with_context(|| format!("cannot create {shown}"))?;
+        let secret = Secret(random());
+        self.write(KEY, &format!("{}\n", hex(&secret.0)))?;
+        self.ensure_token()?;
+        self.save_settings(settings)?;
+        Ok(secret)
+    }
+
+    pub fn lock(&self) -> Result<Lock> {
+        self.require_peer()?;
+        let file = File::create(self.path.join("lock"));
+        let file = file.with_context(|| format!("cannot write in {}", self.path.display()))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Lock { _file: file }),
+            Err(TryLockError::WouldBlock) => {
+                let process = self.running().map(|running| format!(" (process {})", running.pid)).unwrap_or_default();
+                bail!("a peer is already running in {}{process}; stop it first", self.path.display())
+            }
+            Err(TryLockError::Error(error)) => Err(error).context("cannot lock the folder"),
+        }
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        let text = self.read(SETTINGS)?;
+        Settings::parse(&text).with_context(|| format!("there is a mistake in {}", self.path.join(SETTINGS).display()))
+    }
+
+    pub fn save_settings(&self, settings: &Settings) -> Result<()> {
+        settings.check()?;
+        self.write(SETTINGS, &settings.commented())
+    }
+
+    pub fn secret(&self) -> Result<Secret> {
+        let bytes = data_encoding::HEXLOWER.decode(self.read(KEY)?.trim().as_bytes()).unwrap_or_default();
+        let damaged =
+            || format!("{} is damaged; restore it from a backup, or join anew", self.path.join(KEY).display());
+        Ok(Secret(bytes.try_into().ok().with_context(damaged)?))
+    }
+
+    pub fn token(&self) -> Result<String> {
+        let token = self.read(TOKEN)?.trim().to_owned();
+        ensure!(token.len() >= 16, "{} is too short; delete it, and restart the peer", self.path.join(TOKEN).display());
+        Ok(token)
+    }
+
+    /// Deleting the token is the way to get a new one.
+    pub fn ensure_token(&self) -> Result<()> {
+        if self.path.join(TOKEN).exists() { Ok(()) } else { self.write(TOKEN, &hex(&random::<24>())) }
+    }
+
+    /// Copying a folder tends to open its secrets to other users.
+    pub fn keep_secrets_private(&self) -> Result<()> {
+        for path in [KEY, TOKEN, CONTACTS].map(|file| self.path.join(file)) {
+            if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
+                tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
+                let private = fs::Permissions::from_mode(PRIVATE);
+                fs::set_permissions(&path, private).with_context(|| format!("make {} private", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn contacts(&self) -> Result<Contacts> {
+        serde_json::from_str(&self.read(CONTACTS)?).with_context(|| format!("{CONTACTS} is damaged"))
+    }
+
+    pub fn save_contacts(&self, contacts: &Contacts) -> Result<()> {
+        self.write(CONTACTS, &serde_json::to_string_pretty(contacts)?)
+    }
+
+    /// A peer that was killed leaves this behind.
+    pub fn running(&self) -> Option<Running> {
+        serde_json::from_str(&self.read(RUNNING).ok()?).ok()
+    }
+
+    pub fn announce(&self, running: &Running) -> Result<()> {
+        self.write(RUNNING, &serde_json::to_string(running)?)
+    }
+
+    pub fn withdraw_announcement(&self) {
+        let _ = fs::remove_file(self.path.join(RUNNING));
+    }
+
+    fn require_peer(&self) -> Result<()> {
+        let shown = self.path.display();
+        ensure!(self.holds_a_peer(), "there is no peer in {shown}; use `driftline init` or `driftline join`, or --dir");
+        Ok(())
+    }
+
+    fn read(&self, file: &str) -> Result<String> {
+        self.require_peer()?;
+        let path = self.path.join(file);
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Private, durable, and all or nothing.
+    fn write(&self, file: &str, text: &str) -> Result<()> {
+        let (path, draft) = (self.path.join(file), self.path.join(format!("{file}.new")));
+        let write = || {
+            let mut file = File::options().write(true).create(true).truncate(true).mode(PRIVATE).open(&draft)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
+            disk::rename(&draft, &path)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,128 @@
+//! `config.toml`.
+
+use anyhow::{Result, ensure};
+use driftline_protocol::config::Config;
+use driftline_protocol::identity::{Key, Profile};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use toml::Value;
+
+/// The `advertise` of a peer that only dials out.
+const NOWHERE: &str = "none";
+const MAX_NAME_BYTES: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub name: String,
+    pub site: String,
+    pub listen: SocketAddr,
+    pub advertise: Option<String>,
+    pub http: SocketAddr,
+    pub up_kbit: u32,
+    pub down_kbit: u32,
+    pub memory_budget_mib: u32,
+    pub allowed_hosts: Vec<String>,
+    pub allowed_origins: Vec<String>,
+    pub addresses: BTreeMap<String, String>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            name: String::new(),
+            site: String::new(),
+            listen: (Ipv4Addr::UNSPECIFIED, 7701).into(),
+            advertise: None,
+            http: (Ipv4Addr::LOCALHOST, 7700).into(),
+            up_kbit: 352,
+            down_kbit: 352,
+            memory_budget_mib: (Config::DEFAULT_MEMORY_BUDGET_BYTES >> 20) as u32,
+            allowed_hosts: Vec::new(),
+            allowed_origins: Vec::new(),
+            addresses: BTreeMap::new(),
+        }
+    }
+}
+
+impl Settings {
+    pub fn new(name: impl Into<String>, site: impl Into<String>) -> Settings {
+        Settings { name: name.into(), site: site.into(), ..Settings::default() }
+    }
+
+    pub fn parse(text: &str) -> Result<Settings> {
+        let settings: Settings = toml::from_str(text)?;
+        settings.check().map(|()| settings)
+    }
+
+    pub fn check(&self) -> Result<()> {
+        for (what, name) in [("name", &self.name), ("site", &self.site)] {
+            let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+            ensure!(fits, "a {what} has 1 to {MAX_NAME_BYTES} bytes and no control characters");
+        }
+        ensure!(self.up_kbit > 0 && self.down_kbit > 0, "a link's rate is at least 1 kbit/s");
+        for address in self.advertise.iter().filter(|address| *address != NOWHERE).chain(self.addresses.values()) {
+            let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();
+            ensure!(address.rsplit_once(':').is_some_and(fits), "{address:?} is not an address; write HOST:PORT");
+        }
+        Ok(())
+    }
+
+    /// What this peer tells the fleet about itself, when its socket is `bound` there.
+    pub fn profile(&self, key: Key, bound: SocketAddr) -> Profile {
+        let address = match &self.advertise {
+            Some(address) => Some(address.clone()).filter(|address| address != NOWHERE),
+            None if bound.ip().is_unspecified() => Some(SocketAddr::new(own_ip(), bound.port()).to_string()),
+            None => Some(bound.to_string()),
+        };
+        let (name, site) = (self.name.clone(), self.site.clone());
+        Profile { key, name, site, address, up_kbit: self.up_kbit, down_kbit: self.down_kbit }
+    }
+
+    pub fn commented(&self) -> String {
+        let quoted = |text: &dyn ToString| Value::from(text.to_string());
+        let advertise = match &self.advertise {
+            Some(address) => format!("advertise = {}", quoted(address)),
+            None => "# advertise = \"station.example:7701\"".into(),
+        };
+        format!(
+            include_str!("settings.toml"),
+            name = quoted(&self.name),
+            site = quoted(&self.site),
+            listen = quoted(&self.listen),
+            advertise = advertise,
+            http = quoted(&self.http),
+            up_kbit = self.up_kbit,
+            down_kbit = self.down_kbit,
+            memory_budget_mib = self.memory_budget_mib,
+            allowed_hosts = Value::from(self.allowed_hosts.clone()),
+            allowed_origins = Value::from(self.allowed_origins.clone()),
+            addresses = toml::to_string(&self.addresses).expect("strings are TOML"),
+        )
+    }
+}
+
+/// A guess at the address by which this machine's neighbours know it.
+fn own_ip() -> IpAddr {
+    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    interfaces.retain(|interface| interface.ip().is_ipv4() && !interface.is_loopback());
+    let is_bridge = |name: &str| ["docker", "br-", "virbr", "bridge"].iter().any(|prefix| name.starts_with(prefix));
+    let best = interfaces.iter().min_by_key(|it| (is_bridge(&it.name), !it.is_oper_up(), it.is_link_local()));
+    best.map_or(Ipv4Addr::LOCALHOST.into(), |interface| interface.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_commented_file_says_what_it_was_made_from() {
+        let mut settings = Settings::new("Åsa \"the\" O'Neill", "ny-ålesund");
+        assert_eq!(Settings::parse(&settings.commented()).unwrap(), settings);
+        settings.advertise = Some("[::1]:9".into());
+        settings.allowed_origins.push("http://localhost:5173".into());
+        settings.addresses.insert("ship.3.0".into(), "ship.example:7701".into());
+        assert_eq!(Settings::parse(&settings.commented()).unwrap(), settings);
+    }
+}

@@ -1,0 +1,64 @@
+//! Counts the heap, and gives what is free back to the system.
+
+#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+static BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_SINCE_TRIM_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+const WORTH_TRIMMING_BYTES: usize = 2 << 20;
+
+/// The system's allocator, counted.
+pub struct Counting;
+
+pub fn bytes() -> usize {
+    BYTES.load(Relaxed)
+}
+
+pub fn peak_bytes() -> usize {
+    PEAK_BYTES.load(Relaxed).max(PEAK_SINCE_TRIM_BYTES.load(Relaxed))
+}
+
+/// glibc keeps freed pages for itself unless asked, so without this one catch-up would set the resident size for good.
+pub fn trim() {
+    if PEAK_SINCE_TRIM_BYTES.load(Relaxed) > bytes() + WORTH_TRIMMING_BYTES {
+        PEAK_BYTES.fetch_max(PEAK_SINCE_TRIM_BYTES.swap(0, Relaxed), Relaxed);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        // SAFETY: it has no preconditions.
+        let _ = unsafe { libc::malloc_trim(0) };
+    }
+}
+
+fn count(block: *mut u8, old_size: usize, new_size: usize) -> *mut u8 {
+    if !block.is_null() {
+        let growth = new_size.wrapping_sub(old_size);
+        let bytes = BYTES.fetch_add(growth, Relaxed).wrapping_add(growth);
+        if bytes > PEAK_SINCE_TRIM_BYTES.load(Relaxed) {
+            PEAK_SINCE_TRIM_BYTES.fetch_max(bytes, Relaxed);
+        }
+    }
+    block
+}
+
+// SAFETY: every call goes to the system's allocator unchanged, and so does its result.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(unsafe { System.alloc(layout) }, 0, layout.size())
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count(unsafe { System.alloc_zeroed(layout) }, 0, layout.size())
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count(unsafe { System.realloc(block, layout, new_size) }, layout.size(), new_size)
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        BYTES.fetch_sub(layout.size(), Relaxed);
+        unsafe { System.dealloc(block, layout) }
+    }
+}

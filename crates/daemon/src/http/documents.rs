@@ -1,0 +1,199 @@
+//! Reading and editing documents.
+
+use super::{Answer, App, Body};
+use crate::ids::{Ids, Patch, Version};
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use driftline_protocol::api::{Outcome, Reach, Reply, Request};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct Named {
+    /// The document's name, percent-encoded.
+    #[param(value_type = String)]
+    pub name: Arc<str>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Listed {
+    pub name: String,
+    pub live_bytes: u64,
+    pub markers: u64,
+    /// When it last changed on this peer.
+    pub changed: u64,
+}
+
+/// List the documents
+#[utoipa::path(get, path = "/v1/docs", responses((status = OK, body = [Listed])))]
+pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
+    let mut listings = app.engine.inspect(|scene| Ok(scene.peer.documents()?)).await?;
+    listings.sort_by(|a, b| a.name.cmp(&b.name));
+    let listed = listings.into_iter().map(|it| Listed {
+        name: it.name.to_string(),
+        live_bytes: it.live_bytes,
+        markers: it.markers,
+        changed: it.changed.unix_seconds,
+    });
+    Ok(Json(listed.collect()))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    pub name: String,
+}
+
+/// Create a document, if it is missing
+#[utoipa::path(put, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Created)))]
+pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Created> {
+    app.engine.request(Request::Create { doc: name.clone() }).await?;
+    Ok(Json(Created { name: name.to_string() }))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Document {
+    pub text: String,
+    pub version: Version,
+    /// False from a start until this peer has caught up with another member.
+    pub confirmed: bool,
+    pub markers: u64,
+    /// Caught up, and in contact.
+    pub fresh: bool,
+}
+
+/// Read a document
+#[utoipa::path(get, path = "/v1/docs/{name}", params(Named), responses((status = OK, body = Document)))]
+pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Document> {
+    // Asked first, so that an old text is never called fresh.
+    let doc = name.clone();
+    let fresh = app.engine.inspect(move |scene| Ok(scene.peer.is_fresh(&doc))).await?;
+    match app.engine.request(Request::Read { doc: name }).await? {
+        Reply::Text { text, revision, markers, confirmed } => {
+            Ok(Json(Document { text, version: Version(revision), confirmed, markers, fresh }))
+        }
+        other => unreachable!("a read was answered with {other:?}"),
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edit {
+    /// A retry with the same id within 24 hours takes effect once.
+    pub id: String,
+    /// The version that positions refer to. The current one, if none.
+    pub base: Option<Version>,
+    pub patches: Vec<Patch>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Append {
+    /// A retry with the same id within 24 hours takes effect once.
+    pub id: String,
+    pub text: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Saved {
+    pub version: Version,
+    pub ids: Ids,
+}
+
+/// Apply patches, all or none. Answers once they are on disk
+#[utoipa::path(
+    post, path = "/v1/docs/{name}/edits", params(Named), request_body = Edit, responses((status = OK, body = Saved))
+)]
+pub(super) async fn edit(State(app): State<App>, Path(named): Path<Named>, Body(edit): Body<Edit>) -> Answer<Saved> {
+    let (base, patches) = (edit.base.map(|base| base.0), edit.patches.into_iter().map(Into::into).collect());
+    save(app, Request::Edit { doc: named.name, id: edit.id, base, patches }).await
+}
+
+/// Add text at the end. Answers once it is on disk
+#[utoipa::path(
+    post, path = "/v1/docs/{name}/append", params(Named), request_body = Append, responses((status = OK, body = Saved))
+)]
+pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Body(it): Body<Append>) -> Answer<Saved> {
+    save(app, Request::Append { doc: named.name, id: it.id, text: it.text }).await
+}
+
+async fn save(app: App, request: Request) -> Answer<Saved> {
+    match app.engine.request(request).await? {
+        Reply::Saved { revision, ids } => Ok(Json(Saved { version: Version(revision), ids: Ids(ids) })),
+        other => unreachable!("an edit was answered with {other:?}"),
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Authors {
+    pub version: Version,
+    /// An author's name and a length, covering the text in order.
+    pub runs: Vec<(String, usize)>,
+}
+
+/// Who wrote what
+#[utoipa::path(get, path = "/v1/docs/{name}/authors", params(Named), responses((status = OK, body = Authors)))]
+pub(super) async fn authors(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Authors> {
+    let authors = app.engine.inspect(move |scene| {
+        let (revision, runs) = scene.peer.authors(&name)?;
+        let runs = runs.into_iter().map(|(author, len)| (scene.name_of(author), len)).collect();
+        Ok(Authors { version: Version(revision), runs })
+    });
+    authors.await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct WhichEdit {
+    #[param(value_type = String)]
+    ids: Ids,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// Whether a read here would include it.
+    pub shown: bool,
+    /// `this-peer`, `another-site` or `everyone`.
+    #[schema(value_type = String)]
+    pub reach: Reach,
+}
+
+/// How far an edit has got
+#[utoipa::path(get, path = "/v1/docs/{name}/reach", params(Named, WhichEdit), responses((status = OK, body = Progress)))]
+pub(super) async fn reach(
+    State(app): State<App>,
+    Path(Named { name }): Path<Named>,
+    Query(WhichEdit { ids: Ids(ids) }): Query<WhichEdit>,
+) -> Answer<Progress> {
+    let progress =
+        app.engine.inspect(move |it| Ok(Progress { shown: it.peer.shows(&name, ids), reach: it.peer.reach(ids) }));
+    progress.await.map(Json)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// The client's id for the edit.
+    pub id: String,
+    pub ids: Ids,
+    pub doc: String,
+    /// `exact`, `moved`, `already-gone` or `refused`.
+    #[schema(value_type = String)]
+    pub outcome: Outcome,
+    /// What it inserted.
+    pub text: String,
+    /// Where that stands now, or else where it stood.
+    pub position: Option<usize>,
+}
+
+/// What became of this peer's edits after a removal or a restore
+#[utoipa::path(get, path = "/v1/reports", responses((status = OK, body = [Report])))]
+pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
+    let reports = app.engine.inspect(|scene| {
+        let reports = scene.peer.reports().into_iter().map(|it| {
+            // An edit that replaced text starts with its delete, which stands nowhere.
+            let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
+            let position = first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)).or(it.position);
+            Report { id: it.id, ids: Ids(it.ids), doc: it.doc, outcome: it.outcome, text: it.text, position }
+        });
+        Ok(reports.collect())
+    });
+    reports.await.map(Json)
+}

@@ -1,0 +1,289 @@
+//! The fleet, as this peer knows it.
+
+use super::{Answer, App};
+use crate::engine::Scene;
+use crate::hex;
+use crate::problem::Problem;
+use axum::{Json, extract::State};
+use driftline_protocol::api::Rejection;
+use driftline_protocol::ledger::{self, Event, Ledger, Standing};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use utoipa::ToSchema;
+
+/// About what a kept marker takes, in memory or on disk.
+const MARKER_BYTES: u64 = 12;
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Fleet {
+    pub epoch: u64,
+    pub checkpoint: u64,
+    pub stable: u64,
+    /// The removed and revoked too.
+    pub members: Vec<Member>,
+    pub sites: Vec<Site>,
+    /// This peer's own.
+    pub links: Vec<Link>,
+    pub traffic: Traffic,
+    /// The longest silent first.
+    pub blockers: Vec<Blocker>,
+    /// What this peer keeps until cleanup goes on.
+    pub cost: Cost,
+    pub history: Vec<Epoch>,
+    pub council: Council,
+    pub policy: Policy,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    pub name: String,
+    pub site: String,
+    pub key: String,
+    pub address: Option<String>,
+    pub up_kbit: u32,
+    pub down_kbit: u32,
+    /// `member`, `removed` or `revoked`.
+    #[schema(value_type = String)]
+    pub standing: Standing,
+    pub operator: bool,
+    pub voter: bool,
+    pub acked: u64,
+    pub in_contact: bool,
+    pub last_contact: Option<u64>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Site {
+    pub name: String,
+    pub members: usize,
+    pub in_contact: usize,
+    pub blockers: usize,
+    pub last_contact: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Link {
+    pub name: String,
+    pub site: String,
+    /// Within this site.
+    pub local: bool,
+    /// Towards the best-connected sites.
+    pub upward: bool,
+    pub alive: bool,
+    pub rtt_ms: u64,
+    pub rate_kbit: u32,
+    pub queued_bytes: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// Since the start.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// Of what was sent to other sites.
+    pub by_purpose: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Blocker {
+    pub name: String,
+    pub site: String,
+    pub acked: u64,
+    pub since: u64,
+    pub warned: bool,
+    /// When the policy would remove it, at the earliest.
+    pub removal_at: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cost {
+    pub markers: u64,
+    /// An estimate.
+    pub bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Epoch {
+    pub epoch: u64,
+    /// `founded`, `joined`, `returned`, `removed`, `revoked` or `restored`.
+    #[schema(value_type = String)]
+    pub event: Event,
+    pub names: Vec<String>,
+    pub by: Option<String>,
+    pub reason: String,
+    pub at: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Council {
+    pub voters: Vec<String>,
+    pub leader: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Policy {
+    /// None leaves every removal to operators.
+    pub remove_after_seconds: Option<u32>,
+    pub warn_after_seconds: u32,
+}
+
+impl From<ledger::Policy> for Policy {
+    fn from(policy: ledger::Policy) -> Policy {
+        let seconds = |duration: Duration| duration.as_secs().try_into().unwrap_or(u32::MAX);
+        Policy {
+            remove_after_seconds: policy.remove_after.map(seconds),
+            warn_after_seconds: seconds(policy.warn_after),
+        }
+    }
+}
+
+impl From<Policy> for ledger::Policy {
+    fn from(policy: Policy) -> ledger::Policy {
+        let duration = |seconds: u32| Duration::from_secs(seconds.into());
+        ledger::Policy {
+            warn_after: duration(policy.warn_after_seconds),
+            remove_after: policy.remove_after_seconds.map(duration),
+        }
+    }
+}
+
+impl Cost {
+    pub(super) fn of(markers: u64) -> Cost {
+        Cost { markers, bytes: markers.saturating_mul(MARKER_BYTES) }
+    }
+}
+
+/// Members, sites, links, and who holds up cleanup
+#[utoipa::path(get, path = "/v1/fleet", responses((status = OK, body = Fleet)))]
+pub(super) async fn fleet(State(app): State<App>) -> Answer<Fleet> {
+    app.engine.inspect(|scene| Ok(Fleet::of(scene, ledger(scene)?))).await.map(Json)
+}
+
+pub(super) fn ledger<'a>(scene: &'a Scene) -> Result<&'a Ledger, Problem> {
+    let joining = || Problem { detail: "this peer is still joining".into(), ..Rejection::Joining.into() };
+    scene.peer.ledger().ok_or_else(joining)
+}
+
+impl Fleet {
+    fn of(scene: &Scene, ledger: &Ledger) -> Fleet {
+        let names = |peers: &[_]| peers.iter().map(|peer| scene.name_of(*peer)).collect();
+        let (members, blockers) = (members(scene, ledger), blockers(ledger));
+        let history = ledger.history().iter().map(|epoch| Epoch {
+            epoch: epoch.number,
+            event: epoch.event,
+            names: names(&epoch.peers),
+            by: epoch.by.map(|by| scene.name_of(by)),
+            reason: epoch.reason.clone(),
+            at: epoch.wall.unix_seconds,
+        });
+        Fleet {
+            epoch: ledger.epoch(),
+            checkpoint: ledger.newest().index.0,
+            stable: ledger.stable().index.0,
+            sites: sites(&members, &blockers),
+            links: links(scene),
+            traffic: Traffic::of(scene),
+            cost: Cost::of(if blockers.is_empty() { 0 } else { scene.peer.health().markers }),
+            history: history.collect(),
+            council: Council { voters: names(ledger.voters()), leader: ledger.leader().map(|id| scene.name_of(id)) },
+            policy: ledger.policy().into(),
+            members,
+            blockers,
+        }
+    }
+}
+
+fn members(scene: &Scene, ledger: &Ledger) -> Vec<Member> {
+    let silent: BTreeMap<_, _> = ledger.blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();
+    let members = ledger.roster().iter().map(|member| {
+        let profile = &member.profile;
+        let in_contact = scene.peer.network().contact().contains(member.id) || profile.key == scene.profile.key;
+        let last_seen = scene.history.last_contact.get(&member.id).or(silent.get(&member.id)).copied();
+        Member {
+            name: profile.name.clone(),
+            site: profile.site.clone(),
+            key: hex(&profile.key.0),
+            address: profile.address.clone(),
+            up_kbit: profile.up_kbit,
+            down_kbit: profile.down_kbit,
+            standing: member.standing,
+            operator: member.operator,
+            voter: ledger.voters().contains(&member.id),
+            acked: ledger.row(member.id).0,
+            in_contact,
+            last_contact: if in_contact { Some(scene.clock.wall()) } else { last_seen }.map(|wall| wall.unix_seconds),
+        }
+    });
+    members.collect()
+}
+
+fn blockers(ledger: &Ledger) -> Vec<Blocker> {
+    let blockers = ledger.blockers().into_iter().filter_map(|blocker| {
+        let (profile, since) = (&ledger.roster().get(blocker.peer)?.profile, blocker.since.unix_seconds);
+        Some(Blocker {
+            name: profile.name.clone(),
+            site: profile.site.clone(),
+            acked: blocker.acknowledged.0,
+            since,
+            warned: blocker.warned,
+            removal_at: ledger.policy().remove_after.map(|limit| since.saturating_add(limit.as_secs())),
+        })
+    });
+    blockers.collect()
+}
+
+fn sites(members: &[Member], blockers: &[Blocker]) -> Vec<Site> {
+    let mut sites = BTreeMap::<&str, Site>::new();
+    for member in members.iter().filter(|member| member.standing != Standing::Revoked) {
+        let site = sites.entry(&member.site).or_insert_with(|| Site { name: member.site.clone(), ..Site::default() });
+        site.members += usize::from(member.standing == Standing::Member);
+        site.in_contact += usize::from(member.standing == Standing::Member && member.in_contact);
+        site.last_contact = site.last_contact.max(member.last_contact);
+    }
+    for blocker in blockers {
+        sites.entry(&blocker.site).and_modify(|site| site.blockers += 1);
+    }
+    sites.into_values().collect()
+}
+
+pub(super) fn links(scene: &Scene) -> Vec<Link> {
+    let links = scene.peer.network().links(scene.clock.now()).into_iter().map(|link| {
+        let profile = scene.peer.ledger().and_then(|ledger| ledger.roster().by_key(&link.key)).map(|it| &it.profile);
+        Link {
+            name: profile.map_or_else(|| format!("guest {:?}", link.key), |profile| profile.name.clone()),
+            site: profile.map(|profile| profile.site.clone()).unwrap_or_default(),
+            local: link.local,
+            upward: link.upward,
+            alive: link.alive,
+            rtt_ms: link.rtt.as_millis() as u64,
+            rate_kbit: link.rate_kbit,
+            queued_bytes: link.queued_bytes,
+            sent_bytes: link.sent_bytes,
+            received_bytes: link.received_bytes,
+        }
+    });
+    links.collect()
+}
+
+impl Traffic {
+    pub(super) fn of(scene: &Scene) -> Traffic {
+        let sent = scene.peer.network().traffic();
+        let by_purpose = [
+            ("payload", sent.payload),
+            ("resent", sent.resent),
+            ("routed", sent.routed),
+            ("tree", sent.tree),
+            ("keepalive", sent.keepalive),
+            ("headers", sent.headers),
+        ];
+        Traffic {
+            sent_bytes: scene.traffic.sent_bytes,
+            received_bytes: scene.traffic.received_bytes,
+            by_purpose: by_purpose.map(|(purpose, bytes)| (purpose.into(), bytes)).into(),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
+
+use super::sign_in::Codes;
+use crate::folder::Settings;
+use crate::problem::{Code, Problem};
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use std::net::IpAddr;
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+
+/// Only a signed-in client may send more.
+const MAX_ANONYMOUS_BYTES: usize = 1024;
+
+pub struct Guard {
+    pub(super) token: String,
+    pub(super) codes: Codes,
+    allowed_hosts: Vec<String>,
+    allowed_origins: Vec<String>,
+    page_policy: HeaderValue,
+}
+
+impl Guard {
+    pub fn new(token: String, settings: &Settings) -> anyhow::Result<Guard> {
+        let page_policy = format!(
+            "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; base-uri 'none'; \
+             form-action 'self'; frame-src {LOOPBACK}; frame-ancestors 'self' {LOOPBACK} {}",
+            settings.allowed_origins.join(" "),
+            LOOPBACK = "http://127.0.0.1:* http://localhost:*",
+        );
+        Ok(Guard {
+            token,
+            codes: Codes::default(),
+            allowed_hosts: settings.allowed_hosts.clone(),
+            allowed_origins: settings.allowed_origins.clone(),
+            page_policy: page_policy.trim_end().try_into()?,
+        })
+    }
+
+    /// A name that an attacker controls can be made to point here. An address cannot.
+    fn check_host(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let authority = text(headers, header::HOST).parse::<Authority>().ok().filter(|it| !it.as_str().contains('@'));
+        let host = authority.as_ref().map_or("", Authority::host);
+        let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        let mut names = self.allowed_hosts.iter().map(String::as_str).chain(["localhost"]);
+        if is_address || names.any(|name| name.eq_ignore_ascii_case(host)) {
+            return Ok(());
+        }
+        Err(Code::BadHost.because("this peer is not known by that name; add it to `allowed_hosts` in config.toml"))
+    }
+
+    /// Returns the origin if it is an allowed one other than our own.
+    fn check_origin(&self, headers: &HeaderMap) -> Result<Option<HeaderValue>, Problem> {
+        let Some(origin) = headers.get(header::ORIGIN) else { return Ok(None) };
+        if self.allowed_origins.iter().any(|allowed| origin == allowed) {
+            return Ok(Some(origin.clone()));
+        }
+        match text(headers, header::ORIGIN).split_once("://") {
+            Some(("http" | "https", authority)) if authority == text(headers, header::HOST) => Ok(None),
+            _ => Err(Code::BadOrigin.because("that page may not call this peer; see `allowed_origins` in config.toml")),
+        }
+    }
+
+    fn check_token(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let authorization = text(headers, header::AUTHORIZATION).split_once(' ');
+        let bearer = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
+        let protocols = text(headers, header::SEC_WEBSOCKET_PROTOCOL).split(',');
+        let mut offered = bearer.into_iter().chain(protocols.filter_map(|name| name.trim().strip_prefix("bearer.")));
+        if offered.any(|token| token.trim().as_bytes().ct_eq(self.token.as_bytes()).into()) {
+            return Ok(());
+        }
+        Err(Code::Unauthorized
+            .because("send `Authorization: Bearer TOKEN`, with the token from the peer's api-token file"))
+    }
+
+    async fn pass(&self, mut request: Request, next: Next) -> Result<Response, Problem> {
+        let path = request.uri().path();
+        if request.method() == Method::OPTIONS {
+            return Ok(StatusCode::NO_CONTENT.into_response());
+        } else if path == "/v1/sign-in" {
+            request =
+                request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
+        } else if path.starts_with("/v1") || path == "/metrics" {
+            self.check_token(request.headers())?;
+        }
+        Ok(next.run(request).await)
+    }
+}
+
+pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Result<Response, Problem> {
+    guard.check_host(request.headers())?;
+    let foreign_origin = guard.check_origin(request.headers())?;
+    let mut response = guard.pass(request, next).await.into_response();
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_SECURITY_POLICY, guard.page_policy.clone());
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(header::REFERRER_POLICY, HeaderValue::from_static("same-origin"));
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    if let Some(origin) = foreign_origin {
+        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, POST, PUT"));
+        headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static("authorization, content-type"));
+    }
+    Ok(response)
+}
+
+fn text(headers: &HeaderMap, name: HeaderName) -> &str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}

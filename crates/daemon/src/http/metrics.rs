@@ -1,0 +1,90 @@
+//! Prometheus metrics, read from the peer at each scrape.
+
+use super::fleet::{self, Link, Traffic};
+use super::{App, status::Status};
+use crate::engine::Scene;
+use crate::problem::Problem;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use driftline_protocol::api::Reach;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+type Label = [(&'static str, String); 1];
+
+/// Prometheus metrics
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
+    let mut text = String::new();
+    let registry = app.engine.inspect(|scene| Ok(gather(scene))).await?;
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+    Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+fn gather(scene: &mut Scene) -> Registry {
+    let (status, traffic, links) = (Status::of(scene, false), Traffic::of(scene), fleet::links(scene));
+    let blockers = scene.peer.ledger().map(|ledger| ledger.blockers()).unwrap_or_default();
+    let mut registry = Registry::with_prefix("driftline");
+    for (name, help, value) in [
+        ("problem", "Whether status names a problem", status.problem.is_some().into()),
+        ("confirmed", "Whether this peer has caught up since its start", status.confirmed.into()),
+        ("unsent", "Whether an edit made here has yet to reach another site", (status.reach == Reach::ThisPeer).into()),
+        ("epoch", "The newest epoch", status.epoch),
+        ("checkpoint", "The newest checkpoint", status.checkpoint),
+        ("held_checkpoint", "The newest checkpoint that this peer holds", status.held),
+        ("stable_checkpoint", "The newest checkpoint that every member holds", status.stable),
+        ("members", "Members of the fleet", status.member_count as u64),
+        ("members_in_contact", "Members that can be reached now", status.in_contact as u64),
+        ("blockers", "Members that hold up cleanup", blockers.len() as u64),
+        ("blocked_seconds", "How long cleanup has waited", blockers.first().map_or(0, |it| it.silent_for.as_secs())),
+        ("documents", "Documents", status.documents as u64),
+        ("documents_behind", "Documents that have yet to catch up", status.catch_up.map_or(0, |it| it.left as u64)),
+        ("documents_damaged", "Documents that are being fetched again", status.damaged.len() as u64),
+        ("markers", "Deleted characters that are still kept", status.markers),
+        ("stranded_edits", "Edits that wait to be issued again", status.stranded as u64),
+        ("heap_bytes", "The heap of this process", status.heap_bytes as u64),
+        ("disk_bytes", "The space that this peer's data takes", status.disk_bytes),
+        ("connections", "QUIC connections", scene.connections as u64),
+        ("live_sockets", "WebSockets", scene.followers as u64),
+        ("uptime_seconds", "Time since the start", status.uptime_seconds),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("saved_edits", "Edits answered as saved", scene.saved_edits),
+        ("disk_failures", "Times that the disk failed or was full", scene.disk_failures),
+        ("sent_bytes", "UDP payload sent", traffic.sent_bytes),
+        ("received_bytes", "UDP payload received", traffic.received_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let by_link = |value: fn(&Link) -> u64| gauges("peer", links.iter().map(|link| (link.name.clone(), value(link))));
+    let state = format!("{:?}", status.state).to_lowercase();
+    let events = scene.peer.health().counts.into_iter().map(|(event, count)| (event.into(), count));
+    registry.register("state", "This peer's state", gauges("state", [(state, 1)]));
+    registry.register("link_alive", "Whether the neighbour answers", by_link(|link| link.alive.into()));
+    registry.register("link_rate_kbit", "The rate that a link is paced at", by_link(|link| link.rate_kbit.into()));
+    registry.register("link_queued_bytes", "What waits to be sent on a link", by_link(|link| link.queued_bytes));
+    registry.register("between_sites_bytes", "Sent to other sites", counters("purpose", traffic.by_purpose));
+    registry.register("events", "How often each rare path of the protocol has run", counters("event", events));
+    registry
+}
+
+fn gauges(label: &'static str, values: impl IntoIterator<Item = (String, u64)>) -> Family<Label, Gauge> {
+    let family = Family::<Label, Gauge>::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, name)]).set(value as i64);
+    }
+    family
+}
+
+fn counters(label: &'static str, values: impl IntoIterator<Item = (String, u64)>) -> Family<Label, Counter> {
+    let family = Family::<Label, Counter>::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, name)]).inc_by(value);
+    }
+    family
+}

@@ -1,0 +1,134 @@
+//! The HTTP API and the page. `docs/api.md` is their manual.
+
+pub mod documents;
+pub mod fleet;
+mod guard;
+mod metrics;
+pub mod operate;
+pub mod page;
+pub mod search;
+pub mod sign_in;
+mod socket;
+pub mod status;
+
+pub use guard::Guard;
+
+use crate::engine::Handle;
+use crate::problem::{Code, Problem};
+use axum::extract::{DefaultBodyLimit, FromRequest, Request};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, middleware, routing::get};
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+
+#[derive(Clone)]
+struct App {
+    engine: Handle,
+    guard: Arc<Guard>,
+}
+
+type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Driftline", description = "One peer's documents, and its view of the fleet. Positions count code points."),
+    security(("token" = [])),
+    components(schemas(Problem))
+)]
+struct Description;
+
+pub(crate) fn router(engine: Handle, guard: Guard, adjustable_clock: bool) -> Router {
+    let app = App { engine, guard: Arc::new(guard) };
+    let mut api = api();
+    if adjustable_clock {
+        api = api.routes(routes!(status::set_clock));
+    }
+    api.split_for_parts()
+        .0
+        .route("/v1/openapi.json", get(async || Json(describe())))
+        .fallback(page::serve)
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(middleware::map_response(as_problem))
+        .layer(middleware::from_fn_with_state(app.guard.clone(), guard::admit))
+        .with_state(app)
+}
+
+fn api() -> OpenApiRouter<App> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(documents::list))
+        .routes(routes!(documents::read, documents::create))
+        .routes(routes!(documents::edit))
+        .routes(routes!(documents::append))
+        .routes(routes!(documents::authors))
+        .routes(routes!(documents::reach))
+        .routes(routes!(documents::reports))
+        .routes(routes!(search::search))
+        .routes(routes!(socket::follow_one))
+        .routes(routes!(socket::follow_any))
+        .routes(routes!(status::status))
+        .routes(routes!(status::memory))
+        .routes(routes!(status::history))
+        .routes(routes!(metrics::metrics))
+        .routes(routes!(fleet::fleet))
+        .routes(routes!(operate::invite))
+        .routes(routes!(operate::remove))
+        .routes(routes!(operate::revoke))
+        .routes(routes!(operate::set_voters))
+        .routes(routes!(operate::set_policy))
+        .routes(routes!(operate::restore))
+        .routes(routes!(sign_in::issue_code))
+        .routes(routes!(sign_in::sign_in))
+}
+
+/// Adds what is true of every request.
+fn describe() -> utoipa::openapi::OpenApi {
+    let mut description = api().into_openapi();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", token);
+    let problem = ResponseBuilder::new()
+        .description("Why the request changed nothing")
+        .content("application/problem+json", Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for path in description.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), problem.clone().into());
+        }
+    }
+    description
+}
+
+/// axum words its own refusals in plain text.
+async fn as_problem(response: Response) -> Response {
+    let is_problem =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/problem+json");
+    let code = match response.status() {
+        status if is_problem || !status.is_client_error() => return response,
+        StatusCode::METHOD_NOT_ALLOWED => Code::MethodNotAllowed,
+        StatusCode::PAYLOAD_TOO_LARGE => Code::TooLarge,
+        _ => Code::Malformed,
+    };
+    let text = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
+    let detail =
+        if text.is_empty() { "this path does not take that method".into() } else { String::from_utf8_lossy(&text) };
+    code.because(detail).into_response()
+}
+
+/// A JSON body, whatever its content type says: `curl -d` says something else. An empty one counts as `{}`.
+struct Body<T>(T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &S) -> Result<Body<T>, Response> {
+        let bytes = bytes::Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?;
+        let parsed = serde_json::from_slice(if bytes.is_empty() { b"{}" } else { &bytes });
+        parsed.map(Body).map_err(|error| Code::Malformed.because(format!("the body is wrong: {error}")).into_response())
+    }
+}

@@ -1,0 +1,242 @@
+//! What operators ask of the council. It is the ledger that judges who may ask, not this.
+
+use super::fleet::{Cost, Policy, ledger};
+use super::{Answer, App, Body};
+use crate::engine::Scene;
+use crate::folder::Contact;
+use crate::problem::{Code, Problem};
+use crate::random;
+use crate::ticket::Ticket;
+use axum::Json;
+use axum::extract::{Query, State};
+use driftline_protocol::identity::{Invitation, PeerId};
+use driftline_protocol::ledger::{Ledger, Motion, Standing};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::time::Duration;
+use utoipa::{IntoParams, ToSchema};
+
+/// A ticket names the inviter and this many more, in case the inviter cannot be reached.
+const SPARE_CONTACTS: usize = 2;
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct Wait {
+    /// How many seconds to wait for the council; 60 if left out.
+    wait: Option<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Agreed {}
+
+async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
+    let seconds = wait.unwrap_or(60);
+    if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), app.engine.submit(motion)).await {
+        return decision.map(|()| Json(Agreed {}));
+    }
+    let absent = app.engine.inspect(|scene| {
+        let voters = ledger(scene)?.voters();
+        let absent = voters.iter().filter(|voter| !scene.peer.network().contact().contains(**voter));
+        Ok((voters.len(), absent.map(|voter| scene.name_of(*voter)).collect::<Vec<_>>()))
+    });
+    let why = match absent.await? {
+        (_, absent) if absent.is_empty() => "all its voters are in contact, so ask again".into(),
+        (voters, absent) => {
+            format!("it needs {} of its {voters} voters; out of contact: {}", voters / 2 + 1, absent.join(", "))
+        }
+    };
+    Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Invite {
+    pub uses: u32,
+    pub expires_seconds: u32,
+    /// Whether those who join with it are operators.
+    pub operator: bool,
+}
+
+impl Default for Invite {
+    fn default() -> Invite {
+        Invite { uses: 1, expires_seconds: 7 * 86_400, operator: false }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Invited {
+    pub ticket: String,
+    pub expires: u64,
+}
+
+/// Make a ticket with which to join
+#[utoipa::path(
+    post, path = "/v1/fleet/invite", params(Wait), request_body = Invite, responses((status = OK, body = Invited))
+)]
+pub(super) async fn invite(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Invite>,
+) -> Answer<Invited> {
+    let (contacts, now) = app.engine.inspect(|scene| Ok((hosts(scene)?, scene.clock.wall()))).await?;
+    let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
+    let _ = submit(&app, wait, Motion::Invite { invitation, uses: it.uses, expires, operator: it.operator }).await?;
+    let ticket = Ticket { invitation, contacts }.to_string();
+    Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
+}
+
+fn hosts(scene: &Scene) -> Result<Vec<Contact>, Problem> {
+    let mut others: Vec<_> = ledger(scene)?.roster().members().collect();
+    others.retain(|other| other.profile.key != scene.profile.key && other.profile.address.is_some());
+    others.sort_by_key(|other| Reverse((scene.peer.network().contact().contains(other.id), other.profile.up_kbit)));
+    let me = Some(scene.profile).filter(|me| me.address.is_some());
+    let hosts = me.into_iter().chain(others.into_iter().take(SPARE_CONTACTS).map(|other| &other.profile));
+    let nowhere =
+        || Code::Denied.because("no member has an address to dial; set `advertise` on one that can be reached");
+    Some(hosts.map(Contact::from).collect::<Vec<_>>()).filter(|hosts| !hosts.is_empty()).ok_or_else(nowhere)
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expel {
+    pub names: Vec<String>,
+    /// Everyone at these.
+    pub sites: Vec<String>,
+    pub reason: String,
+    /// Only say what it would do.
+    pub preview: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Expelled {
+    pub names: Vec<String>,
+    pub epoch: u64,
+    /// An estimate, for this peer.
+    pub frees: Cost,
+    pub still_blocking: Vec<String>,
+}
+
+/// Stop waiting for members. They return by themselves when next in contact
+#[utoipa::path(
+    post, path = "/v1/fleet/remove", params(Wait), request_body = Expel, responses((status = OK, body = Expelled))
+)]
+pub(super) async fn remove(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Expel>,
+) -> Answer<Expelled> {
+    expel(app, wait, it, |peers, reason| Motion::Remove { peers, reason }).await
+}
+
+/// Shut keys out for good
+#[utoipa::path(
+    post, path = "/v1/fleet/revoke", params(Wait), request_body = Expel, responses((status = OK, body = Expelled))
+)]
+pub(super) async fn revoke(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Expel>,
+) -> Answer<Expelled> {
+    expel(app, wait, it, |peers, reason| Motion::Revoke { peers, reason }).await
+}
+
+async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) -> Motion) -> Answer<Expelled> {
+    let Expel { names, sites, reason, preview } = it;
+    let foreseen = app.engine.inspect(move |scene| {
+        let peers = find(ledger(scene)?, &names, &sites)?;
+        if peers.is_empty() {
+            return Err(Code::Malformed.because("name a member or a site"));
+        }
+        Ok((foresee(scene, ledger(scene)?, &peers), peers))
+    });
+    let (mut expelled, peers) = foreseen.await?;
+    if !preview {
+        let _ = submit(&app, wait, motion(peers, reason)).await?;
+        expelled.epoch = app.engine.inspect(|scene| Ok(ledger(scene)?.epoch())).await?;
+    }
+    Ok(Json(expelled))
+}
+
+/// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
+fn foresee(scene: &Scene, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
+    let blockers = ledger.blockers();
+    let remaining: Vec<_> = blockers.iter().filter(|blocker| !peers.contains(&blocker.peer)).collect();
+    let freed_share = match (blockers.first(), remaining.first()) {
+        (None, _) => 0.0,
+        (Some(_), None) => 1.0,
+        (Some(first), Some(next)) => 1.0 - next.silent_for.div_duration_f64(first.silent_for),
+    };
+    Expelled {
+        names: peers.iter().map(|peer| scene.name_of(*peer)).collect(),
+        epoch: ledger.epoch(),
+        frees: Cost::of((scene.peer.health().markers as f64 * freed_share) as u64),
+        still_blocking: remaining.iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
+    }
+}
+
+fn find(ledger: &Ledger, names: &[String], sites: &[String]) -> Result<Vec<PeerId>, Problem> {
+    let unknown =
+        |what, name| Code::NoSuchMember.because(format!("there is no {what} {name:?}; see `driftline members`"));
+    let mut peers = Vec::new();
+    for name in names {
+        peers.push(ledger.roster().by_name(name).ok_or_else(|| unknown("member", name))?.id);
+    }
+    for site in sites {
+        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && it.standing != Standing::Revoked);
+        let mut there = there.map(|member| member.id).peekable();
+        there.peek().ok_or_else(|| unknown("site", site))?;
+        peers.extend(there);
+    }
+    peers.sort();
+    peers.dedup();
+    Ok(peers)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Voters {
+    /// None leaves the choice to the council.
+    pub names: Vec<String>,
+}
+
+/// Choose the council's voters
+#[utoipa::path(
+    put, path = "/v1/fleet/voters", params(Wait), request_body = Voters, responses((status = OK, body = Agreed))
+)]
+pub(super) async fn set_voters(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Voters>,
+) -> Answer<Agreed> {
+    let voters = app.engine.inspect(move |scene| find(ledger(scene)?, &it.names, &[])).await?;
+    submit(&app, wait, Motion::SetVoters(voters)).await
+}
+
+/// Say how long a member may be silent
+#[utoipa::path(
+    put, path = "/v1/fleet/policy", params(Wait), request_body = Policy, responses((status = OK, body = Agreed))
+)]
+pub(super) async fn set_policy(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Policy>,
+) -> Answer<Agreed> {
+    submit(&app, wait, Motion::SetPolicy(it.into())).await
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    pub reason: String,
+}
+
+/// Give up on a council whose majority is lost for good, and begin a new one on this peer
+#[utoipa::path(
+    post, path = "/v1/fleet/restore", params(Wait), request_body = Restore, responses((status = OK, body = Agreed))
+)]
+pub(super) async fn restore(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Restore>,
+) -> Answer<Agreed> {
+    submit(&app, wait, Motion::Restore { reason: it.reason }).await
+}

@@ -1,0 +1,54 @@
+//! Signing the page in. A link is seen by the browser's history and by `ps`, so it carries a code that works once.
+
+use super::{Answer, App, Body};
+use crate::problem::Code;
+use crate::{hex, random};
+use axum::{Json, extract::State};
+use serde::{Deserialize, Serialize};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use subtle::ConstantTimeEq;
+use utoipa::ToSchema;
+
+const LIFETIME: Duration = Duration::from_secs(120);
+const MAX_CODES: usize = 64;
+
+#[derive(Default)]
+pub struct Codes(Mutex<Vec<(String, Instant)>>);
+
+impl Codes {
+    fn good(&self) -> MutexGuard<'_, Vec<(String, Instant)>> {
+        let mut codes = self.0.lock().expect("nothing panics while holding this");
+        codes.retain(|(_, issued)| issued.elapsed() < LIFETIME);
+        codes
+    }
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct SignInCode {
+    pub code: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Token {
+    token: String,
+}
+
+/// Get a code that signs the page in, once, within two minutes
+#[utoipa::path(post, path = "/v1/sign-in-codes", responses((status = OK, body = SignInCode)))]
+pub(super) async fn issue_code(State(app): State<App>) -> Json<SignInCode> {
+    let (code, mut codes) = (hex(&random::<16>()), app.guard.codes.good());
+    codes.insert(0, (code.clone(), Instant::now()));
+    codes.truncate(MAX_CODES);
+    Json(SignInCode { code })
+}
+
+/// Trade a code for the token
+#[utoipa::path(post, path = "/v1/sign-in", security(()), request_body = SignInCode, responses((status = OK, body = Token)))]
+pub(super) async fn sign_in(State(app): State<App>, Body(offered): Body<SignInCode>) -> Answer<Token> {
+    let mut codes = app.guard.codes.good();
+    match codes.extract_if(.., |(code, _)| code.as_bytes().ct_eq(offered.code.as_bytes()).into()).next() {
+        Some(_) => Ok(Json(Token { token: app.guard.token.clone() })),
+        None => Err(Code::Unauthorized.because("that link is used up or too old; run `driftline open` again")),
+    }
+}

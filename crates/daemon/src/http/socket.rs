@@ -1,0 +1,84 @@
+//! Live WebSockets. They only carry messages: the engine knows who follows what.
+
+use super::documents::Named;
+use super::{App, MAX_REQUEST_BYTES};
+use crate::engine::{FollowerId, Handle, Outbox};
+use crate::live::{FromClient, Wish};
+use crate::problem::{Code, Problem};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use driftline_protocol::api::Request;
+use futures_util::stream::SplitStream;
+use futures_util::{SinkExt, StreamExt};
+use serde::Deserialize;
+use std::sync::Arc;
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct Manner {
+    /// Whether the document counts as open, and so catches up first; true if left out.
+    open: Option<bool>,
+}
+
+/// Follow and edit one document, over a WebSocket
+#[utoipa::path(get, path = "/v1/docs/{name}/live", params(Named, Manner), responses((status = SWITCHING_PROTOCOLS)))]
+pub(super) async fn follow_one(
+    State(app): State<App>,
+    Path(Named { name }): Path<Named>,
+    Query(Manner { open }): Query<Manner>,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
+    // So that a document that is not there is refused with a status, like any other request for it.
+    app.engine.request(Request::Read { doc: name.clone() }).await?;
+    Ok(accept(upgrade, app.engine, Some((name, Wish::Watch { open }))))
+}
+
+/// Follow, edit and await any documents, over a WebSocket
+#[utoipa::path(get, path = "/v1/live", responses((status = SWITCHING_PROTOCOLS)))]
+pub(super) async fn follow_any(State(app): State<App>, upgrade: WebSocketUpgrade) -> Response {
+    accept(upgrade, app.engine, None)
+}
+
+fn accept(upgrade: WebSocketUpgrade, engine: Handle, first: Option<(Arc<str>, Wish)>) -> Response {
+    let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
+    upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
+        let (outbox, mut messages) = Outbox::new();
+        let Ok(follower) = engine.follow(outbox).await else { return };
+        let (mut sink, stream) = socket.split();
+        let write = async {
+            while let Some((text, _share)) = messages.recv().await {
+                sink.feed(Message::Text(text)).await?;
+                if messages.is_empty() {
+                    sink.flush().await?;
+                }
+            }
+            Ok::<_, axum::Error>(())
+        };
+        tokio::select! {
+            _ = write => {}
+            () = read(stream, &engine, follower, first) => {}
+        }
+        drop(messages);
+        let _ = sink.close().await;
+    })
+}
+
+async fn read(mut stream: SplitStream<WebSocket>, engine: &Handle, id: FollowerId, first: Option<(Arc<str>, Wish)>) {
+    let own = first.as_ref().map(|(doc, _)| doc.clone());
+    if let Some((doc, wish)) = first {
+        engine.wish(id, doc, wish).await;
+    }
+    while let Some(Ok(message)) = stream.next().await {
+        if !matches!(message, Message::Text(_) | Message::Binary(_)) {
+            continue;
+        }
+        match serde_json::from_slice(&message.into_data()) {
+            Ok(FromClient { doc, wish }) => match doc.or_else(|| own.clone()) {
+                Some(doc) => engine.wish(id, doc, wish).await,
+                None => engine.refuse(id, Code::Malformed.because("the message names no `doc`")).await,
+            },
+            Err(error) => engine.refuse(id, Code::Malformed.because(format!("the message is wrong: {error}"))).await,
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! How this peer is doing.
+
+use super::{Answer, App, Body};
+use crate::engine::{Sample, Scene};
+use crate::{heap, hex};
+use axum::Json;
+use axum::extract::{self, Query};
+use driftline_protocol::api::{Reach, State};
+use driftline_protocol::ledger::Ledger;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub site: String,
+    pub key: String,
+    pub operator: bool,
+    pub version: String,
+    pub uptime_seconds: u64,
+    /// `joining`, `member`, `removed`, `rejoining` or `revoked`.
+    #[schema(value_type = String)]
+    pub state: State,
+    /// False from a start until this peer has caught up with another member.
+    pub confirmed: bool,
+    pub epoch: u64,
+    /// The newest checkpoint that it has read.
+    pub checkpoint: u64,
+    /// The newest that it holds in full.
+    pub held: u64,
+    /// The newest that everyone holds.
+    pub stable: u64,
+    pub documents: usize,
+    pub markers: u64,
+    /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
+    #[schema(value_type = String)]
+    pub reach: Reach,
+    /// Edits that wait to be issued again.
+    pub stranded: usize,
+    pub reports: usize,
+    pub catch_up: Option<CatchUp>,
+    pub in_contact: usize,
+    pub member_count: usize,
+    pub members: Vec<Acknowledgement>,
+    /// The members that hold up cleanup.
+    pub blockers: Vec<String>,
+    pub removal: Option<Removal>,
+    /// Something that its user should know, in a sentence.
+    pub problem: Option<String>,
+    /// Documents that are being fetched again.
+    pub damaged: Vec<String>,
+    pub heap_bytes: usize,
+    pub disk_bytes: u64,
+}
+
+/// In documents.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CatchUp {
+    pub left: usize,
+    pub total: usize,
+    pub seconds_left: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledgement {
+    pub name: String,
+    pub site: String,
+    /// The newest checkpoint that it is known to hold.
+    pub acked: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Removal {
+    /// None if the fleet's policy did it.
+    pub by: Option<String>,
+    pub reason: String,
+    pub at: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct Detail {
+    /// False leaves `members` empty.
+    members: Option<bool>,
+}
+
+/// This peer's health
+#[utoipa::path(get, path = "/v1/status", params(Detail), responses((status = OK, body = Status)))]
+pub(super) async fn status(extract::State(app): extract::State<App>, Query(detail): Query<Detail>) -> Answer<Status> {
+    app.engine.inspect(move |scene| Ok(Status::of(scene, detail.members.unwrap_or(true)))).await.map(Json)
+}
+
+impl Status {
+    pub(super) fn of(scene: &mut Scene, with_members: bool) -> Status {
+        let reports = scene.peer.reports().len();
+        let (health, nothing) = (scene.peer.health(), Ledger::default());
+        let ledger = scene.peer.ledger().unwrap_or(&nothing);
+        let me = ledger.roster().by_key(&scene.profile.key);
+        let removal = me.filter(|me| !me.is_member()).and_then(|me| ledger.epoch_of(me.id));
+        let members = ledger.roster().members().filter(|_| with_members).map(|member| Acknowledgement {
+            name: member.profile.name.clone(),
+            site: member.profile.site.clone(),
+            acked: ledger.row(member.id).0,
+        });
+        let is_lost = scene.peer.ledger().is_none() && scene.contacts.peers.is_empty();
+        let problem = (scene.trouble.clone())
+            .or_else(|| scene.peer.denied().map(|denial| format!("the fleet refused this peer: {denial}")))
+            .or_else(|| is_lost.then(|| "this peer has no data, and knows nobody to ask; restore a backup".into()));
+        Status {
+            name: scene.profile.name.clone(),
+            site: scene.profile.site.clone(),
+            key: hex(&scene.profile.key.0),
+            operator: me.is_some_and(|me| me.operator),
+            version: env!("CARGO_PKG_VERSION").into(),
+            uptime_seconds: scene.clock.started.elapsed().as_secs(),
+            state: health.state,
+            confirmed: health.confirmed,
+            epoch: ledger.epoch(),
+            checkpoint: ledger.newest().index.0,
+            held: health.held.0,
+            stable: ledger.stable().index.0,
+            documents: health.documents,
+            markers: health.markers,
+            reach: health.reach,
+            stranded: health.stranded,
+            reports,
+            catch_up: (health.behind > 0).then(|| CatchUp {
+                left: health.behind,
+                total: health.behind_at_first.max(health.behind),
+                seconds_left: scene.history.seconds_left(health.behind),
+            }),
+            in_contact: scene.peer.network().contact().len().max(1),
+            member_count: ledger.roster().members().count(),
+            members: members.collect(),
+            blockers: ledger.blockers().iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
+            removal: removal.map(|epoch| Removal {
+                by: epoch.by.map(|by| scene.name_of(by)),
+                reason: epoch.reason.clone(),
+                at: epoch.wall.unix_seconds,
+            }),
+            problem,
+            damaged: health.damaged.iter().map(ToString::to_string).collect(),
+            heap_bytes: heap::bytes(),
+            disk_bytes: health.disk_bytes,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Memory {
+    pub heap_bytes: usize,
+    pub peak_heap_bytes: usize,
+    /// Those that are in memory.
+    pub documents: Vec<DocumentMemory>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DocumentMemory {
+    pub name: String,
+    pub heap_bytes: usize,
+    pub live_bytes: usize,
+}
+
+/// The heap, of the process and of each document
+#[utoipa::path(get, path = "/v1/memory", responses((status = OK, body = Memory)))]
+pub(super) async fn memory(extract::State(app): extract::State<App>) -> Answer<Memory> {
+    let views = app.engine.inspect(|scene| Ok(scene.peer.views())).await?.into_iter();
+    let documents =
+        views.map(|(name, heap_bytes, live_bytes)| DocumentMemory { name: name.to_string(), heap_bytes, live_bytes });
+    Ok(Json(Memory { heap_bytes: heap::bytes(), peak_heap_bytes: heap::peak_bytes(), documents: documents.collect() }))
+}
+
+/// Markers, memory and traffic since the start, oldest first
+#[utoipa::path(get, path = "/v1/history", responses((status = OK, body = [Sample])))]
+pub(super) async fn history(extract::State(app): extract::State<App>) -> Answer<Vec<Sample>> {
+    app.engine.inspect(|scene| Ok(scene.history.samples.clone())).await.map(Json)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct WallClock {
+    pub offset_seconds: i64,
+}
+
+/// Set the wall clock wrong, for a test
+#[utoipa::path(put, path = "/v1/clock", request_body = WallClock, responses((status = OK, body = WallClock)))]
+pub(super) async fn set_clock(
+    extract::State(app): extract::State<App>,
+    Body(to): Body<WallClock>,
+) -> Answer<WallClock> {
+    app.engine.set_wall_offset(to.offset_seconds).await.map(|()| Json(to))
+}

@@ -1,0 +1,112 @@
+//! Why a request changed nothing, as an RFC 9457 problem document.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use driftline_protocol::api::Rejection;
+use driftline_protocol::store::DiskError;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Code {
+    Malformed,
+    BadName,
+    BadId,
+    Unauthorized,
+    BadHost,
+    BadOrigin,
+    Revoked,
+    NotOperator,
+    NoSuchDocument,
+    NoSuchMember,
+    NotFound,
+    MethodNotAllowed,
+    BaseTooOld,
+    Denied,
+    TooLarge,
+    OutOfRange,
+    Joining,
+    Damaged,
+    Busy,
+    Stopping,
+    DiskFailed,
+    Undecided,
+    DiskFull,
+}
+
+impl Code {
+    fn status(self) -> StatusCode {
+        use Code::*;
+        match self {
+            Malformed | BadName | BadId => StatusCode::BAD_REQUEST,
+            Unauthorized => StatusCode::UNAUTHORIZED,
+            BadHost | BadOrigin | Revoked | NotOperator => StatusCode::FORBIDDEN,
+            NoSuchDocument | NoSuchMember | NotFound => StatusCode::NOT_FOUND,
+            MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            BaseTooOld | Denied => StatusCode::CONFLICT,
+            TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            OutOfRange => StatusCode::UNPROCESSABLE_ENTITY,
+            Joining | Damaged | Busy | Stopping | DiskFailed => StatusCode::SERVICE_UNAVAILABLE,
+            Undecided => StatusCode::GATEWAY_TIMEOUT,
+            DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+        }
+    }
+
+    pub fn because(self, detail: impl ToString) -> Problem {
+        let status = self.status();
+        let name = serde_json::to_value(self).expect("a code is a string");
+        Problem {
+            kind: format!("urn:driftline:{}", name.as_str().unwrap_or_default()),
+            code: self,
+            title: status.canonical_reason().unwrap_or_default().into(),
+            status: status.as_u16(),
+            detail: detail.to_string(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{detail}")]
+pub struct Problem {
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub code: Code,
+    pub title: String,
+    pub status: u16,
+    pub detail: String,
+}
+
+impl From<Rejection> for Problem {
+    fn from(rejection: Rejection) -> Problem {
+        let code = match rejection {
+            Rejection::Joining => Code::Joining,
+            Rejection::NoSuchDocument => Code::NoSuchDocument,
+            Rejection::BadName => Code::BadName,
+            Rejection::BadId => Code::BadId,
+            Rejection::OutOfRange => Code::OutOfRange,
+            Rejection::TooLarge => Code::TooLarge,
+            Rejection::BaseTooOld => Code::BaseTooOld,
+            Rejection::Revoked => Code::Revoked,
+            Rejection::Damaged => Code::Damaged,
+        };
+        code.because(rejection)
+    }
+}
+
+impl From<&DiskError> for Problem {
+    fn from(error: &DiskError) -> Problem {
+        match error {
+            DiskError::Full => Code::DiskFull.because("the disk is full, so nothing can be saved until space is freed"),
+            _ => Code::DiskFailed.because(format!("{error}, so nothing can be saved for now")),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let challenge = (self.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        let kind = [(header::CONTENT_TYPE, "application/problem+json")];
+        (self.code.status(), challenge, kind, axum::Json(self)).into_response()
+    }
+}

@@ -1,0 +1,57 @@
+//! A ticket: an invitation, and whom to show it to. It is one word, which survives e-mail and a double click.
+
+use crate::folder::Contact;
+use data_encoding::BASE32_DNSSEC;
+use driftline_protocol::identity::Invitation;
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+const PREFIX: &str = "driftline";
+const FORMAT: char = '1';
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub invitation: Invitation,
+    pub contacts: Vec<Contact>,
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_allocvec(self).map_err(|_| fmt::Error)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        write!(f, "{PREFIX}{FORMAT}{}", BASE32_DNSSEC.encode(&bytes))
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Ticket, Self::Err> {
+        let text: String = text.split_whitespace().collect();
+        let text =
+            text.strip_prefix(PREFIX).ok_or("this is not a ticket; an operator gets one with `driftline invite`")?;
+        let text = text.strip_prefix(FORMAT).ok_or("this ticket is from another version of Driftline")?;
+        let bytes = BASE32_DNSSEC.decode(text.as_bytes()).unwrap_or_default();
+        let whole = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+        whole
+            .and_then(|(body, _)| postcard::from_bytes(body).ok())
+            .ok_or("this ticket is cut short or mistyped; copy it again")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use driftline_protocol::identity::Key;
+
+    #[test]
+    fn a_ticket_survives_line_breaks_and_not_a_missing_letter() {
+        let contact = Contact { key: Key([3; 32]), name: "ada".into(), address: Some("ada.example:7701".into()) };
+        let ticket = Ticket { invitation: Invitation([7; 16]), contacts: vec![contact] };
+        let text = ticket.to_string();
+        assert_eq!(format!("{}\n  {}\n", &text[..60], &text[60..]).parse(), Ok(ticket));
+        for at in 0..text.len() {
+            assert!(format!("{}{}", &text[..at], &text[at + 1..]).parse::<Ticket>().is_err());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! One QUIC connection, and when its timers run.
+//!
+//! QUIC's timers send probes and lone acknowledgements, which a handshake needs and datagrams don't. So once a connection
+//! is *settled* they are left to lie: it sends only when the protocol does, and an outage of any length costs no backoff.
+
+use super::tuning::Patience;
+use driftline_protocol::identity::Key;
+use std::time::Instant;
+
+/// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
+const MAX_UNANSWERED_PACKETS: u32 = 32_768;
+
+pub struct Connection {
+    pub quic: quinn_proto::Connection,
+    /// Whom we dialled, or who has proved to be there.
+    pub key: Option<Key>,
+    /// Whether that is proved, so that packets may flow.
+    pub established: bool,
+    settled: bool,
+    pub started: Instant,
+    /// When it was established, or last brought a packet.
+    pub heard: Instant,
+    /// When we first sent since then, and how often.
+    unanswered: Option<(Instant, u32)>,
+    timers_ran: Instant,
+}
+
+impl Connection {
+    pub fn new(now: Instant, quic: quinn_proto::Connection, key: Option<Key>) -> Connection {
+        let (established, settled) = (false, false);
+        Connection { quic, key, established, settled, started: now, heard: now, unanswered: None, timers_ran: now }
+    }
+
+    pub fn is_settled(&mut self) -> bool {
+        self.settled = self.settled
+            || self.established && (self.quic.side().is_server() || self.quic.stats().frame_rx.handshake_done > 0);
+        self.settled
+    }
+
+    /// Whether anything at all has come from the other end.
+    pub fn is_answered(&self) -> bool {
+        self.quic.side().is_server() || self.quic.stats().udp_rx.datagrams > 0
+    }
+
+    pub fn hear(&mut self, now: Instant) {
+        (self.heard, self.unanswered) = (now, None);
+    }
+
+    pub fn send(&mut self, now: Instant, bytes: Vec<u8>) {
+        self.unanswered.get_or_insert((now, 0)).1 += 1;
+        if let Err(error) = self.quic.datagrams().send(bytes.into(), true) {
+            tracing::debug!(%error, "dropped a packet");
+        }
+    }
+
+    /// Whether it may be dead without our having been told, as when the other end has moved.
+    pub fn is_doubtful(&self, now: Instant, patience: &Patience) -> bool {
+        self.unanswered.is_some_and(|(since, packets)| packets > 3 && now - since > patience.doubt)
+    }
+
+    pub fn is_hopeless(&mut self, now: Instant, patience: &Patience) -> bool {
+        let overdue = !self.is_settled() && now - self.started >= patience.handshake;
+        let unheard = self.unanswered.is_some_and(|(_, packets)| packets > MAX_UNANSWERED_PACKETS);
+        overdue || unheard || now - self.heard > patience.silence
+    }
+
+    /// A dial that nothing has answered is not resent either: a fresh one follows, sooner and smaller.
+    pub fn deadline(&mut self, patience: &Patience) -> Option<Instant> {
+        if self.is_settled() {
+            return None;
+        }
+        let overdue = self.started + patience.handshake;
+        Some(self.quic.poll_timeout().filter(|_| self.is_answered()).map_or(overdue, |timer| timer.min(overdue)))
+    }
+
+    pub fn run_timers(&mut self, now: Instant, patience: &Patience) {
+        let due = match self.is_settled() {
+            true => self.unanswered.is_none() && now - self.timers_ran > patience.housekeeping,
+            false => self.is_answered(),
+        };
+        if due {
+            self.timers_ran = now;
+            self.quic.handle_timeout(now);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Transports on a satellite link in virtual time.
+
+use super::*;
+use driftline_protocol::network::MAX_PACKET_BYTES;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(50);
+const ONE_WAY: Duration = Duration::from_millis(700);
+
+struct Sky {
+    now: Instant,
+    ends: Vec<Transport>,
+    events: Vec<Vec<Event>>,
+    in_flight: VecDeque<(Instant, usize, SocketAddr, Vec<u8>)>,
+    loss: f64,
+    rng: SmallRng,
+    /// The size of every UDP payload sent.
+    sent: Vec<usize>,
+}
+
+fn key(end: usize) -> Key {
+    Secret([end as u8; 32]).key()
+}
+
+fn address(end: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + end as u16).into()
+}
+
+/// Ends 0 and 1 know each other. The rest are strangers to them.
+fn start(end: usize, wire_format: &'static str) -> Transport {
+    let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, false, 1.0).unwrap();
+    transport.set_book([0, 1].map(|end| (key(end), Some(address(end).to_string()))));
+    transport
+}
+
+impl Sky {
+    fn new(ends: usize) -> Sky {
+        Sky {
+            now: Instant::now(),
+            ends: (0..ends).map(|end| start(end, WIRE_FORMAT)).collect(),
+            events: (0..ends).map(|_| Vec::new()).collect(),
+            in_flight: VecDeque::new(),
+            loss: 0.0,
+            rng: SmallRng::seed_from_u64(1),
+            sent: Vec::new(),
+        }
+    }
+
+    fn connected() -> Sky {
+        let mut sky = Sky::new(2);
+        sky.seconds_to_deliver(0, 1);
+        sky.seconds_to_deliver(1, 0);
+        sky.run(10.0);
+        sky.sent.clear();
+        sky.events.iter_mut().for_each(Vec::clear);
+        sky
+    }
+
+    fn send(&mut self, from: usize, to: usize, len: usize) {
+        self.ends[from].send(self.now, key(to), vec![7; len]);
+    }
+
+    fn run(&mut self, seconds: f64) {
+        let until = self.now + Duration::from_secs_f64(seconds);
+        while self.now < until {
+            for (end, transport) in self.ends.iter_mut().enumerate() {
+                while let Some((to, bytes)) = transport.next_datagram() {
+                    self.sent.push(bytes.len());
+                    if !self.rng.random_bool(self.loss) {
+                        self.in_flight.push_back((self.now + ONE_WAY, end, to, bytes));
+                    }
+                }
+            }
+            self.now += STEP;
+            while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
+                self.ends[usize::from(to.port() - 1000)].handle_datagram(self.now, address(from), &bytes);
+            }
+            for (transport, events) in self.ends.iter_mut().zip(&mut self.events) {
+                transport.advance(self.now);
+                events.extend(std::iter::from_fn(|| transport.next_event()));
+            }
+        }
+    }
+
+    /// Sends twice a second until something arrives.
+    fn seconds_to_deliver(&mut self, from: usize, to: usize) -> f64 {
+        self.events[to].clear();
+        let arrived = |event: &Event| matches!(event, Event::Packet { from: sender, .. } if *sender == key(from));
+        let tries = (1..200).find(|_| {
+            self.send(from, to, 20);
+            self.run(0.5);
+            self.events[to].iter().any(arrived)
+        });
+        f64::from(tries.expect("nothing arrived")) / 2.0
+    }
+}
+
+#[test]
+fn the_largest_packet_fits_and_quic_adds_next_to_none_of_its_own() {
+    let mut sky = Sky::connected();
+    sky.loss = 0.02;
+    for _ in 0..2000 {
+        sky.send(0, 1, MAX_PACKET_BYTES);
+        sky.send(1, 0, 20);
+        sky.run(0.2);
+    }
+    sky.run(60.0);
+    let overhead = (sky.sent.iter().sum::<usize>() - 2000 * (MAX_PACKET_BYTES + 20)) as f64 / 4000.0;
+    println!("{} datagrams for 4000 packets, and {overhead:.1} bytes more for each", sky.sent.len());
+    assert!(sky.events.iter().all(|events| events.len() > 1900));
+    assert!(sky.sent.iter().all(|len| *len <= 1400));
+    assert!(sky.sent.len() < 4040 && overhead < 36.0);
+}
+
+#[test]
+fn an_idle_connection_sends_nothing() {
+    let mut sky = Sky::connected();
+    sky.send(0, 1, 20);
+    sky.run(3600.0);
+    assert_eq!(sky.sent.len(), 1);
+    assert_eq!(sky.seconds_to_deliver(1, 0), 1.0);
+}
+
+#[test]
+fn the_first_packet_after_an_outage_arrives() {
+    let mut sky = Sky::connected();
+    sky.loss = 1.0;
+    for _ in 0..3600 {
+        sky.send(0, 1, 20);
+        sky.run(2.0);
+    }
+    sky.loss = 0.0;
+    assert_eq!(sky.seconds_to_deliver(0, 1), 1.0);
+}
+
+#[test]
+fn dialling_through_an_outage_does_not_back_off() {
+    let mut sky = Sky::new(2);
+    sky.loss = 1.0;
+    for _ in 0..1200 {
+        sky.send(0, 1, 20);
+        sky.run(0.5);
+    }
+    assert!(sky.sent.len() < 250, "{}", sky.sent.len());
+    sky.loss = 0.0;
+    assert!(sky.seconds_to_deliver(0, 1) <= 5.5);
+}
+
+#[test]
+fn either_end_notices_a_restart_in_one_round_trip() {
+    for (survivor, restarted) in [(0, 1), (1, 0)] {
+        let mut sky = Sky::connected();
+        sky.ends[restarted] = start(restarted, WIRE_FORMAT);
+        sky.send(survivor, restarted, 1);
+        sky.run(1.5);
+        assert_eq!(sky.events[survivor], [Event::Reset { from: key(restarted) }]);
+        assert!(sky.seconds_to_deliver(survivor, restarted) <= 2.5);
+    }
+}
+
+#[test]
+fn both_ends_may_dial_at_once_on_a_lossy_link() {
+    for seed in 0..50 {
+        let mut sky = Sky::new(2);
+        (sky.loss, sky.rng) = (0.2, SmallRng::seed_from_u64(seed));
+        for round in 0..200 {
+            if round == 100 {
+                sky.events.iter_mut().for_each(Vec::clear);
+            }
+            sky.send(0, 1, 20);
+            sky.send(1, 0, 20);
+            sky.run(0.5);
+        }
+        assert!(sky.events.iter().all(|events| events.len() > 60), "seed {seed}");
+        assert!(sky.events.iter().flatten().all(|event| matches!(event, Event::Packet { .. })), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_impostor_at_the_right_address_gets_nothing() {
+    let mut sky = Sky::new(2);
+    sky.ends[1] = start(9, WIRE_FORMAT);
+    sky.send(0, 1, 20);
+    sky.run(30.0);
+    assert!(sky.events.iter().all(Vec::is_empty));
+}
+
+#[test]
+fn another_wire_format_is_named() {
+    let mut sky = Sky::new(2);
+    sky.ends[1] = start(1, "driftline/0");
+    sky.send(0, 1, 20);
+    sky.run(5.0);
+    assert_eq!(sky.events, [vec![Event::Mismatch { address: address(1) }], vec![]]);
+}
+
+#[test]
+fn strangers_are_few_and_do_not_push_members_out() {
+    let mut sky = Sky::new(200);
+    sky.seconds_to_deliver(1, 0);
+    (2..200).for_each(|stranger| sky.send(stranger, 0, 20));
+    sky.run(30.0);
+    assert_eq!(sky.ends[0].connections.len(), 1 + MAX_STRANGERS);
+    assert_eq!(sky.seconds_to_deliver(1, 0), 1.0);
+}
+
+#[test]
+fn mangled_and_replayed_datagrams_deliver_nothing() {
+    let mut sky = Sky::connected();
+    sky.send(0, 1, 100);
+    let (_, data) = sky.ends[0].next_datagram().unwrap();
+    sky.ends[1].handle_datagram(sky.now, address(0), &data);
+    assert!(sky.ends[1].next_event().is_some());
+    let mut stranger = start(5, WIRE_FORMAT);
+    stranger.send(sky.now, key(1), vec![0]);
+    let (_, hello) = stranger.next_datagram().unwrap();
+    for _ in 0..20_000 {
+        let mut bytes = if sky.rng.random() { data.clone() } else { hello.clone() };
+        for _ in 0..sky.rng.random_range(0..4) {
+            let at = sky.rng.random_range(0..40);
+            bytes[at] = sky.rng.random();
+        }
+        bytes.truncate(sky.rng.random_range(0..3000));
+        sky.ends[1].handle_datagram(sky.now, address(0), &bytes);
+    }
+    assert_eq!(sky.ends[1].next_event(), None);
+    sky.run(5.0);
+    assert_eq!(sky.seconds_to_deliver(0, 1), 1.0);
+}

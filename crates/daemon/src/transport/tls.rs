@@ -1,0 +1,172 @@
+//! Mutual authentication by raw Ed25519 keys (RFC 7250). There are no certificates: the roster says who a key is.
+
+use anyhow::{Context, Result};
+use driftline_protocol::identity::Key;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use ring::signature::{Ed25519KeyPair, KeyPair};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, ring as provider, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use std::sync::Arc;
+
+/// The version of everything on the wire. Peers that differ fail their handshake, and say so.
+pub const WIRE_FORMAT: &str = "driftline/1";
+
+/// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// A peer's private key.
+#[derive(Clone)]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn key(&self) -> Key {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed");
+        Key(pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+}
+
+pub struct Tls {
+    provider: Arc<CryptoProvider>,
+    own: Arc<CertifiedKey>,
+    wire_format: &'static str,
+}
+
+impl Tls {
+    pub fn new(secret: &Secret, wire_format: &'static str) -> Result<Tls> {
+        let private = PrivatePkcs8KeyDer::from([PRIVATE_PREFIX, &secret.0].concat());
+        let signer = provider::sign::any_eddsa_type(&private).context("cannot use this peer's key")?;
+        let own = Arc::new(CertifiedKey::new(vec![[PUBLIC_PREFIX, &secret.key().0].concat().into()], signer));
+        #[allow(deprecated, reason = "a post-quantum key exchange would add 2 kB to every dial")]
+        let provider = Arc::new(provider::default_provider());
+        Ok(Tls { provider, own, wire_format })
+    }
+
+    /// Lets in the holder of any key.
+    pub fn server(&self) -> Result<Arc<QuicServerConfig>> {
+        let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(self.verifier(None))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own.clone())));
+        config.alpn_protocols = vec![self.wire_format.into()];
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config.try_into()?))
+    }
+
+    /// Talks only to the holder of `key`.
+    pub fn client(&self, key: Key) -> Result<Arc<QuicClientConfig>> {
+        let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(self.verifier(Some(key)))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.own.clone())));
+        config.alpn_protocols = vec![self.wire_format.into()];
+        config.enable_sni = false;
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config.try_into()?))
+    }
+
+    fn verifier(&self, expected: Option<Key>) -> Arc<Verifier> {
+        Arc::new(Verifier { provider: self.provider.clone(), expected })
+    }
+}
+
+/// The key that the other end proved to hold, once the handshake is done.
+pub fn proven_key(connection: &quinn_proto::Connection) -> Option<Key> {
+    let chain = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+    parse(chain.first()?)
+}
+
+fn parse(presented: &[u8]) -> Option<Key> {
+    presented.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(Key)
+}
+
+#[derive(Debug)]
+struct Verifier {
+    provider: Arc<CryptoProvider>,
+    expected: Option<Key>,
+}
+
+impl Verifier {
+    fn check(&self, presented: &[u8]) -> Result<(), Error> {
+        match parse(presented) {
+            Some(key) if self.expected.is_none_or(|expected| expected == key) => Ok(()),
+            _ => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+}
+
+/// What rustls asks of both kinds of verifier, in the same words.
+macro_rules! verify_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = SubjectPublicKeyInfoDer::from(&key[..]);
+            verify_tls13_signature_with_raw_key(
+                message,
+                &key,
+                signature,
+                &self.provider.signature_verification_algorithms,
+            )
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(key).map(|()| ServerCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(key).map(|()| ClientCertVerified::assertion())
+    }
+
+    verify_signatures!();
+}

@@ -1,0 +1,114 @@
+//! QUIC, told to do nothing but authenticate and encrypt datagrams. The protocol paces, acknowledges and resends.
+
+use super::tls::Secret;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig};
+use ring::hmac;
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub const MAX_UDP_PAYLOAD_BYTES: u16 = 1400;
+/// Any shorter, and a stranger could collect the reset token of every id.
+const CONNECTION_ID_BYTES: usize = 4;
+/// QUIC's acknowledgements ride on the protocol's packets. One travels alone only after this many in one direction.
+const PACKETS_PER_LONE_ACK: u32 = 64;
+
+/// How long the transport waits for things, in real time.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// Between dials of a peer that does not answer.
+    pub redial: Duration,
+    /// The same, once it has not answered for a while.
+    pub slow_redial: Duration,
+    /// For a handshake to finish.
+    pub handshake: Duration,
+    /// For a packet that waits on a handshake. Later, the protocol has a better one.
+    pub staleness: Duration,
+    /// For an answer on a connection, before a second one is tried beside it.
+    pub doubt: Duration,
+    /// Between runs of a settled connection's timers, which only retire old keys.
+    pub housekeeping: Duration,
+    /// Before a connection on which nothing arrives is forgotten.
+    pub silence: Duration,
+    first_round_trip: Duration,
+}
+
+impl Patience {
+    pub fn new(clock_scale: f64) -> Patience {
+        // A handshake takes the same computing however fast the clock runs, hence the floors.
+        let scaled = |seconds: f64, floor: f64| Duration::from_secs_f64((seconds / clock_scale).max(floor));
+        Patience {
+            redial: scaled(1.0, 0.1),
+            slow_redial: scaled(3.0, 0.1),
+            handshake: scaled(15.0, 3.0),
+            staleness: scaled(3.0, 0.1),
+            doubt: scaled(30.0, 1.0),
+            housekeeping: scaled(600.0, 10.0),
+            silence: scaled(7.0 * 86_400.0, 60.0),
+            first_round_trip: scaled(0.7, 0.02),
+        }
+    }
+}
+
+pub fn endpoint(secret: &Secret) -> EndpointConfig {
+    // With the same key after a restart, the first packet of an old connection gets an answer that ends it.
+    let reset_key = blake3::derive_key("driftline 2027-01 stateless reset", &secret.0);
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
+    config
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
+        .min_reset_interval(Duration::from_micros(100));
+    config
+}
+
+pub fn connection(patience: Patience) -> Arc<TransportConfig> {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(PACKETS_PER_LONE_ACK.into()).reordering_threshold(0u32.into());
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .max_idle_timeout(None)
+        .initial_rtt(patience.first_round_trip)
+        .initial_mtu(MAX_UDP_PAYLOAD_BYTES)
+        .min_mtu(MAX_UDP_PAYLOAD_BYTES)
+        .mtu_discovery_config(None)
+        .ack_frequency_config(Some(acks))
+        .datagram_receive_buffer_size(Some(64 << 10))
+        .datagram_send_buffer_size(16 << 10)
+        .congestion_controller_factory(Arc::new(OpenWindow));
+    Arc::new(config)
+}
+
+/// Never holds a packet back.
+#[derive(Clone)]
+struct OpenWindow;
+
+impl ControllerFactory for OpenWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(OpenWindow)
+    }
+}
+
+impl Controller for OpenWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// Above 4 GiB, quinn turns its pacer off as well.
+    fn window(&self) -> u64 {
+        1 << 40
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(OpenWindow)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

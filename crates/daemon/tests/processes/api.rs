@@ -1,0 +1,116 @@
+use crate::station::{Station, code, fleet};
+use driftline::http::documents::{Authors, Saved};
+use driftline::problem::Code;
+use serde_json::{Value, json};
+use std::net::TcpStream;
+use std::time::Duration;
+use tungstenite::client::IntoClientRequest;
+use tungstenite::{Message, WebSocket};
+
+pub struct Socket(pub WebSocket<TcpStream>);
+
+impl Socket {
+    /// Signs in as a browser does.
+    pub fn open(station: &Station, path: &str) -> Socket {
+        let client = station.client();
+        let mut request = format!("ws://{}{path}", client.address).into_client_request().unwrap();
+        let protocols = format!("driftline, bearer.{}", client.token);
+        request.headers_mut().insert("sec-websocket-protocol", protocols.parse().unwrap());
+        let stream = TcpStream::connect(client.address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        Socket(tungstenite::client(request, stream).unwrap().0)
+    }
+
+    pub fn send(&mut self, message: Value) {
+        self.0.send(Message::text(message.to_string())).unwrap();
+    }
+
+    /// The next message, which must be of this kind. `state` may come at any time.
+    #[track_caller]
+    pub fn next(&mut self, kind: &str) -> Value {
+        loop {
+            let message: Value = serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
+            if message["type"] == kind {
+                return message;
+            }
+            assert_eq!(message["type"], "state", "{message} came instead of {kind}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn patches_are_carried_over_what_came_since_their_base_and_take_effect_once() {
+    let [ada] = fleet(["ada"], "🐧 at sea").await;
+    let base = ada.read("log").await.unwrap().version;
+    let edit = async |body: Value| ada.client().post::<Saved>("/v1/docs/log/edits", &body).await;
+    edit(json!({"id": "a", "patches": [[0, 0, "two "]]})).await.unwrap();
+    for _ in 0..2 {
+        edit(json!({"id": "b", "base": base, "patches": [[5, 3, "home"], [1, 0, "s"]]})).await.unwrap();
+    }
+    assert_eq!(code(edit(json!({"id": "c", "patches": [[0, 1, ""], [99, 0, "x"]]})).await), Code::OutOfRange);
+    assert_eq!(code(edit(json!({"id": "d", "base": "7", "patches": [[0, 1, ""]]})).await), Code::BaseTooOld);
+    assert_eq!(ada.read("log").await.unwrap().text, "two 🐧s at home");
+}
+
+#[tokio::test]
+async fn a_live_socket_takes_edits_in_order_and_tells_how_far_they_got() {
+    let [ada, bo] = fleet(["ada", "bo"], "0").await;
+    let (mut here, mut there) = (Socket::open(&ada, "/v1/docs/log/live"), Socket::open(&bo, "/v1/docs/log/live"));
+    assert_eq!([&here.next("text")["text"], &there.next("text")["text"]], ["0", "0"]);
+    (1..10).for_each(|n| here.send(json!({"type": "edit", "id": n.to_string(), "patches": [[n, 0, n.to_string()]]})));
+    let mut ids = Value::Null;
+    for n in 1..10 {
+        let (change, saved) = (here.next("change"), here.next("saved"));
+        assert_eq!(change["patches"], json!([[n, 0, n.to_string()]]));
+        assert_eq!(
+            [&change["id"], &change["version"], &change["ids"]],
+            [&saved["id"], &saved["version"], &saved["ids"]]
+        );
+        let remote = there.next("change");
+        assert_eq!(
+            [&remote["patches"], &remote["ids"], &remote["author"]],
+            [&change["patches"], &saved["ids"], &json!("ada")]
+        );
+        ids = saved["ids"].clone();
+    }
+    while here.next("state")["reach"] != "everyone" {}
+
+    let mut any = Socket::open(&bo, "/v1/live");
+    any.send(json!({"type": "await", "doc": "log", "ids": "0000000000000001:0:1", "tag": 1}));
+    any.send(json!({"type": "await", "doc": "log", "ids": ids, "tag": 2}));
+    assert_eq!(any.next("shown")["tag"], 2);
+    any.send(json!({"type": "watch", "doc": "log", "open": false}));
+    any.send(json!({"type": "unwatch", "doc": "log"}));
+    any.send(json!({"type": "append", "doc": "log", "id": "end", "text": "!"}));
+    assert_eq!(any.next("text")["text"], "0123456789");
+    any.next("saved");
+    assert_eq!(there.next("change")["id"], "end");
+    let authors: Authors = bo.client().get("/v1/docs/log/authors").await.unwrap();
+    assert_eq!(authors.runs, [("ada".into(), 10), ("bo".into(), 1)]);
+}
+
+#[tokio::test]
+async fn a_sign_in_link_works_once() {
+    let [ada] = fleet(["ada"], "one").await;
+    let link = ada.says("open --print");
+    let body = json!({"code": link.trim().split_once("#code=").unwrap().1});
+    let page = driftline::Client::new(ada.settings.http, "none".into());
+    assert_eq!(page.post::<Value>("/v1/sign-in", &body).await.unwrap()["token"], ada.client().token);
+    assert_eq!(code(page.post::<Value>("/v1/sign-in", &body).await), Code::Unauthorized);
+}
+
+#[tokio::test]
+async fn the_manual_and_openapi_name_the_same_requests() {
+    let [ada] = fleet(["ada"], "one").await;
+    let description: Value = ada.client().get("/v1/openapi.json").await.unwrap();
+    let manual = include_str!("../../../../docs/api.md");
+    for (path, operations) in description["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            assert!(manual.contains(&format!("`{} {path}", method.to_uppercase())), "{method} {path}");
+        }
+    }
+    for reference in description.to_string().split("#/components/schemas/").skip(1) {
+        let name = reference.split('"').next().unwrap();
+        assert!(description["components"]["schemas"][name].is_object(), "{name}");
+    }
+}

@@ -1,0 +1,103 @@
+use crate::station::{code, fleet, until};
+use driftline::problem::Code;
+use rustix::process::{Resource, Rlimit, prlimit};
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+
+#[tokio::test]
+async fn two_processes_cannot_share_a_folder() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.refuses("run", "already running");
+    ada.refuses("init", "already holds a peer");
+    ada.kill();
+    ada.start().await;
+    ada.shows("one").await;
+    for secret in ["key", "api-token"] {
+        assert_eq!(ada.folder.path().join(secret).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[tokio::test]
+async fn another_format_is_named_and_left_alone() {
+    let [mut ada, _bo] = fleet(["ada", "bo"], "one").await;
+    ada.stop();
+    let format = ada.folder.data().join("format");
+    fs::write(&format, "7\n").unwrap();
+    ada.refuses("run", "has format 7, and this build reads format 1");
+    fs::write(&format, "1\n").unwrap();
+    ada.start().await;
+    assert_eq!(ada.read("log").await.unwrap().text, "one");
+}
+
+#[tokio::test]
+async fn a_torn_tail_is_dropped() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.kill();
+    File::options().append(true).open(ada.folder.data().join("log")).unwrap().write_all(&[2; 333]).unwrap();
+    ada.start().await;
+    ada.append("2", " two").await.unwrap();
+    ada.kill();
+    ada.start().await;
+    assert_eq!(ada.read("log").await.unwrap().text, "one two");
+}
+
+/// A limit on the size of files stands in for the end of the disk: writes are cut short, and then fail.
+#[tokio::test]
+async fn a_full_disk_saves_nothing_serves_reads_and_recovers() {
+    let [ada, bo] = fleet(["ada", "bo"], "one").await;
+    let limit = |current| prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(ada.folder.data().join("log").metadata().unwrap().len() + 20_000));
+    let (mut text, piece) = ("one".to_owned(), "x".repeat(3000));
+    let refused = loop {
+        let id = text.len().to_string();
+        match ada.append(&id, &piece).await {
+            Ok(_) if text.len() < 1_000_000 => text += &piece,
+            result => break (id, code(result)),
+        }
+    };
+    assert_eq!(refused.1, Code::DiskFull);
+    assert_eq!(ada.read("log").await.unwrap().text, text);
+    assert_eq!(code(ada.append(&refused.0, &piece).await), Code::DiskFull);
+    assert!(ada.says("status").contains("the disk is full"));
+
+    limit(None);
+    until("it saves again", async || ada.append(&refused.0, &piece).await.ok()).await;
+    bo.shows(&(text + &piece)).await;
+    assert_eq!(ada.status().await.problem, None);
+}
+
+#[tokio::test]
+async fn a_damaged_store_is_named_set_aside_and_filled_again() {
+    let [mut ada, _bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.stop();
+    fs::write(ada.folder.data().join("blobs.redb"), "not a database").unwrap();
+    ada.start().await;
+    ada.shows("one").await;
+    assert!(ada.status().await.problem.unwrap().contains("`blobs.redb` is damaged"));
+    let files = fs::read_dir(ada.folder.path()).unwrap().map(|file| file.unwrap().path().join("blobs.redb"));
+    assert_eq!(files.filter(|file| fs::read(file).is_ok_and(|bytes| bytes == b"not a database")).count(), 1);
+}
+
+#[tokio::test]
+async fn the_only_copy_is_not_set_aside() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    fs::remove_file(ada.folder.data().join("log")).unwrap();
+    ada.refuses("run", "from a backup");
+    assert!(ada.folder.data().join("blobs.redb").exists());
+}
+
+#[tokio::test]
+async fn an_empty_disk_answers_nothing_until_it_has_found_its_fleet() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    ada.kill();
+    bo.stop();
+    fs::remove_dir_all(ada.folder.data()).unwrap();
+    ada.start().await;
+    assert_eq!(code(ada.read("log").await), Code::Joining);
+    bo.start().await;
+    ada.shows("one").await;
+    until("it takes edits", async || ada.append("2", " two").await.ok()).await;
+    bo.shows("one two").await;
+}

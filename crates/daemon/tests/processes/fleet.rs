@@ -1,0 +1,131 @@
+use crate::station::{Station, code, fleet, until};
+use driftline::http::documents::{Report, Saved};
+use driftline::problem::Code;
+use driftline_protocol::api::{Outcome, Reach, State};
+use serde_json::json;
+use std::fs;
+
+fn place(station: &Station) -> String {
+    let it = &station.settings;
+    format!("--name {} --site {} --listen {} --http {}", it.name, it.site, it.listen, it.http)
+}
+
+async fn join(name: &str, ticket: &str, flags: &str) -> Station {
+    let mut station = Station::new(name);
+    station.says(&format!("join {ticket} {} {flags}", place(&station)));
+    station.start().await;
+    station
+}
+
+#[tokio::test]
+async fn a_ship_joins_with_one_ticket_and_only_dials_out() {
+    let mut ada = Station::new("ada");
+    ada.refuses("status", "driftline init");
+    ada.says(&format!("init {}", place(&ada)));
+    ada.start().await;
+    assert!(ada.output("append log", "wind 40 kn\n").status.success());
+    fs::create_dir_all(ada.path("in/ice")).unwrap();
+    fs::write(ada.path("in/ice/core 7.md"), "Ålesund 🐧\r\n").unwrap();
+    ada.says("import in");
+    ada.says("import in");
+
+    let bo = join("bo", &ada.says("invite"), "--advertise none").await;
+    assert!(bo.says("status --wait").contains("bo at bo is a member"));
+    assert_eq!(bo.says("cat log"), "wind 40 kn\n");
+    assert!(bo.says("ls").contains("ice/core 7.md") && bo.says("search åLESUND").contains("ice/core 7.md"));
+    bo.says("export out");
+    assert_eq!(fs::read_to_string(bo.path("out/ice/core 7.md")).unwrap(), "Ålesund 🐧\r\n");
+
+    ada.kill();
+    assert!(bo.output("append log", "whales").status.success());
+    assert_eq!(bo.status().await.reach, Reach::ThisPeer);
+    ada.start().await;
+    ada.shows("wind 40 kn\nwhales").await;
+    bo.reaches("everyone has the edit", |status| status.reach == Reach::Everyone).await;
+    assert!(bo.says("status").contains("Every member has them"));
+
+    fs::write(ada.path("in/ice/core 7.md"), "Åland").unwrap();
+    ada.refuses("import in", "--replace");
+    ada.says("import in --replace");
+    assert_eq!(ada.read("ice/core 7.md").await.unwrap().text, "Åland");
+}
+
+#[tokio::test]
+async fn tickets_run_out_and_expire_and_only_operators_change_the_roster() {
+    let [ada] = fleet(["ada"], "secret").await;
+    let (once, brief) = (ada.says("invite"), ada.says("invite --expires 0s"));
+    let bo = join("bo", &once, "").await;
+    bo.shows("secret").await;
+    for command in ["invite", "remove ada", "revoke ada", "voters bo", "policy --never-remove"] {
+        bo.refuses(command, "only an operator");
+    }
+    ada.refuses("remove nobody", "no member \"nobody\"");
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    for ticket in [once, brief] {
+        let mut cy = join("cy", &ticket, "").await;
+        let status = cy.reaches("it is refused", |status| status.problem.is_some()).await;
+        assert!(status.problem.unwrap().contains("expired or used up"));
+        assert_eq!((status.state, status.documents, status.member_count), (State::Joining, 0, 0));
+        cy.stop();
+    }
+    assert_eq!(ada.status().await.member_count, 2);
+}
+
+#[tokio::test]
+async fn a_revoked_key_is_told_why_and_gets_nothing_more() {
+    let [ada, bo, cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.says("revoke cy --reason stolen");
+    bo.reaches("it has read the revocation", |status| status.member_count == 2).await;
+    ada.append("2", " two").await.unwrap();
+    cy.reaches("it knows", |status| status.state == State::Revoked).await;
+    assert!(cy.says("status").contains("(stolen)"));
+    assert_eq!(code(cy.append("3", "!").await), Code::Revoked);
+    ada.reaches("every member has the edit", |status| status.reach == Reach::Everyone).await;
+    assert_eq!(cy.read("log").await.unwrap().text, "one");
+}
+
+#[tokio::test]
+async fn a_silent_member_is_named_removed_and_told_what_became_of_its_edit() {
+    let [mut ada, mut bo, mut ship] = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
+    ada.reaches("everyone holds the text", |status| status.reach == Reach::Everyone).await;
+    ada.stop();
+    bo.stop();
+    let edit = |id: &str, patch| json!({"id": id, "patches": [patch]});
+    ship.client().post::<Saved>("/v1/docs/log/edits", &edit("gusts", json!([7, 0, "+"]))).await.unwrap();
+    ship.stop();
+    ada.start().await;
+    bo.start().await;
+    ada.client().post::<Saved>("/v1/docs/log/edits", &edit("calm", json!([4, 3, ""]))).await.unwrap();
+    assert_eq!(ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await.markers, 3);
+    let status = ada.says("status");
+    assert!(status.contains("Held up by ship") && status.contains("would free about 3 markers"), "{status}");
+
+    ada.says("remove ship --reason sailed");
+    assert!(bo.says("members").contains("ship"));
+    ada.reaches("the markers are gone", |status| status.markers == 0).await;
+    ship.start().await;
+    ada.shows("wind+ kn").await;
+    let reports = until("it reports", async || {
+        ship.client().get::<Vec<Report>>("/v1/reports").await.ok().filter(|reports| !reports.is_empty())
+    });
+    let reports = reports.await.into_iter().map(|report| (report.id, report.outcome, report.text, report.position));
+    assert_eq!(reports.collect::<Vec<_>>(), [("gusts".into(), Outcome::Moved, "+".into(), Some(4))]);
+    assert!(ship.says("reports").contains("moved"));
+}
+
+#[tokio::test]
+async fn a_lost_council_is_restored_and_cleanup_still_waits_for_everyone() {
+    let [ada, mut bo, mut cy] = fleet(["ada", "bo", "cy"], "wind 40 kn").await;
+    ada.reaches("everyone holds the text", |status| status.reach == Reach::Everyone).await;
+    ada.refuses("restore-council --reason test --yes", "still works");
+    bo.kill();
+    cy.kill();
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 6, ""]]})).await.unwrap();
+    ada.reaches("it misses them", |status| status.in_contact == 1).await;
+    ada.refuses("revoke bo cy --wait 1s", "out of contact: bo, cy");
+    ada.refuses("restore-council --reason fire", "--yes");
+    ada.says("restore-council --reason fire --yes");
+    assert_eq!(ada.reaches("they are named", |status| status.blockers.len() == 2).await.markers, 6);
+    ada.says("revoke bo cy");
+    ada.reaches("the markers are gone", |status| status.markers == 0).await;
+}

@@ -1,0 +1,8 @@
+//! The real binary, on real sockets and files, used only as a person or a script would.
+
+mod api;
+mod crashes;
+mod disks;
+mod fleet;
+mod hostile;
+mod station;

@@ -1,0 +1,183 @@
+//! One peer's folder and process.
+
+use driftline::client::document_path;
+use driftline::http::documents::{Created, Document, Saved};
+use driftline::http::status::Status;
+use driftline::problem::{Code, Problem};
+use driftline::{Client, Folder, Settings, found_fleet};
+use driftline_protocol::ledger::Policy;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
+
+/// Only a broken test waits this long, even on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Station {
+    pub settings: Settings,
+    pub folder: Folder,
+    pub clock_scale: u32,
+    process: Option<Child>,
+    home: tempfile::TempDir,
+}
+
+/// Waits until `check` gives something.
+pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(5) + started.elapsed() / 50).await;
+    }
+}
+
+pub fn code<T: std::fmt::Debug>(result: anyhow::Result<T>) -> Code {
+    result.unwrap_err().downcast::<Problem>().unwrap().code
+}
+
+/// Founding members at sites of their own, not yet started. The first is the operator.
+pub fn found<const N: usize>(names: [&str; N], documents: Vec<(String, String)>) -> [Station; N] {
+    let stations = names.map(Station::new);
+    let peers = stations.iter().map(|it| (it.folder.path().into(), it.settings.clone(), it.settings.name == names[0]));
+    found_fleet(&peers.collect::<Vec<_>>(), documents, Policy::NEVER_REMOVE).unwrap();
+    stations
+}
+
+/// Running and in contact, with a document "log" that says `text`.
+pub async fn fleet<const N: usize>(names: [&str; N], text: &str) -> [Station; N] {
+    let mut stations = found(names, Vec::new());
+    for station in &mut stations {
+        station.start().await;
+    }
+    stations[0].client().put::<Created>("/v1/docs/log", &()).await.unwrap();
+    stations[0].append("first", text).await.unwrap();
+    for station in &stations {
+        station.shows(text).await;
+        station.reaches("it has caught up", |status| status.confirmed).await;
+    }
+    stations
+}
+
+impl Station {
+    /// Each has a loopback address of its own, so its ports are free and last through restarts.
+    pub fn new(name: &str) -> Station {
+        static COUNT: AtomicU8 = AtomicU8::new(1);
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let ip = Ipv4Addr::new(127, high | 128, low, COUNT.fetch_add(1, Ordering::Relaxed));
+        let (listen, http) = ((ip, 17701).into(), (ip, 17700).into());
+        let settings = Settings { listen, http, up_kbit: 10_000, down_kbit: 10_000, ..Settings::new(name, name) };
+        let home = tempfile::tempdir().unwrap();
+        Station { settings, folder: Folder::new(&home.path().join("peer")), clock_scale: 20, process: None, home }
+    }
+
+    /// A path beside the peer's folder.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        command.args(line.split_whitespace()).arg("--dir").arg(self.folder.path()).current_dir(self.home.path());
+        command
+    }
+
+    pub fn output(&self, line: &str, input: &str) -> Output {
+        let mut command = self.command(line);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        child.wait_with_output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    #[track_caller]
+    pub fn says(&self, line: &str) -> String {
+        let output = self.output(line, "");
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, line: &str, because: &str) {
+        let output = self.output(line, "");
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && error.contains(because), "{line}: {error}");
+    }
+
+    pub async fn start(&mut self) {
+        self.start_with(|_| {}).await;
+    }
+
+    pub async fn start_with(&mut self, prepare: impl FnOnce(&mut Command)) {
+        let mut command = self.command(&format!("run --clock-scale {}", self.clock_scale));
+        prepare(command.stderr(File::options().create(true).append(true).open(self.path("stderr")).unwrap()));
+        self.process = Some(command.spawn().unwrap());
+        until("the peer answers", async || {
+            assert!(self.process.as_mut()?.try_wait().unwrap().is_none(), "the peer stopped");
+            self.client().get::<Status>("/v1/status").await.ok()
+        })
+        .await;
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(self.process.as_ref().expect("it is running"))
+    }
+
+    pub fn stop(&mut self) {
+        kill_process(self.pid(), Signal::TERM).unwrap();
+        assert!(self.process.take().unwrap().wait().unwrap().success());
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::of(&self.folder).unwrap()
+    }
+
+    pub async fn status(&self) -> Status {
+        self.client().get("/v1/status").await.unwrap()
+    }
+
+    pub async fn reaches(&self, what: &str, check: impl Fn(&Status) -> bool) -> Status {
+        until(what, async || self.client().get("/v1/status").await.ok().filter(&check)).await
+    }
+
+    pub async fn read(&self, doc: &str) -> anyhow::Result<Document> {
+        self.client().get(&document_path(doc)).await
+    }
+
+    /// To the document "log".
+    pub async fn append(&self, id: &str, text: &str) -> anyhow::Result<Saved> {
+        self.client().post("/v1/docs/log/append", &json!({"id": id, "text": text})).await
+    }
+
+    /// Waits until "log" says `text`.
+    pub async fn shows(&self, text: &str) {
+        let what = format!("{} shows {:?}", self.settings.name, &text[..text.floor_char_boundary(80)]);
+        until(&what, async || self.read("log").await.ok().filter(|document| document.text == text)).await;
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.path("stderr")).unwrap_or_default()
+    }
+}
+
+impl Drop for Station {
+    fn drop(&mut self) {
+        self.kill();
+        if std::thread::panicking() {
+            eprintln!("--- {} ---\n{}", self.settings.name, self.log());
+        }
+    }
+}

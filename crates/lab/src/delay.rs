@@ -35,9 +35,9 @@ pub struct Pair {
     pub among_all: bool,
 }
 
-pub struct Sampler<'a> {
-    paths: &'a Paths,
-    load: &'a Load,
+/// The chances with which pairs are sampled.
+#[derive(Clone, Copy)]
+pub struct Odds {
     peers: usize,
     /// The chance that a pair is looked at. Every open pair that is looked at is taken.
     chance: f64,
@@ -45,8 +45,8 @@ pub struct Sampler<'a> {
     then_among_all: f64,
 }
 
-impl<'a> Sampler<'a> {
-    pub fn new(timeline: &Timeline, paths: &'a Paths, load: &'a Load) -> Sampler<'a> {
+impl Odds {
+    pub fn new(timeline: &Timeline, load: &Load) -> Odds {
         let peers = timeline.layout.peers.len();
         let pairs = (load.runs.iter().map(|run| run.edits).sum::<usize>() * (peers - 1)) as f64;
         let (mut looked_at, mut open, mut steady) = (0.0, 0.0, 0.0);
@@ -61,22 +61,34 @@ impl<'a> Sampler<'a> {
         }
         let rarest = [steady, open, looked_at].into_iter().find(|&count| count > 0.0).map_or(1.0, |n| n / looked_at);
         let chance = (PAIRS_PER_FIGURE / (pairs * rarest)).min(1.0);
-        Sampler { paths, load, peers, chance, then_among_all: (PAIRS_PER_FIGURE / (pairs * chance)).min(1.0) }
+        Odds { peers, chance, then_among_all: (PAIRS_PER_FIGURE / (pairs * chance)).min(1.0) }
+    }
+}
+
+pub struct Sampler<'a> {
+    pub paths: &'a Paths,
+    pub load: &'a Load,
+    pub odds: Odds,
+}
+
+impl<'a> Sampler<'a> {
+    pub fn new(timeline: &Timeline, paths: &'a Paths, load: &'a Load) -> Sampler<'a> {
+        Sampler { paths, load, odds: Odds::new(timeline, load) }
     }
 
     /// The sampled pairs of an edit that has just been saved.
     pub fn sample(&self, rng: &mut SmallRng, author: usize, doc: usize, saved: Time) -> Vec<Pair> {
         let (mut pairs, mut receiver) = (Vec::new(), 0usize);
-        let mean_gap = -1.0 / (-self.chance).ln_1p();
+        let mean_gap = -1.0 / (-self.odds.chance).ln_1p();
         loop {
             receiver = receiver.saturating_add(exponential(rng, mean_gap) as usize);
-            if receiver >= self.peers {
+            if receiver >= self.odds.peers {
                 return pairs;
             }
             if receiver != author {
                 let counts_from = self.paths.next_path(author, receiver, saved);
                 let among_open = counts_from.is_some_and(|at| self.load.opens.at(receiver, at).any(|open| open == doc));
-                let among_all = rng.random_bool(self.then_among_all);
+                let among_all = rng.random_bool(self.odds.then_among_all);
                 if among_open || among_all {
                     pairs.push(Pair { author, receiver, saved, shown: None, among_open, among_all });
                 }

@@ -1,7 +1,10 @@
 //! The `driftline-lab` command.
 
+mod commands;
+
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use commands::{Fuzz, Run};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::timeline::Timeline;
 use driftline_lab::trace::{self, Trace};
@@ -19,6 +22,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Runs a scenario. Exits with 0 only if it passes.
+    Run(Run),
+    /// Runs small random fleets through random faults, in the simulator. Exits with 0 only if all pass.
+    Fuzz(Fuzz),
     /// Checks a scenario file, and lists what will happen in it.
     Timeline { file: PathBuf },
     /// Replays an editing trace through the text engine, and reports its memory and speed.
@@ -48,6 +55,8 @@ enum Command {
 /// Whether the command's checks passed.
 fn execute(command: Command) -> Result<bool> {
     match command {
+        Command::Run(run) => run.execute(),
+        Command::Fuzz(fuzz) => fuzz.execute(),
         Command::Timeline { file } => {
             for cue in Timeline::new(&Scenario::read(&file)?).cues {
                 println!("{:>12.3} s  {:?}", cue.at.micros as f64 / 1e6, cue.action);

@@ -2,7 +2,7 @@
 
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
-use driftline_text::{Edit, Id, Version};
+use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -50,6 +50,11 @@ impl Annals {
             founding.insert(name.as_str().into(), edit);
         }
         Annals { founding, chronicle: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+    }
+
+    /// The ids of each document's first text.
+    pub fn founding_ids(&self) -> impl Iterator<Item = (&Arc<str>, Span)> {
+        self.founding.iter().map(|(doc, edit)| (doc, edit.span()))
     }
 
     /// A peer has read that these are the members of `epoch`, each with its newest admission.

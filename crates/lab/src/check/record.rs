@@ -149,6 +149,11 @@ impl Record {
         }
     }
 
+    /// A retry was turned down because the text has moved on, so the first try must not have taken effect either.
+    pub fn outdated(&mut self, number: u64) {
+        self.rejected_count += u64::from(self.asked.remove(&number).is_some());
+    }
+
     /// Edits that a client would have made, had the peer held their document.
     pub fn turned_away(&mut self, edits: usize) {
         self.rejected_count += edits as u64;
@@ -214,6 +219,14 @@ impl Record {
 
     pub fn removal_agreed(&mut self, name: &str) {
         self.removals_agreed.push(name.to_owned());
+    }
+
+    pub fn saved_count(&self) -> u64 {
+        self.saved_count
+    }
+
+    pub fn audit_count(&self) -> usize {
+        self.audits.len()
     }
 
     /// The newest checkpoint that it has ever acknowledged.

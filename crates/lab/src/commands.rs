@@ -1,0 +1,116 @@
+//! The commands that take long, and how they show their progress.
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use driftline_lab::scenario::{Scenario, parse_duration, show_seconds};
+use driftline_lab::{fuzz, sim};
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Mode {
+    /// Real peers on virtual time.
+    Sim,
+}
+
+#[derive(Args)]
+pub struct Run {
+    file: PathBuf,
+    #[arg(long, default_value = "sim")]
+    mode: Mode,
+    /// Where to write the report, as JSON.
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// The most threads that the simulator may use. The report is the same for any number. [default: all cores]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Overrides the scenario's, for a shortened run.
+    #[arg(long, value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// Overrides the scenario's.
+    #[arg(long, value_parser = parse_duration)]
+    settle: Option<Duration>,
+    /// Overrides the scenario's.
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[derive(Args)]
+pub struct Fuzz {
+    /// How many seeds to run.
+    #[arg(long)]
+    seeds: u64,
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// [default: all cores]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Prints all that happens, one seed after another.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn threads_or_all(threads: Option<usize>) -> usize {
+    threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from)).max(1)
+}
+
+impl Run {
+    pub fn execute(self) -> Result<bool> {
+        let mut scenario = Scenario::read(&self.file)?;
+        scenario.duration = self.duration.unwrap_or(scenario.duration);
+        scenario.settle = self.settle.unwrap_or(scenario.settle);
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let total = scenario.ends().micros;
+        let describe = |done: u64| match done {
+            0 => "setting up".to_owned(),
+            done if done > total => "checking".to_owned(),
+            done => format!("{} of {}", show_seconds(done as f64 / 1e6), show_seconds(total as f64 / 1e6)),
+        };
+        let report = match self.mode {
+            Mode::Sim => with_progress(total, describe, |done| sim::run(&scenario, threads_or_all(self.threads), done)),
+        };
+        println!("{}\n{report}", self.file.display());
+        self.report.map_or(Ok(()), |path| report.write(&path))?;
+        Ok(report.passed)
+    }
+}
+
+impl Fuzz {
+    pub fn execute(self) -> Result<bool> {
+        let seeds = self.first..self.first.saturating_add(self.seeds);
+        if self.trace {
+            let tallies = seeds.map(|seed| fuzz::run_seed(seed, true)).inspect(|tally| println!("{tally}"));
+            return Ok(tallies.filter(|tally| !tally.failures.is_empty()).count() == 0);
+        }
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads_or_all(self.threads)).build()?;
+        let describe = |done| format!("{done} of {} seeds", self.seeds);
+        let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, done)));
+        println!("{tally}");
+        Ok(tally.failures.is_empty())
+    }
+}
+
+/// Shows on stderr how far `work` has counted towards `total`: in place on a terminal, and otherwise now and then.
+fn with_progress<T>(total: u64, describe: impl Fn(u64) -> String + Sync, work: impl FnOnce(&AtomicU64) -> T) -> T {
+    let (done, began, in_place) = (AtomicU64::new(0), Instant::now(), std::io::stderr().is_terminal());
+    let (every, line_end) =
+        if in_place { (Duration::from_millis(250), "\x1b[K\r") } else { (Duration::from_secs(15), "\n") };
+    let (working, ended) = mpsc::channel::<()>();
+    let show = |ended: mpsc::Receiver<()>| {
+        while ended.recv_timeout(every) == Err(RecvTimeoutError::Timeout) {
+            let (done, spent) = (done.load(Ordering::Relaxed), began.elapsed().as_secs_f64());
+            let left = (1..total).contains(&done).then(|| spent * (total - done) as f64 / done as f64);
+            let left = left.map_or(String::new(), |seconds| format!(", about {} to go", show_seconds(seconds)));
+            eprint!("{} after {}{left}{line_end}", describe(done), show_seconds(spent));
+        }
+        eprintln!("took {}{}", show_seconds(began.elapsed().as_secs_f64()), line_end.trim_end());
+    };
+    std::thread::scope(|scope| {
+        let _working = working;
+        scope.spawn(|| show(ended));
+        work(&done)
+    })
+}

@@ -1,0 +1,265 @@
+//! A fleet's clients. Each reads before and after it edits, and holds the peer to what it asked.
+
+use super::{Fleet, Machine};
+use crate::check::{self, Ask, Mirror, Record, edit_id};
+use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision};
+use driftline_protocol::time::Time;
+use driftline_text::{Span, Splice};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A document as a client read it.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub doc: Arc<str>,
+    pub text: String,
+    pub revision: Revision,
+    pub markers: u64,
+    pub confirmed: bool,
+}
+
+/// An edit that can be sent again.
+struct Sent {
+    number: u64,
+    request: Request,
+    saved_as: Option<Span>,
+}
+
+#[derive(Default)]
+pub(super) struct Client {
+    /// Each watched document, as the changes have described it, and whether it is open.
+    watched: BTreeMap<Arc<str>, (Mirror, bool)>,
+    /// Requests under way that a text answers.
+    reads: BTreeMap<RequestId, Request>,
+    replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
+    sent: Vec<Sent>,
+}
+
+impl Client {
+    pub fn hear(&mut self, now: Time, output: &Output, record: &mut Record) {
+        match output {
+            Output::Changed { doc, splices, .. } => match self.watched.get_mut(doc) {
+                Some((mirror, _)) => splices.iter().for_each(|splice| mirror.apply(splice)),
+                None => record.fail(now, format!("told of a change to {doc}, which nobody watches")),
+            },
+            Output::Reply { id, result } => {
+                match (self.reads.remove(id), result) {
+                    (Some(Request::Watch { doc, open }), Ok(Reply::Text { text, .. })) => {
+                        self.watched.insert(doc, (Mirror::new(text), open));
+                    }
+                    (Some(Request::Unwatch { doc, .. }), _) => _ = self.watched.remove(&doc),
+                    (Some(Request::Read { doc }), Ok(Reply::Text { text, .. })) => {
+                        let told = self.watched.get(&doc).map(|(mirror, _)| mirror.text());
+                        if let Some(told) = told.filter(|told| told.as_ref() != Some(text)) {
+                            record.fail(now, format!("reads {text:?} in {doc}, where its changes made {told:?}"));
+                        }
+                    }
+                    _ => {}
+                }
+                self.replies.insert(*id, result.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// The peer's process has gone.
+    pub fn disconnect(&mut self) {
+        *self = Client { sent: std::mem::take(&mut self.sent), ..Client::default() };
+    }
+}
+
+impl Fleet {
+    /// Sends the requests in one batch. There is no answer if the peer is not awake, or crashes over them.
+    fn call<const N: usize>(&mut self, peer: usize, requests: [&Request; N]) -> Option<[Result<Reply, Rejection>; N]> {
+        self.is_awake(peer).then_some(())?;
+        let ids = requests.map(|request| {
+            let Machine { host, client, .. } = &mut self.machines[peer];
+            let id = host.request(self.now, request);
+            client.reads.insert(id, request.clone());
+            id
+        });
+        self.poll(peer);
+        let Machine { host, client, .. } = &mut self.machines[peer];
+        let replies: Option<Vec<_>> = ids.iter().map(|id| client.replies.remove(id)).collect();
+        if replies.is_none() && host.is_running() {
+            host.record.fail(self.now, format!("did not answer {requests:?}"));
+        }
+        replies?.try_into().ok()
+    }
+
+    /// None if the peer is not awake, or does not hold the document.
+    pub fn read(&mut self, peer: usize, doc: &str) -> Option<Reading> {
+        if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
+            self.poll(peer);
+        }
+        match self.call(peer, [&Request::Read { doc: doc.into() }])? {
+            [Ok(Reply::Text { text, revision, markers, confirmed })] => {
+                Some(Reading { doc: doc.into(), text, revision, markers, confirmed })
+            }
+            [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
+            other => {
+                self.machines[peer].host.record.fail(self.now, format!("answered a read of {doc} with {other:?}"));
+                None
+            }
+        }
+    }
+
+    pub fn create(&mut self, peer: usize, doc: &str) {
+        self.say(format_args!("{peer} creates {doc}"));
+        self.call(peer, [&Request::Create { doc: doc.into() }]);
+    }
+
+    /// Begins to watch the document, or ends the watch if there is one.
+    pub fn toggle_watch(&mut self, peer: usize, doc: &str, open: bool) {
+        let request = match self.machines[peer].client.watched.get(doc) {
+            Some(&(_, open)) => Request::Unwatch { doc: doc.into(), open },
+            None => Request::Watch { doc: doc.into(), open },
+        };
+        self.say(format_args!("{peer} is asked {request:?}"));
+        self.call(peer, [&request]);
+    }
+
+    /// Edits the text of `now`, which has just been read. Says whether the edit was saved.
+    pub fn edit(&mut self, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
+        let due = check::apply(&now.text, &patches);
+        self.submit(peer, &now.doc, None, patches, |text| Some(text) == due.as_deref())
+    }
+
+    pub fn append_to(&mut self, peer: usize, now: &Reading, text: &str) -> bool {
+        let ask = Ask { doc: now.doc.clone(), inserted: text.into(), deleted: 0, has_base: false };
+        let request = |id| Request::Append { doc: now.doc.clone(), id, text: text.into() };
+        self.save(peer, ask, request, |after| after.strip_suffix(text) == Some(&now.text))
+    }
+
+    /// Edits the text of an earlier reading. The check needs every character of the document to be different.
+    pub fn edit_from(&mut self, peer: usize, base: &Reading, patch: Splice) -> bool {
+        let Some(before) = self.read(peer, &base.doc) else { return false };
+        let doomed: Vec<char> = base.text.chars().skip(patch.position).take(patch.deleted).collect();
+        let rest = before.text.replace(&doomed[..], "");
+        let neighbour = base.text.chars().take(patch.position).last().filter(|&left| rest.contains(left));
+        let (inserted, in_place) = (patch.inserted.clone(), String::from_iter(neighbour) + &patch.inserted);
+        let is_right = |text: &str| text.contains(&in_place) && text.replacen(inserted.as_str(), "", 1) == rest;
+        self.submit(peer, &base.doc, Some(base.revision), vec![patch], is_right)
+    }
+
+    fn submit(
+        &mut self,
+        peer: usize,
+        doc: &Arc<str>,
+        base: Option<Revision>,
+        patches: Vec<Splice>,
+        is_right: impl Fn(&str) -> bool,
+    ) -> bool {
+        let inserted = patches.iter().map(|patch| patch.inserted.as_str()).collect();
+        let deleted = patches.iter().map(|patch| patch.deleted).sum();
+        let ask = Ask { doc: doc.clone(), inserted, deleted, has_base: base.is_some() };
+        self.save(peer, ask, |id| Request::Edit { doc: doc.clone(), id, base, patches }, is_right)
+    }
+
+    fn save(
+        &mut self,
+        peer: usize,
+        ask: Ask,
+        request: impl FnOnce(String) -> Request,
+        is_right: impl Fn(&str) -> bool,
+    ) -> bool {
+        let read = Request::Read { doc: ask.doc.clone() };
+        let number = self.machines[peer].host.record.ask(ask);
+        let request = request(edit_id(number));
+        self.say(format_args!("{peer} is asked {request:?}"));
+        let replies = self.call(peer, [&request, &read]);
+
+        let Machine { host, client, .. } = &mut self.machines[peer];
+        let mut sent = Sent { number, request, saved_as: None };
+        match replies {
+            Some([Ok(Reply::Saved { ids, .. }), after]) => {
+                host.record.saved(self.now, number, ids);
+                sent.saved_as = Some(ids);
+                if !matches!(&after, Ok(Reply::Text { text, .. }) if is_right(text)) {
+                    host.record.fail(self.now, format!("was asked {:?}, and then read {after:?}", sent.request));
+                }
+            }
+            Some([Err(why), _]) => {
+                host.record.rejected(self.now, number, &why);
+                return false;
+            }
+            Some([other, _]) => host.record.fail(self.now, format!("answered an edit with {other:?}")),
+            None => {}
+        }
+        let is_saved = sent.saved_as.is_some();
+        client.sent.push(sent);
+        is_saved
+    }
+
+    /// Sends again each edit that got no answer, and the last that did. Each must take effect once.
+    pub fn retry(&mut self, peer: usize) {
+        let mut all = std::mem::take(&mut self.machines[peer].client.sent);
+        let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
+        all.retain(|sent| sent.saved_as.is_none() || Some(sent.number) == last_saved);
+        all.retain_mut(|sent| {
+            self.say(format_args!("{peer} is asked again {:?}", sent.request));
+            let Some([reply]) = self.call(peer, [&sent.request]) else { return true };
+            let record = &mut self.machines[peer].host.record;
+            match (reply, sent.saved_as) {
+                (Ok(Reply::Saved { ids, .. }), None) => {
+                    record.saved(self.now, sent.number, ids);
+                    sent.saved_as = Some(ids);
+                }
+                (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier => {}
+                (Err(Rejection::Revoked), _) => {}
+                (Err(Rejection::OutOfRange | Rejection::BaseTooOld), None) => {
+                    record.outdated(sent.number);
+                    return false;
+                }
+                (reply, _) => record.fail(self.now, format!("answered a retry of {:?} with {reply:?}", sent.request)),
+            }
+            true
+        });
+        self.machines[peer].client.sent = all;
+    }
+
+    /// No retry can be told from a new edit once the disk is lost, or a day has passed.
+    pub fn give_up_retries(&mut self, peer: usize) {
+        self.machines[peer].client.sent.clear();
+    }
+}
+
+/// Shorthand for scripts, all on the document `log`. Each panics if the peer does not do it.
+impl Fleet {
+    fn log(&mut self, peer: usize) -> Reading {
+        self.read(peer, Fleet::LOG).unwrap_or_else(|| panic!("peer {peer} cannot be read"))
+    }
+
+    pub fn text(&mut self, peer: usize) -> String {
+        self.log(peer).text
+    }
+
+    pub fn splice(&mut self, peer: usize, range: Range<usize>, text: &str) {
+        let (now, patch) =
+            (self.log(peer), Splice { position: range.start, deleted: range.len(), inserted: text.into() });
+        assert!(self.edit(peer, &now, vec![patch]), "peer {peer} did not save the edit");
+    }
+
+    pub fn append(&mut self, peer: usize, text: &str) {
+        let now = self.log(peer);
+        assert!(self.append_to(peer, &now, text), "peer {peer} did not save the edit");
+    }
+
+    /// Where `words` first stand in the text.
+    fn find(&mut self, peer: usize, words: &str) -> Range<usize> {
+        let text = self.text(peer);
+        let before = text.split_once(words).unwrap_or_else(|| panic!("peer {peer} has no {words:?} in {text:?}")).0;
+        before.chars().count()..before.chars().count() + words.chars().count()
+    }
+
+    pub fn delete(&mut self, peer: usize, words: &str) {
+        let range = self.find(peer, words);
+        self.splice(peer, range, "");
+    }
+
+    pub fn insert_after(&mut self, peer: usize, words: &str, text: &str) {
+        let end = self.find(peer, words).end;
+        self.splice(peer, end..end, text);
+    }
+}

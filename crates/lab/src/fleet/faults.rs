@@ -1,0 +1,209 @@
+//! What can be done to a fleet: to its links, its processes, its disks and its roster.
+
+use super::{Fleet, Heard, Machine};
+use crate::host::{Backup, Order};
+use driftline_protocol::ledger::Standing;
+use driftline_protocol::store::DiskError;
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+
+/// How packets fare. All but `latency` apply inside a site too.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub latency: Duration,
+    /// The most that is added to a packet's latency, which reorders them.
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplicates: f64,
+    /// The chance that a packet is held for up to [`Weather::LONGEST_STRAGGLE`].
+    pub stragglers: f64,
+}
+
+impl Weather {
+    pub const FAIR: Weather = Weather {
+        latency: Duration::from_millis(350),
+        jitter: Duration::ZERO,
+        loss: 0.0,
+        duplicates: 0.0,
+        stragglers: 0.0,
+    };
+    pub const LONGEST_STRAGGLE: Duration = Duration::from_secs(90);
+}
+
+/// What becomes of unsynced writes when a process dies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    Kill,
+    PowerLoss,
+    TornWrite,
+}
+
+impl Crash {
+    pub const ALL: [Crash; 3] = [Crash::Kill, Crash::PowerLoss, Crash::TornWrite];
+}
+
+impl Fleet {
+    /// Drops what `from` sends to `to`, and not the other way.
+    pub fn cut(&mut self, from: usize, to: usize) {
+        self.say(format_args!("packets from {from} to {to} are dropped"));
+        self.cut[from][to] = true;
+    }
+
+    /// These peers reach each other as before, and nobody else.
+    pub fn isolate(&mut self, group: &[usize]) {
+        self.say(format_args!("{group:?} are cut off"));
+        for (&inside, outside) in
+            group.iter().flat_map(|inside| (0..self.machines.len()).map(move |peer| (inside, peer)))
+        {
+            if !group.contains(&outside) {
+                (self.cut[inside][outside], self.cut[outside][inside]) = (true, true);
+            }
+        }
+    }
+
+    /// Packets pass both ways between any two of these.
+    pub fn connect(&mut self, group: &[usize]) {
+        self.say(format_args!("{group:?} reach each other"));
+        group.iter().for_each(|&from| group.iter().for_each(|&to| self.cut[from][to] = false));
+    }
+
+    pub fn heal(&mut self) {
+        self.connect(&Vec::from_iter(self.peers()));
+    }
+
+    /// Tells `peer`, rightly or not, that the process of `other` is gone.
+    pub fn hint_reset(&mut self, peer: usize, other: usize) {
+        if self.is_awake(peer) {
+            self.say(format_args!("{peer} gets a reset from {other}"));
+            self.machines[peer].host.reset(self.now, other);
+        }
+    }
+
+    /// Starts or resumes the peer, unless it is awake.
+    pub fn start(&mut self, peer: usize) {
+        if self.is_awake(peer) {
+            return;
+        }
+        self.say(format_args!("{peer} starts or resumes"));
+        let Machine { host, frozen, .. } = &mut self.machines[peer];
+        frozen.take().into_iter().flatten().for_each(|packet| host.receive(self.now, packet.from, &packet.bytes));
+        if !host.is_running() {
+            host.start(self.now);
+        }
+        self.poll(peer);
+    }
+
+    pub fn pause(&mut self, peer: usize) {
+        if self.is_awake(peer) {
+            self.say(format_args!("{peer} is paused"));
+            self.machines[peer].frozen = Some(Vec::new());
+        }
+    }
+
+    /// A clean stop.
+    pub fn stop(&mut self, peer: usize) {
+        if self.is_awake(peer) {
+            self.say(format_args!("{peer} stops"));
+            let mut heard = Heard::default();
+            self.machines[peer].host.close(self.now, &mut heard);
+            self.hear(peer, heard);
+            self.machines[peer].client.disconnect();
+        }
+    }
+
+    pub fn crash(&mut self, peer: usize, how: Crash) {
+        self.say(format_args!("{peer} crashes: {how:?}"));
+        let Machine { host, client, frozen, .. } = &mut self.machines[peer];
+        host.kill();
+        client.disconnect();
+        *frozen = None;
+        match how {
+            Crash::Kill => {}
+            Crash::PowerLoss => host.disk.lose_power(),
+            Crash::TornWrite => host.disk.tear(&mut self.rng),
+        }
+    }
+
+    /// The peer crashes, in one way or another, once this many more writes and syncs have succeeded.
+    pub fn crash_after(&mut self, peer: usize, writes: u64) {
+        self.say(format_args!("{peer} will crash after {writes} writes"));
+        self.machines[peer].host.disk.crash_after(Some(writes));
+    }
+
+    /// The peer stops at its next write, until [`Fleet::mend_disk`].
+    pub fn fill_disk(&mut self, peer: usize) {
+        self.say(format_args!("{peer}'s disk is full"));
+        self.machines[peer].host.disk.set_full(true);
+    }
+
+    pub fn mend_disk(&mut self, peer: usize) {
+        self.machines[peer].host.disk.set_full(false);
+        self.machines[peer].host.disk.crash_after(None);
+    }
+
+    pub(super) fn notice_crash(&mut self, peer: usize) {
+        let host = &mut self.machines[peer].host;
+        match host.disk_error.take() {
+            None => return,
+            Some(DiskError::Full | DiskError::Failed(_)) => {}
+            Some(error) => host.record.fail(self.now, format!("cannot use its own disk: {error}")),
+        }
+        let how = *Crash::ALL.choose(&mut self.rng).expect("there are three");
+        self.crash(peer, how);
+    }
+
+    pub fn backup(&mut self, peer: usize) -> Backup {
+        self.say(format_args!("{peer} is backed up"));
+        self.machines[peer].host.backup()
+    }
+
+    /// Kills the peer, and swaps its disk without telling it. `Backup::default()` is an empty disk.
+    pub fn restore(&mut self, peer: usize, backup: &Backup) {
+        self.crash(peer, Crash::Kill);
+        self.say(format_args!("{peer} gets an old or empty disk"));
+        self.machines[peer].host.restore(backup);
+        self.give_up_retries(peer);
+    }
+
+    pub fn set_clock(&mut self, peer: usize, off_by_seconds: i64) {
+        self.say(format_args!("{peer}'s wall clock is off by {off_by_seconds} s"));
+        self.machines[peer].host.clock_off_by_seconds = off_by_seconds;
+    }
+
+    /// The operator at `via` keeps asking for this until it is agreed.
+    pub fn order(&mut self, via: usize, order: Order) {
+        self.say(format_args!("the operator at {via} asks for {order:?}"));
+        self.machines[via].host.order(self.now, order);
+    }
+
+    /// Asks, and waits until it is agreed.
+    ///
+    /// # Panics
+    /// If it never is.
+    pub fn agree(&mut self, via: usize, order: Order) {
+        self.order(via, order.clone());
+        assert!(self.run_until(|fleet| !fleet.has_errands(via)), "{order:?} was never agreed");
+    }
+
+    pub fn has_errands(&self, via: usize) -> bool {
+        self.machines[via].host.has_errands()
+    }
+
+    pub fn give_up_errands(&mut self, via: usize) {
+        if !self.machines[via].host.give_up(|_| true).is_empty() {
+            self.say(format_args!("the operator at {via} gives up"));
+        }
+    }
+
+    /// The operator at `via` invites a peer that is not a founder, and that peer starts.
+    pub fn join(&mut self, peer: usize, via: usize) {
+        self.order(via, Order::Invite(peer));
+        self.start(peer);
+    }
+
+    /// What `via`'s roster says of `peer`.
+    pub fn standing(&mut self, via: usize, peer: usize) -> Option<Standing> {
+        let key = self.charter.profiles[peer].key;
+        self.inspect(via, |inspector| Some(inspector.ledger()?.roster().by_key(&key)?.standing))?
+    }
+}

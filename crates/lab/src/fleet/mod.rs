@@ -1,0 +1,262 @@
+//! A small fleet on one thread, for scripts and for the fuzzer.
+//!
+//! It looks at each peer far more closely than a scenario can afford to: after every poll. Peers are numbers, in the
+//! order in which they were given. Time passes only in [`Fleet::run_for`] and in the calls that say that they wait.
+
+mod client;
+mod faults;
+mod scrutiny;
+mod trace;
+mod verdict;
+
+pub use client::Reading;
+pub use faults::{Crash, Weather};
+
+use crate::chance::generator;
+use crate::check::Record;
+use crate::host::{Charter, Host, Listener};
+use crate::scenario::START;
+use crate::sim::agenda::Agenda;
+use client::Client;
+use driftline_protocol::api::Output;
+use driftline_protocol::config::{Config, Thresholds};
+use driftline_protocol::time::Time;
+use driftline_text::Span;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const LOCAL_LATENCY: Duration = Duration::from_micros(500);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The longest that a script waits for anything.
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+/// How a fleet is founded.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    /// The site of each peer. Site 0 has the fastest link, and so on down.
+    pub sites: Vec<usize>,
+    /// How many of the peers are members from the start. The others wait for [`Fleet::join`].
+    pub founders: usize,
+    /// Names and first texts.
+    pub documents: Vec<(String, String)>,
+    pub memory_budget_bytes: usize,
+    pub thresholds: Thresholds,
+    /// The chance that a document is read and held against the replica when it has changed.
+    pub audit_chance: f64,
+    /// Whether to print all that happens.
+    pub trace: bool,
+}
+
+impl Plan {
+    /// Founding members at these sites, with one document, called `log`.
+    pub fn new(sites: &[usize], text: &str) -> Plan {
+        let documents = vec![(Fleet::LOG.to_owned(), text.to_owned())];
+        let (sites, founders) = (sites.to_vec(), sites.len());
+        Plan {
+            seed: 1,
+            sites,
+            founders,
+            documents,
+            memory_budget_bytes: Config::DEFAULT_MEMORY_BUDGET_BYTES,
+            thresholds: Thresholds::USUAL,
+            audit_chance: 1.0,
+            trace: false,
+        }
+    }
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    bytes: Vec<u8>,
+}
+
+struct Machine {
+    host: Host,
+    client: Client,
+    /// While it is paused, the packets that wait for it.
+    frozen: Option<Vec<Packet>>,
+    /// What the trace last said of it.
+    traced: trace::Traced,
+}
+
+pub struct Fleet {
+    plan: Plan,
+    charter: Arc<Charter>,
+    machines: Vec<Machine>,
+    now: Time,
+    rng: SmallRng,
+    pub weather: Weather,
+    /// `cut[from][to]`
+    cut: Vec<Vec<bool>>,
+    under_way: Agenda<Packet>,
+    packets_sent: u64,
+    /// The ids of every change ever made to each document.
+    changes: BTreeMap<Arc<str>, Vec<Span>>,
+}
+
+/// All that one poll said.
+#[derive(Default)]
+struct Heard {
+    packets: Vec<(Time, usize, Vec<u8>)>,
+    outputs: Vec<Output>,
+}
+
+impl Listener for Heard {
+    fn packet(&mut self, at: Time, to: usize, bytes: Vec<u8>) {
+        self.packets.push((at, to, bytes));
+    }
+
+    fn output(&mut self, _: Time, output: &Output, _: &mut Record) {
+        self.outputs.push(output.clone());
+    }
+}
+
+impl Fleet {
+    /// The document that the calls without a document's name mean.
+    pub const LOG: &str = "log";
+
+    /// Founds the fleet and starts its members. No time passes.
+    pub fn new(plan: Plan) -> Fleet {
+        let introduce = |(peer, &site): (usize, &usize)| {
+            (format!("peer-{peer}"), format!("site-{site}"), [if site < 3 { 10_000 - site as u32 } else { 352 }; 2])
+        };
+        let peers = plan.sites.iter().enumerate().map(introduce).collect();
+        let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone()));
+        let machine = |peer| {
+            let mut host = Host::new(&charter, peer);
+            (host.config.memory_budget_bytes, host.config.thresholds) = (plan.memory_budget_bytes, plan.thresholds);
+            Machine { host, client: Client::default(), frozen: None, traced: trace::Traced::default() }
+        };
+        let count = plan.sites.len();
+        let mut fleet = Fleet {
+            machines: (0..count).map(machine).collect(),
+            now: START,
+            rng: generator(plan.seed, "fleet", 0),
+            weather: Weather::FAIR,
+            cut: vec![vec![false; count]; count],
+            under_way: Agenda::default(),
+            packets_sent: 0,
+            changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
+            charter,
+            plan,
+        };
+        (0..fleet.plan.founders).for_each(|peer| fleet.start(peer));
+        fleet
+    }
+
+    /// A settled fleet with peers at these sites, whose `log` has this text, and the peers' numbers.
+    pub fn with_text<const N: usize>(sites: [usize; N], text: &str) -> (Fleet, [usize; N]) {
+        let mut fleet = Fleet::new(Plan::new(&sites, text));
+        fleet.run_for(Duration::from_secs(30));
+        (fleet, std::array::from_fn(|peer| peer))
+    }
+
+    pub fn peers(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.now - START
+    }
+
+    /// Running and not paused.
+    pub fn is_awake(&self, peer: usize) -> bool {
+        self.machines[peer].host.is_running() && self.machines[peer].frozen.is_none()
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let until = self.now + time;
+        loop {
+            let awake = self.peers().filter(|&peer| self.machines[peer].frozen.is_none());
+            let (due, peer) =
+                awake.map(|peer| (self.machines[peer].host.deadline(), peer)).min().unwrap_or((Time::NEVER, 0));
+            let next = self.under_way.next();
+            if due.min(next) > until {
+                self.now = until;
+                return;
+            }
+            self.now = self.now.max(due.min(next));
+            if due < next {
+                self.poll(peer);
+            } else if let Some((_, _, packet)) = self.under_way.pop() {
+                self.deliver(packet);
+            }
+        }
+    }
+
+    /// Waits, for up to an hour, and says whether it came true.
+    pub fn run_until(&mut self, mut is_so: impl FnMut(&mut Fleet) -> bool) -> bool {
+        let limit = self.now + PATIENCE;
+        while !is_so(self) {
+            if self.now >= limit {
+                return false;
+            }
+            self.run_for(LOOK_EVERY);
+        }
+        true
+    }
+
+    /// Waits until `is_so`, looking after every millisecond.
+    ///
+    /// # Panics
+    /// After an hour.
+    pub fn run_to_the_moment(&mut self, mut is_so: impl FnMut(&mut Fleet) -> bool) {
+        let limit = self.now + PATIENCE;
+        while !is_so(self) {
+            assert!(self.now < limit, "the moment never came");
+            let next =
+                self.machines.iter().map(|machine| machine.host.deadline()).fold(self.under_way.next(), Time::min);
+            self.run_for((next.min(limit) - self.now).max(Duration::from_millis(1)));
+        }
+    }
+
+    /// Waits long enough for all that can be delivered or cleaned up to be so.
+    pub fn settle(&mut self) {
+        self.run_for(Duration::from_secs(300));
+    }
+
+    fn poll(&mut self, peer: usize) {
+        let mut heard = Heard::default();
+        self.machines[peer].host.poll(self.now, &mut heard);
+        self.hear(peer, heard);
+    }
+
+    fn hear(&mut self, peer: usize, Heard { packets, outputs }: Heard) {
+        packets.into_iter().for_each(|(at, to, bytes)| self.send(at, Packet { from: peer, to, bytes }));
+        let Machine { host, client, .. } = &mut self.machines[peer];
+        outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
+        self.scrutinise(peer, &outputs);
+        self.trace_poll(peer, &outputs);
+        self.notice_crash(peer);
+    }
+
+    fn send(&mut self, at: Time, packet: Packet) {
+        let Weather { latency, jitter, loss, duplicates, stragglers } = self.weather;
+        let is_local = self.plan.sites[packet.from] == self.plan.sites[packet.to];
+        if self.cut[packet.from][packet.to] || self.rng.random_bool(loss) {
+            return;
+        }
+        let twin = self.rng.random_bool(duplicates).then(|| Packet { bytes: packet.bytes.clone(), ..packet });
+        for packet in twin.into_iter().chain([packet]) {
+            let most_extra = if self.rng.random_bool(stragglers) { Weather::LONGEST_STRAGGLE } else { jitter };
+            let delay = if is_local { LOCAL_LATENCY } else { latency } + most_extra.mul_f64(self.rng.random());
+            self.packets_sent += 1;
+            self.under_way.add(at + delay, self.packets_sent, packet);
+        }
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        let Machine { host, frozen, .. } = &mut self.machines[packet.to];
+        match frozen {
+            _ if self.cut[packet.from][packet.to] => {}
+            Some(waiting) => waiting.push(packet),
+            None => host.receive(self.now, packet.from, &packet.bytes),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! A fleet's story, for whoever is debugging it. Telling it changes nothing.
+
+use super::{Fleet, Machine};
+use driftline_protocol::Inspector;
+use driftline_protocol::api::{Output, Reply, Witness};
+use driftline_text::{Edit, Id, Version};
+use std::collections::BTreeMap;
+use std::fmt;
+
+#[derive(Default)]
+pub(super) struct Traced {
+    summary: String,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+/// The author's number in the roster, the end of the stream's id, and the counter.
+fn id(id: Id) -> String {
+    format!("{}.{:04x}:{}", id.stream.0 >> 48, id.stream.0 as u16, id.counter)
+}
+
+fn ids(version: &Version) -> String {
+    version.spans().map(|span| format!("{}..{}", id(span.start), span.end().counter)).collect::<Vec<_>>().join(" ")
+}
+
+fn edits(edits: &[Edit]) -> String {
+    let edit = |edit: &Edit| match edit {
+        Edit::Insert { anchor, clock, text, .. } => {
+            format!(
+                "{} inserts {text:?} after {} with key {clock}",
+                id(edit.id()),
+                anchor.map_or("the start".into(), id)
+            )
+        }
+        Edit::Delete { targets, .. } => {
+            format!("{} deletes [{}]", id(edit.id()), ids(&targets.iter().copied().collect()))
+        }
+    };
+    edits.iter().map(edit).collect::<Vec<_>>().join(", ")
+}
+
+fn tell(output: &Output) -> Option<String> {
+    Some(match output {
+        Output::Witness(Witness::Issued { doc, change, stranded }) => {
+            let how = if *stranded { "issues, stranded," } else { "issues" };
+            format!("{how} in {doc} on basis {}: {}", change.basis.0, edits(&change.edits))
+        }
+        Output::Witness(Witness::Reissued { doc, change, claim }) => {
+            format!(
+                "issues again in {doc} under claim {} on basis {}: {}",
+                claim.0,
+                change.basis.0,
+                edits(&change.edits)
+            )
+        }
+        Output::Witness(Witness::Withdrawn { doc, ids: dead }) => format!("withdraws from {doc}: {}", ids(dead)),
+        Output::Witness(Witness::Acknowledged { checkpoint, cut }) => {
+            format!("acknowledges {}: {}", checkpoint.0, ids(cut))
+        }
+        Output::Witness(Witness::MayDiscard { checkpoint, epoch, .. }) => {
+            format!("may discard {} in epoch {epoch}", checkpoint.0)
+        }
+        Output::Witness(Witness::Discarded { doc, checkpoint }) => format!("discards {} in {doc}", checkpoint.0),
+        Output::Changed { doc, splices, .. } => format!("changes {doc}: {splices:?}"),
+        Output::Reply { result: Ok(Reply::Text { text, .. }), .. } => format!("reads {text:?}"),
+        Output::Reply { result: Err(why), .. } => format!("rejects: {why}"),
+        Output::Decided { result, .. } => format!("hears the council decide: {result:?}"),
+        _ => return None,
+    })
+}
+
+fn summary(inspector: &mut Inspector) -> String {
+    let health = inspector.health();
+    let ledger = inspector.ledger().map_or(String::new(), |ledger| {
+        let (newest, stable, epoch) = (ledger.newest().index.0, ledger.stable().index.0, ledger.epoch());
+        let (voters, leader) =
+            (Vec::from_iter(ledger.voters().iter().map(|voter| voter.0)), ledger.leader().map(|id| id.0));
+        format!(
+            "read {} newest {newest} stable {stable} epoch {epoch} voters {voters:?} leader {leader:?}",
+            ledger.index().0
+        )
+    });
+    let (state, held, stranded, behind, markers) =
+        (health.state, health.held.0, health.stranded, health.behind, health.markers);
+    let (parent, have) = (inspector.network().parent().map(|id| id.0), ids(inspector.have()));
+    format!(
+        "is {state:?}: {ledger} held {held} stranded {stranded} behind {behind} markers {markers} parent {parent:?} has {have}"
+    )
+}
+
+impl Fleet {
+    /// Adds a line to the trace, if there is one.
+    pub fn say(&self, what: fmt::Arguments) {
+        if self.plan.trace {
+            println!("{:>10.3} {what}", self.elapsed().as_secs_f64());
+        }
+    }
+
+    pub(super) fn trace_poll(&mut self, peer: usize, outputs: &[Output]) {
+        if !self.plan.trace {
+            return;
+        }
+        let Machine { host, traced, .. } = &mut self.machines[peer];
+        let mut lines: Vec<String> = outputs.iter().filter_map(tell).collect();
+        let now = Traced { summary: host.inspect(summary).unwrap_or_default(), counts: host.counts() };
+        let rises = now
+            .counts
+            .iter()
+            .filter(|&(name, count)| traced.counts.get(name) != Some(count) && !name.ends_with("bytes"));
+        lines.extend(rises.map(|(name, _)| format!("counts {name:?}")));
+        lines.extend((now.summary != traced.summary && host.is_running()).then(|| now.summary.clone()));
+        *traced = now;
+        lines.iter().for_each(|line| self.say(format_args!("    {peer} {line}")));
+    }
+}

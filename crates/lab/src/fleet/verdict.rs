@@ -1,0 +1,132 @@
+//! Looking at a fleet, and judging it at the end.
+
+use super::Fleet;
+use crate::check::{self, Annals, Evidence, LastLook, Record};
+use crate::host::Charter;
+use crate::report::Report;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::{self, State};
+use driftline_protocol::ledger::Standing;
+use std::collections::BTreeMap;
+
+impl Fleet {
+    /// None unless the peer is awake.
+    pub fn inspect<T: Clone>(&mut self, peer: usize, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
+        if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
+            self.poll(peer);
+        }
+        let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(look));
+        self.notice_crash(peer);
+        seen?
+    }
+
+    pub fn state(&mut self, peer: usize) -> Option<State> {
+        self.inspect(peer, |inspector| inspector.state())
+    }
+
+    /// In memory or on disk.
+    ///
+    /// # Panics
+    /// Unless the peer is awake.
+    pub fn markers(&mut self, peer: usize) -> u64 {
+        self.inspect(peer, |inspector| inspector.health().markers).expect("the peer is awake")
+    }
+
+    pub fn reports(&mut self, peer: usize) -> Vec<api::Report> {
+        self.inspect(peer, |inspector| inspector.reports()).unwrap_or_default()
+    }
+
+    /// The council, as this peer's ledger has it.
+    pub fn voters(&mut self, peer: usize) -> Option<Vec<usize>> {
+        self.inspect(peer, |inspector| {
+            let ledger = inspector.ledger()?;
+            ledger
+                .voters()
+                .iter()
+                .map(|&voter| Some(Charter::peer_of(&ledger.roster().get(voter)?.profile.key)))
+                .collect()
+        })?
+    }
+
+    /// Those that this peer's status names as holding up cleanup.
+    pub fn blockers(&mut self, peer: usize) -> Vec<usize> {
+        self.inspect(peer, |inspector| crate::host::blockers(inspector)).unwrap_or_default()
+    }
+
+    /// Whether something has been found wrong already.
+    pub fn has_failed(&self) -> bool {
+        self.machines.iter().any(|machine| machine.host.record.has_failed())
+    }
+
+    /// The awake peers that no roster shows as revoked.
+    pub fn in_good_standing(&mut self) -> Vec<usize> {
+        let is_revoked =
+            |fleet: &mut Fleet, peer| fleet.peers().any(|via| fleet.standing(via, peer) == Some(Standing::Revoked));
+        self.peers().filter(|&peer| self.is_awake(peer) && !is_revoked(self, peer)).collect()
+    }
+
+    /// Whether all of those are members that hold and have read the same, with no markers and nothing stranded.
+    pub fn is_at_rest(&mut self) -> bool {
+        let at_rest = |inspector: &mut Inspector| {
+            let (health, ledger) = (inspector.health(), inspector.ledger()?);
+            let is_clean =
+                health.state == State::Member && health.markers == 0 && health.stranded == 0 && health.confirmed;
+            let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
+            (is_clean && is_cut).then(|| ledger.index())
+        };
+        let peers = self.in_good_standing();
+        let reads: Vec<_> = peers.into_iter().map(|peer| self.inspect(peer, at_rest).flatten()).collect();
+        reads.iter().all(|read| read.is_some() && *read == reads[0])
+    }
+
+    /// How often each rare path has run, on all peers together.
+    pub fn counts(&mut self) -> BTreeMap<&'static str, u64> {
+        let mut counts = BTreeMap::new();
+        for (name, count) in self.machines.iter_mut().flat_map(|machine| machine.host.counts()) {
+            *counts.entry(name).or_default() += count;
+        }
+        counts
+    }
+
+    /// Heals all links, waits for the fleet to come to rest, and has the checker judge all that ever happened.
+    ///
+    /// Peers that are stopped stay so, and must have been removed.
+    pub fn judge(self) -> Report {
+        self.judge_after(|_, _, _| {})
+    }
+
+    /// Lets a test tamper with the evidence first, to see that the checker notices.
+    pub fn judge_after(mut self, tamper: impl FnOnce(&Annals, &mut [Record], &mut [Option<LastLook>])) -> Report {
+        self.heal();
+        let came_to_rest = self.run_until(|fleet| fleet.has_failed() || fleet.is_at_rest());
+        let (members, now, charter) = (self.in_good_standing(), self.now, self.charter.clone());
+        let look = |mut machine: super::Machine| {
+            let island = members.contains(&machine.host.number).then_some(0);
+            (machine.host.last_look(now, island), machine.host.record)
+        };
+        let (mut looks, mut records): (Vec<_>, Vec<_>) = self.machines.into_iter().map(look).unzip();
+        tamper(&charter.annals, &mut records, &mut looks);
+
+        let evidence = Evidence {
+            annals: &charter.annals,
+            records: &records,
+            looks: &looks,
+            ends: now,
+            all_in_contact: true,
+            next_with_majority: &|_, _| None,
+        };
+        let mut report = Report::new("sim");
+        check::judge(&evidence, &mut report);
+        if !came_to_rest {
+            report.fail("the fleet did not come to rest in an hour of full contact".to_owned());
+        }
+        report
+    }
+
+    /// # Panics
+    /// Unless [`Fleet::judge`] finds every promise kept.
+    pub fn assert_promises_kept(self) {
+        let report = self.judge();
+        assert!(report.passed, "{report}");
+    }
+}

@@ -1,0 +1,77 @@
+//! Small fleets and their faults, drawn from a seed. A seed replays exactly.
+
+mod storm;
+mod writing;
+
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const FAILURES_SHOWN: usize = 20;
+
+/// What some seeds came to.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub seeds: u64,
+    /// For each seed that failed, why.
+    pub failures: BTreeMap<u64, Vec<String>>,
+    /// For each rare path and each kind of fault: in how many seeds it came up, and how often in all.
+    pub counts: BTreeMap<&'static str, (u64, u64)>,
+}
+
+impl Tally {
+    fn join(mut self, other: Tally) -> Tally {
+        self.seeds += other.seeds;
+        self.failures.extend(other.failures);
+        for (name, (seeds, times)) in other.counts {
+            let count = self.counts.entry(name).or_default();
+            *count = (count.0 + seeds, count.1 + times);
+        }
+        self
+    }
+}
+
+/// Runs one seed on this thread, printing all that happens if `trace` is set. A panic is a failure like any other.
+pub fn run_seed(seed: u64, trace: bool) -> Tally {
+    let (failures, counts) = std::panic::catch_unwind(|| storm::run(seed, trace)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        (vec![format!("panic: {}", message.unwrap_or("with no message"))], BTreeMap::new())
+    });
+    Tally {
+        seeds: 1,
+        failures: (!failures.is_empty()).then_some((seed, failures)).into_iter().collect(),
+        counts: counts.into_iter().filter(|&(_, times)| times > 0).map(|(name, times)| (name, (1, times))).collect(),
+    }
+}
+
+/// Runs the seeds on all of rayon's threads, and counts them in `done`.
+pub fn run(seeds: Range<u64>, done: &AtomicU64) -> Tally {
+    let run_one = |seed| {
+        let tally = run_seed(seed, false);
+        done.fetch_add(1, Ordering::Relaxed);
+        tally
+    };
+    seeds.par_bridge().map(run_one).reduce(Tally::default, Tally::join)
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "  {:<64}{:>10}{:>14}", "rare paths and faults", "in seeds", "times")?;
+        for (name, (seeds, times)) in &self.counts {
+            writeln!(f, "  {name:<64}{seeds:>10}{times:>14}")?;
+        }
+        for (seed, failures) in self.failures.iter().take(FAILURES_SHOWN) {
+            let shown = if self.seeds == 1 { &failures[..] } else { &failures[..1] };
+            shown.iter().try_for_each(|failure| write!(f, "\nseed {seed}: {failure}"))?;
+        }
+        match self.failures.keys().next() {
+            None => write!(f, "\nPASSED: all {} seeds", self.seeds),
+            Some(first) => {
+                write!(f, "\n\nFAILED: {} of {} seeds. ", self.failures.len(), self.seeds)?;
+                write!(f, "To see one happen: driftline-lab fuzz --first {first} --seeds 1 --trace")
+            }
+        }
+    }
+}

@@ -1,0 +1,417 @@
+//! One seed: a fleet, a few storms of faults with a calm after each, and the verdict.
+//!
+//! Each storm switches on only some kinds of fault, at rates of its own. An even mix of everything would mostly test a
+//! fleet that can do nothing.
+
+use super::writing::Writers;
+use crate::chance::{Weights, generator};
+use crate::fleet::{Crash, Fleet, Plan, Weather};
+use crate::host::{Backup, Order};
+use driftline_protocol::api::State;
+use driftline_protocol::config::{Config, Thresholds};
+use driftline_protocol::ledger::Standing;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Past the 48 hours for which cleanup waits after a removal, so that the edits of members die too.
+const LONG_WAIT: Duration = Duration::from_secs(49 * 3600);
+
+type Counts = BTreeMap<&'static str, u64>;
+
+/// Does something to the fleet, around one peer. Says whether it could.
+type Move = fn(&mut Storm, usize) -> bool;
+
+/// Each move's name, its greatest weight, and the chance that a storm has it at all.
+const MOVES: [(&str, f64, f64, Move); 25] = [
+    ("fuzz: edit", 60.0, 1.0, Storm::write),
+    ("fuzz: edit while cut off", 30.0, 0.9, Storm::write_adrift),
+    ("fuzz: retry", 4.0, 0.7, Storm::retry),
+    ("fuzz: watch", 6.0, 0.7, Storm::watch),
+    ("fuzz: weather", 2.0, 0.6, Storm::change_weather),
+    ("fuzz: one-way cut", 4.0, 0.4, Storm::cut_one_way),
+    ("fuzz: chain", 1.0, 0.25, Storm::chain),
+    ("fuzz: partition", 3.0, 0.5, Storm::partition),
+    ("fuzz: vessel cut off and removed", 4.0, 0.8, Storm::maroon),
+    ("fuzz: one peer back in contact", 4.0, 0.9, Storm::rescue),
+    ("fuzz: heal", 2.0, 0.8, Storm::heal),
+    ("fuzz: reset", 2.0, 0.3, Storm::reset),
+    ("fuzz: crash", 4.0, 0.5, Storm::crash),
+    ("fuzz: crash at a write", 6.0, 0.6, Storm::crash_at_a_write),
+    ("fuzz: clean stop", 2.0, 0.4, Storm::stop),
+    ("fuzz: pause", 2.0, 0.3, Storm::pause),
+    ("fuzz: full disk", 1.0, 0.2, Storm::fill_disk),
+    ("fuzz: backup", 4.0, 1.0, Storm::backup),
+    ("fuzz: old disk", 3.0, 0.5, Storm::old_disk),
+    ("fuzz: empty disk", 1.0, 0.3, Storm::empty_disk),
+    ("fuzz: wrong clock", 1.0, 0.2, Storm::wrong_clock),
+    ("fuzz: removal in contact", 3.0, 0.4, Storm::remove),
+    ("fuzz: revocation", 1.0, 0.2, Storm::revoke),
+    ("fuzz: council change", 2.0, 0.3, Storm::set_voters),
+    ("fuzz: join", 4.0, 0.8, Storm::join),
+];
+
+struct Storm {
+    rng: SmallRng,
+    fleet: Fleet,
+    plan: Plan,
+    documents: Vec<String>,
+    writers: Writers,
+    /// Peers from this number on have not been started yet.
+    invited: usize,
+    adrift: Vec<usize>,
+    backups: Vec<(usize, Backup)>,
+    /// Since the last calm.
+    voter_lost_a_disk: bool,
+    operator_acted: bool,
+    revoked: Option<usize>,
+    counts: Counts,
+}
+
+/// The failures of one seed, and its counts.
+pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
+    let mut storm = Storm::new(seed, trace);
+    for _ in 0..storm.rng.random_range(1..=3) {
+        storm.blow();
+        if !storm.calm() {
+            break;
+        }
+    }
+    let Storm { mut fleet, mut counts, .. } = storm;
+    counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
+    let report = fleet.judge();
+    let figures = &report.figures;
+    counts.extend([
+        ("checker: edits saved", figures.saved),
+        ("checker: edits re-anchored", figures.reanchored),
+        ("checker: edits re-anchored for a member in good standing", figures.reanchored_in_good_standing.unwrap_or(0)),
+        ("checker: edits refused", figures.refused),
+        ("checker: edits destroyed with their only disks", figures.destroyed),
+    ]);
+    (report.failures, counts)
+}
+
+impl Storm {
+    fn new(seed: u64, trace: bool) -> Storm {
+        let (mut rng, mut writers) = (generator(seed, "storm", 0), Writers::default());
+        let peers = *[1, 2, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 7, 8].choose(&mut rng).expect("not empty");
+        let site_count = rng.random_range(1..=peers + 2);
+        let documents: Vec<String> =
+            ["log", "ice", "crew"][..rng.random_range(1..=3)].iter().map(|&doc| doc.into()).collect();
+        let founded = &documents[..rng.random_range(0..=documents.len()).max(usize::from(rng.random_bool(0.8)))];
+        let plan = Plan {
+            seed,
+            sites: (0..peers).map(|_| rng.random_range(0..site_count)).collect(),
+            founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
+            documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
+            memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },
+            thresholds: if rng.random_bool(0.7) { Thresholds::TINY } else { Thresholds::USUAL },
+            // Looking loads documents, so some seeds go unwatched.
+            audit_chance: *[0.0, 0.05, 0.3].choose(&mut rng).expect("not empty"),
+            trace,
+        };
+        if trace {
+            println!("{plan:?}");
+        }
+        Storm {
+            fleet: Fleet::new(plan.clone()),
+            invited: plan.founders,
+            rng,
+            plan,
+            documents,
+            writers,
+            adrift: Vec::new(),
+            backups: Vec::new(),
+            voter_lost_a_disk: false,
+            operator_acted: false,
+            revoked: None,
+            counts: Counts::new(),
+        }
+    }
+
+    fn blow(&mut self) {
+        let rng = &mut self.rng;
+        let weigh = |&(_, most, chance, _): &(_, f64, _, _)| {
+            most * rng.random_range(0.2..1.0) * f64::from(rng.random_bool(chance))
+        };
+        let weights = Weights::new(MOVES.iter().map(weigh));
+        let (patience, restart_chance) = (rng.random_range(0.02..0.3), rng.random_range(0.05..0.6));
+        let long_wait_at = if rng.random_bool(0.004) { rng.random_range(0..60) } else { usize::MAX };
+        self.change_weather(0);
+        for step in 0..self.rng.random_range(20..150) {
+            let (name, .., make) = MOVES[weights.draw(&mut self.rng)];
+            let peer = self.any_peer();
+            *self.counts.entry(name).or_default() += u64::from(make(self, peer));
+            if self.rng.random_bool(restart_chance) {
+                let peer = self.any_peer();
+                self.restart(peer);
+            }
+            let most_millis =
+                if self.rng.random_bool(patience) { 45_000 } else { [0, 20, 800, 3000][self.rng.random_range(0..4)] };
+            self.fleet.run_for(Duration::from_millis(self.rng.random_range(0..=most_millis)));
+            if step == long_wait_at {
+                *self.counts.entry("fuzz: two days pass").or_default() += 1;
+                self.fleet.peers().for_each(|peer| self.fleet.give_up_retries(peer));
+                self.fleet.run_for(LONG_WAIT);
+            }
+            if self.fleet.has_failed() {
+                return;
+            }
+        }
+    }
+
+    /// Ends every fault, and says whether the fleet came to rest.
+    fn calm(&mut self) -> bool {
+        self.fleet.say(format_args!("calm"));
+        self.heal(0);
+        self.fleet.weather = Weather { latency: self.fleet.weather.latency, ..Weather::FAIR };
+        for peer in 0..self.invited {
+            self.fleet.give_up_errands(peer);
+            self.fleet.mend_disk(peer);
+            self.fleet.start(peer);
+            self.fleet.retry(peer);
+        }
+        // Their invitations may have been given up, or have died with a revoked operator.
+        let host = (0..self.plan.founders).find(|&peer| Some(peer) != self.revoked).expect("a founder is spared");
+        for peer in self.plan.founders..self.invited {
+            self.fleet.order(host, Order::Invite(peer));
+        }
+        (self.voter_lost_a_disk, self.operator_acted) = (false, false);
+        let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest();
+        // Stragglers from the storm may still bring a motion, or anything else.
+        self.fleet.run_for(Weather::LONGEST_STRAGGLE);
+        self.fleet.run_until(is_calm) && !self.fleet.has_failed()
+    }
+
+    fn any_peer(&mut self) -> usize {
+        self.rng.random_range(0..self.invited)
+    }
+
+    /// The peer, with its whole site or with some others.
+    fn crew_of(&mut self, peer: usize) -> Vec<usize> {
+        let (sites, by_site) = (&self.plan.sites, self.rng.random_bool(0.5));
+        let aboard = |&other: &usize| {
+            other == peer || if by_site { sites[other] == sites[peer] } else { self.rng.random_bool(0.25) }
+        };
+        (0..self.invited).filter(aboard).collect()
+    }
+
+    fn order(&mut self, order: Order, not_via: &[usize]) -> bool {
+        let ashore: Vec<usize> =
+            (0..self.invited).filter(|peer| !not_via.contains(peer) && !self.adrift.contains(peer)).collect();
+        let Some(&via) = ashore.choose(&mut self.rng) else { return false };
+        self.fleet.order(via, order);
+        self.operator_acted = true;
+        true
+    }
+
+    fn restart(&mut self, peer: usize) {
+        if !self.fleet.is_awake(peer) {
+            self.fleet.mend_disk(peer);
+            if self.rng.random_bool(0.1) {
+                self.crash_at_a_write(peer);
+            }
+            self.fleet.start(peer);
+        }
+    }
+
+    fn write(&mut self, peer: usize) -> bool {
+        let doc = &self.documents[self.rng.random_range(0..self.documents.len()).min(self.rng.random_range(0..3))];
+        let is_awake = self.fleet.is_awake(peer);
+        is_awake.then(|| self.writers.write(&mut self.rng, &mut self.fleet, peer, doc)).is_some()
+    }
+
+    fn write_adrift(&mut self, _: usize) -> bool {
+        self.adrift.choose(&mut self.rng).copied().is_some_and(|peer| self.write(peer))
+    }
+
+    fn retry(&mut self, peer: usize) -> bool {
+        self.fleet.retry(peer);
+        true
+    }
+
+    fn watch(&mut self, peer: usize) -> bool {
+        let doc = self.documents.choose(&mut self.rng).expect("not empty");
+        self.fleet.toggle_watch(peer, doc, self.rng.random());
+        true
+    }
+
+    fn change_weather(&mut self, _: usize) -> bool {
+        let mut any = |choices: &[f64]| *choices.choose(&mut self.rng).expect("not empty");
+        let weather = Weather {
+            latency: Duration::from_secs_f64(any(&[0.002, 0.05, 0.35, 0.7])),
+            jitter: Duration::from_secs_f64(any(&[0.0, 0.0, 0.02, 0.5, 2.0])),
+            loss: any(&[0.0, 0.0, 0.01, 0.05, 0.3]),
+            duplicates: any(&[0.0, 0.02, 0.2]),
+            stragglers: any(&[0.0, 0.0, 0.02]),
+        };
+        self.fleet.say(format_args!("{weather:?}"));
+        self.fleet.weather = weather;
+        true
+    }
+
+    fn cut_one_way(&mut self, peer: usize) -> bool {
+        let (other, outward) = (self.any_peer(), self.rng.random());
+        for other in self.crew_of(other).into_iter().filter(|&other| other != peer) {
+            if outward { self.fleet.cut(peer, other) } else { self.fleet.cut(other, peer) }
+        }
+        true
+    }
+
+    /// Each peer reaches only its two neighbours in a line.
+    fn chain(&mut self, _: usize) -> bool {
+        let mut line = Vec::from_iter(0..self.invited);
+        line.shuffle(&mut self.rng);
+        line.iter().for_each(|&peer| self.fleet.isolate(&[peer]));
+        line.windows(2).for_each(|two| self.fleet.connect(two));
+        true
+    }
+
+    fn partition(&mut self, peer: usize) -> bool {
+        let crew = self.crew_of(peer);
+        self.fleet.isolate(&crew);
+        true
+    }
+
+    fn maroon(&mut self, peer: usize) -> bool {
+        let mut crew = self.crew_of(peer);
+        // A crew that takes the council's majority along is never removed, which is the lesser half of the test.
+        if self.rng.random_bool(0.8) {
+            let voters = self.fleet.voters(peer).unwrap_or_default();
+            let mut spare = (voters.len().saturating_sub(1) / 2)
+                .saturating_sub(voters.iter().filter(|voter| self.adrift.contains(voter)).count());
+            crew.retain(|peer| !voters.contains(peer) || spare.checked_sub(1).map(|left| spare = left).is_some());
+        }
+        if crew.is_empty() || !self.order(Order::Remove(crew.clone()), &crew) {
+            return false;
+        }
+        self.fleet.isolate(&crew);
+        self.adrift.extend(crew);
+        true
+    }
+
+    fn rescue(&mut self, _: usize) -> bool {
+        let Some(&peer) = self.adrift.choose(&mut self.rng) else { return false };
+        self.adrift.retain(|&other| other != peer);
+        if self.rng.random_bool(0.7) {
+            self.fleet.isolate(&[peer]);
+        }
+        self.fleet.connect(&Vec::from_iter(self.fleet.peers().filter(|peer| !self.adrift.contains(peer))));
+        if self.rng.random_bool(0.3) {
+            self.fleet.crash_after(peer, self.rng.random_range(0..40));
+        }
+        true
+    }
+
+    fn heal(&mut self, _: usize) -> bool {
+        self.adrift.clear();
+        self.fleet.heal();
+        true
+    }
+
+    fn reset(&mut self, peer: usize) -> bool {
+        let other = self.any_peer();
+        (other != peer).then(|| self.fleet.hint_reset(peer, other)).is_some()
+    }
+
+    fn crash(&mut self, peer: usize) -> bool {
+        let victims = if self.rng.random_bool(0.1) { 0..self.invited } else { peer..peer + 1 };
+        victims.for_each(|peer| self.fleet.crash(peer, Crash::ALL[self.rng.random_range(0..Crash::ALL.len())]));
+        true
+    }
+
+    fn crash_at_a_write(&mut self, peer: usize) -> bool {
+        let most = if self.rng.random() { 3 } else { 20 };
+        self.fleet.crash_after(peer, self.rng.random_range(0..most));
+        self.rng.random::<bool>().then(|| self.write(peer));
+        true
+    }
+
+    fn stop(&mut self, peer: usize) -> bool {
+        self.fleet.stop(peer);
+        true
+    }
+
+    fn pause(&mut self, peer: usize) -> bool {
+        self.fleet.pause(peer);
+        true
+    }
+
+    fn fill_disk(&mut self, peer: usize) -> bool {
+        self.fleet.fill_disk(peer);
+        true
+    }
+
+    fn backup(&mut self, peer: usize) -> bool {
+        self.backups.push((peer, self.fleet.backup(peer)));
+        true
+    }
+
+    fn old_disk(&mut self, _: usize) -> bool {
+        self.backups.choose(&mut self.rng).cloned().is_some_and(|(peer, backup)| self.swap_disk(peer, &backup))
+    }
+
+    fn empty_disk(&mut self, peer: usize) -> bool {
+        self.swap_disk(peer, &Backup::default())
+    }
+
+    /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
+    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council.
+    fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
+        let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
+        let is_voter = councils.iter().any(|voters| voters.contains(&peer));
+        let is_dispensable =
+            !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
+        let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
+        if !all_seen || is_voter && !is_dispensable || councils.is_empty() {
+            return false;
+        }
+        self.voter_lost_a_disk |= is_voter;
+        *self.counts.entry("fuzz: a voter loses its disk").or_default() += u64::from(is_voter);
+        self.fleet.restore(peer, backup);
+        self.writers.forget(peer);
+        if self.rng.random() {
+            self.restart(peer);
+            self.write(peer);
+        }
+        true
+    }
+
+    fn wrong_clock(&mut self, peer: usize) -> bool {
+        self.fleet.set_clock(peer, self.rng.random_range(-30 * 86_400..30 * 86_400));
+        true
+    }
+
+    fn remove(&mut self, peer: usize) -> bool {
+        let crew = self.crew_of(peer);
+        self.order(Order::Remove(crew), &[])
+    }
+
+    fn revoke(&mut self, peer: usize) -> bool {
+        let peer = self.adrift.first().copied().unwrap_or(peer);
+        let spares_a_founder = self.plan.founders > 1 || peer >= self.plan.founders;
+        let is_member =
+            self.fleet.standing(peer, peer) == Some(Standing::Member) && self.fleet.state(peer) != Some(State::Joining);
+        if self.revoked.is_some() || !spares_a_founder || !is_member {
+            return false;
+        }
+        self.revoked = Some(peer);
+        self.order(Order::Revoke(vec![peer]), &[peer])
+    }
+
+    fn set_voters(&mut self, _: usize) -> bool {
+        let voters = (0..self.invited).filter(|_| self.rng.random()).collect();
+        self.order(Order::SetVoters(voters), &[])
+    }
+
+    fn join(&mut self, via: usize) -> bool {
+        let is_room = self.invited < self.plan.sites.len();
+        if is_room {
+            self.fleet.join(self.invited, via);
+            self.invited += 1;
+        }
+        is_room
+    }
+}

@@ -1,0 +1,76 @@
+//! The fuzzer's edits. No character is written twice, so each can be followed, and they crowd the same few places.
+
+use crate::fleet::{Fleet, Reading};
+use driftline_text::Splice;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+/// Characters of one, two, three and four bytes.
+fn character(number: u32) -> char {
+    let code = match number {
+        0..26 => u32::from('a') + number,
+        26..52 => u32::from('A') + number - 26,
+        52..116 => 0x410 + number - 52,
+        _ if number.is_multiple_of(5) => 0x20000 + number,
+        _ => 0x4E00 + number,
+    };
+    char::from_u32(code).expect("no seed writes enough to reach the surrogates")
+}
+
+#[derive(Default)]
+pub struct Writers {
+    written: u32,
+    /// Where the last edit ended, on whichever peer and in whichever document.
+    last_place: usize,
+    /// Readings to base later edits on.
+    earlier: Vec<(usize, Reading)>,
+}
+
+impl Writers {
+    pub fn fresh_text(&mut self, characters: u32) -> String {
+        self.written += characters;
+        (self.written - characters..self.written).map(character).collect()
+    }
+
+    /// Forgets this peer's readings, which only the disk that gave them can vouch for.
+    pub fn forget(&mut self, peer: usize) {
+        self.earlier.retain(|(reader, _)| *reader != peer);
+    }
+
+    /// One client request.
+    pub fn write(&mut self, rng: &mut SmallRng, fleet: &mut Fleet, peer: usize, doc: &str) {
+        let Some(now) = fleet.read(peer, doc) else { return fleet.create(peer, doc) };
+        let mut length = now.text.chars().count();
+        match rng.random_range(0..20) {
+            0 | 1 => _ = fleet.append_to(peer, &now, &self.fresh_text(rng.random_range(1..4))),
+            2..5 => {
+                let own: Vec<_> =
+                    self.earlier.iter().filter(|(reader, then)| *reader == peer && then.doc == now.doc).collect();
+                let base = own[own.len().saturating_sub(3)..].choose(rng).map_or(&now, |(_, then)| then).clone();
+                let patch = self.patch(rng, &mut base.text.chars().count());
+                fleet.edit_from(peer, &base, patch);
+            }
+            kind => {
+                let patches = (0..if kind < 7 { 3 } else { 1 }).map(|_| self.patch(rng, &mut length)).collect();
+                fleet.edit(peer, &now, patches);
+            }
+        }
+        self.earlier.push((peer, now));
+    }
+
+    /// A patch that fits a text of this `length`, which it then updates.
+    fn patch(&mut self, rng: &mut SmallRng, length: &mut usize) -> Splice {
+        let position = if rng.random_bool(0.4) { self.last_place.min(*length) } else { rng.random_range(0..=*length) };
+        let (deleted, inserted) = match rng.random_range(0..100) {
+            0 => (*length, 0),
+            1..4 => (0, rng.random_range(5..40)),
+            4..14 => (rng.random_range(1..4), rng.random_range(1..4)),
+            _ if rng.random_range(0..*length + 12) >= 12 => (rng.random_range(1..5), 0),
+            _ => (0, rng.random_range(1..4)),
+        };
+        let deleted = deleted.min(*length - position);
+        (*length, self.last_place) = (*length - deleted + inserted as usize, position + inserted as usize);
+        Splice { position, deleted, inserted: self.fresh_text(inserted).into() }
+    }
+}

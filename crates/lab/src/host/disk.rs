@@ -1,0 +1,53 @@
+//! A peer's disk, kept out of its heap.
+
+use crate::heap::uncharged;
+use driftline_protocol::store::{Blob, Disk, DiskError, MemoryDisk};
+
+/// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
+pub(super) struct Apart(pub MemoryDisk);
+
+/// Reads at the disk's expense, and hands over a copy at the peer's.
+fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) -> T) -> Result<T, DiskError> {
+    let original = uncharged(read)?;
+    let copy = copy(&original);
+    uncharged(|| drop(original));
+    Ok(copy)
+}
+
+fn copy(blob: &Option<Blob>) -> Option<Blob> {
+    blob.as_deref().map(Blob::from)
+}
+
+impl Disk for Apart {
+    fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
+        read(|| self.0.read_log(), Vec::clone)
+    }
+
+    fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        uncharged(|| self.0.append_log(bytes))
+    }
+
+    fn sync_log(&mut self) -> Result<(), DiskError> {
+        self.0.sync_log()
+    }
+
+    fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
+        self.0.truncate_log(len)
+    }
+
+    fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
+        read(|| self.0.read_blob(key), copy)
+    }
+
+    fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
+        read(|| self.0.blob_keys(), Vec::clone)
+    }
+
+    fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+        uncharged(|| self.0.write_blobs(blobs.iter().map(|(key, blob)| (*key, copy(blob))).collect()))
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.0.used_bytes()
+    }
+}

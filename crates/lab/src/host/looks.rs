@@ -1,0 +1,108 @@
+//! Looking into a peer, for the checker.
+
+use super::{Charter, Host};
+use crate::check::{Audit, Digest, LastLook, Shown};
+use driftline_protocol::Inspector;
+use driftline_protocol::api::State;
+use driftline_protocol::change::Index;
+use driftline_protocol::ledger::{Event, Ledger, Standing};
+use driftline_protocol::time::Time;
+use driftline_text::Version;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+fn how_far_read(inspector: &Inspector) -> Index {
+    inspector.ledger().map_or(Index(0), Ledger::index)
+}
+
+/// A document that cannot be read shows the reason, which no replica will agree with.
+fn documents(inspector: &mut Inspector, wanted: impl Fn(&str) -> bool) -> BTreeMap<Arc<str>, Shown> {
+    let mut shown = BTreeMap::new();
+    for listing in inspector.documents().unwrap_or_default().into_iter().filter(|listing| wanted(&listing.name)) {
+        let text = inspector.peek(&listing.name).unwrap_or_else(|why| format!("<{why}>"));
+        let markers = listing.markers;
+        let is_listed_right = listing.live_bytes == text.len() as u64;
+        let text = if is_listed_right { text } else { format!("<listed with {} bytes>{text}", listing.live_bytes) };
+        shown.insert(listing.name, Shown { text: Digest::of(&text), markers });
+    }
+    shown
+}
+
+fn removals(ledger: &Ledger) -> Vec<String> {
+    let removed = ledger
+        .history()
+        .iter()
+        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Revoked))
+        .flat_map(|epoch| &epoch.peers);
+    removed.filter_map(|&id| Some(ledger.roster().get(id)?.profile.name.clone())).collect()
+}
+
+/// The peers that status names as holding up cleanup.
+pub fn blockers(inspector: &Inspector) -> Vec<usize> {
+    let Some(ledger) = inspector.ledger() else { return Vec::new() };
+    let members = ledger.blockers().into_iter().filter_map(|blocker| ledger.roster().get(blocker.peer));
+    members.map(|member| Charter::peer_of(&member.profile.key)).collect()
+}
+
+impl Host {
+    /// Tells the annals who the members are, if the peer has read a new epoch.
+    pub fn note_epoch(&mut self) {
+        let (charter, known) = (self.charter.clone(), self.epoch);
+        let news = self.inspect(|inspector| {
+            let ledger = inspector.ledger().filter(|ledger| Some(ledger.epoch()) != known)?;
+            let roster = ledger.roster().iter();
+            let roster = roster.map(|member| (Charter::peer_of(&member.profile.key), member.standing, member.admitted));
+            Some((ledger.epoch(), roster.collect::<Vec<_>>()))
+        });
+        let Some(Some((epoch, roster))) = news else { return };
+        let those = |wanted| roster.iter().filter(move |&&(_, standing, _)| standing == wanted);
+        charter.annals.epoch(epoch, those(Standing::Member).map(|&(peer, _, admitted)| (peer, admitted)).collect());
+        those(Standing::Revoked).for_each(|&(peer, ..)| charter.annals.revoked(peer));
+        self.epoch = Some(epoch);
+    }
+
+    /// From now on the peer answers for all that it holds.
+    pub fn entrust_all(&mut self) {
+        if let Some(have) = self.inspect(|inspector| inspector.have().clone()) {
+            self.record.entrust(&have);
+        }
+    }
+
+    /// Records the text of one document, with the edits that `holds` says it shows, unless it may be an old copy.
+    pub fn audit(&mut self, now: Time, doc: &str, holds: impl FnOnce(&Inspector) -> Option<Version>) {
+        let audit = self.inspect(|inspector| {
+            (inspector.state() == State::Member && inspector.health().stranded == 0).then_some(())?;
+            let (holds, read) = (holds(inspector)?, how_far_read(inspector));
+            let (doc, shown) = documents(inspector, |name| name == doc).pop_first()?;
+            Some(Audit { at: now, doc, shown, holds, read })
+        });
+        audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
+    }
+
+    /// Starts a stopped peer if it must, to see what its disk holds. None if it has never run.
+    pub fn last_look(&mut self, now: Time, island: Option<u32>) -> Option<LastLook> {
+        if !self.is_running() && self.starts > 0 {
+            self.start(now);
+        }
+        let own: Vec<_> = match island {
+            Some(_) => Vec::new(),
+            None => self.record.saved_edits().map(|(doc, ids)| (doc.clone(), ids)).collect(),
+        };
+        self.inspect(|inspector| {
+            let health = inspector.health();
+            let mut have = inspector.have().clone();
+            have.extend(own.iter().filter(|(doc, ids)| inspector.shows(doc, *ids)).map(|&(_, ids)| ids));
+            LastLook {
+                island,
+                state: health.state,
+                have,
+                read: how_far_read(inspector),
+                documents: island.map(|_| documents(inspector, |_| true)).unwrap_or_default(),
+                markers: health.markers,
+                stranded: health.stranded,
+                reports: inspector.reports(),
+                removals: inspector.ledger().map(removals).unwrap_or_default(),
+            }
+        })
+    }
+}

@@ -1,0 +1,327 @@
+//! One simulated machine: a real [`Peer`], its disk, its clocks and its heap, and the record of all that it says.
+
+mod charter;
+mod disk;
+mod looks;
+mod operator;
+
+pub use charter::{Charter, Introduction};
+pub use looks::blockers;
+pub use operator::Order;
+
+use crate::chance::generator;
+use crate::check::{self, Record};
+use crate::heap::{Account, uncharged};
+use driftline_protocol::api::{Output, Request, RequestId, Witness};
+use driftline_protocol::config::Config;
+use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
+use driftline_protocol::time::{Time, Wall};
+use driftline_protocol::{Inspector, Peer};
+use operator::Errand;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// What one sync takes: a laptop's SSD, flushing its cache.
+const SYNC_TIME: Duration = Duration::from_millis(2);
+
+/// So that a peer whose deadline stands still cannot stop the clock.
+const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
+
+/// A copy of a disk's synced state.
+#[derive(Clone, Default)]
+pub struct Backup(MemoryDisk, check::Backup);
+
+/// Whoever hears what a peer says.
+pub trait Listener {
+    /// A packet leaves at `at`.
+    fn packet(&mut self, at: Time, to: usize, bytes: Vec<u8>);
+
+    /// Any other output is released at `at`. A witness is in the record already.
+    fn output(&mut self, at: Time, output: &Output, record: &mut Record);
+}
+
+pub struct Host {
+    pub number: usize,
+    pub record: Record,
+    pub disk: MemoryDisk,
+    pub config: Config,
+    pub clock_off_by_seconds: i64,
+    /// Why the peer last stopped by itself.
+    pub disk_error: Option<DiskError>,
+    pub peak_disk_bytes: u64,
+    charter: Arc<Charter>,
+    peer: Option<Peer>,
+    rng: SmallRng,
+    starts: u64,
+    /// What to add to the simulator's time to get this start's clock, and to get the time since the founding.
+    zero_micros: u64,
+    rewound_micros: u64,
+    deadline: Time,
+    has_unpolled_input: bool,
+    syncs: u64,
+    disk_busy_until: Time,
+    heap: Account,
+    earlier_peak_heap_bytes: usize,
+    earlier_counts: BTreeMap<&'static str, u64>,
+    /// Belongs to the peer's heap.
+    outputs: Vec<Output>,
+    requests: u64,
+    errands: Vec<Errand>,
+    epoch: Option<u64>,
+}
+
+impl Host {
+    /// It is not running yet.
+    pub fn new(charter: &Arc<Charter>, number: usize) -> Host {
+        Host {
+            number,
+            record: Record::new(number, &charter.profiles[number].name),
+            disk: if number < charter.founders { charter.first_disk.fork() } else { MemoryDisk::new() },
+            config: charter.config(number),
+            clock_off_by_seconds: 0,
+            disk_error: None,
+            peak_disk_bytes: 0,
+            charter: charter.clone(),
+            peer: None,
+            rng: generator(charter.seed, "host", number),
+            starts: 0,
+            zero_micros: 0,
+            rewound_micros: 0,
+            deadline: Time::NEVER,
+            has_unpolled_input: false,
+            syncs: 0,
+            disk_busy_until: Time::default(),
+            heap: Account::default(),
+            earlier_peak_heap_bytes: 0,
+            earlier_counts: BTreeMap::new(),
+            outputs: Vec::new(),
+            requests: 0,
+            errands: Vec::new(),
+            epoch: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.peer.is_some()
+    }
+
+    /// When to call [`Host::poll`]. Inputs that come while the disk is busy wait, and share the next commit.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn has_unpolled_input(&self) -> bool {
+        self.has_unpolled_input
+    }
+
+    /// When the outputs of a poll at `now` come out.
+    pub fn released(&self, now: Time) -> Time {
+        self.disk_busy_until.max(now)
+    }
+
+    pub fn start(&mut self, now: Time) {
+        (self.starts, self.zero_micros) = (self.starts + 1, self.rng.random_range(0..1 << 40));
+        (self.syncs, self.disk_error) = (self.disk.syncs(), None);
+        let (seed, local, wall) = (self.rng.random(), self.local(now), self.wall(now));
+        let disk = disk::Apart(self.disk.clone());
+        match self.heap.charge(|| Peer::open(self.config.clone(), Box::new(disk), seed, local, wall)) {
+            Ok(peer) => self.peer = Some(peer),
+            Err(error) => self.fail(error),
+        }
+        self.wake_by(now);
+    }
+
+    /// The process is gone at once. What it had written stays as it is.
+    pub fn kill(&mut self) {
+        // Only for the counts, and on a disk that takes no more writes, so that looking cannot save anything.
+        self.disk.crash_after(Some(0));
+        if let Some(Ok(inspector)) = self.peer.as_mut().map(Peer::inspect) {
+            inspector
+                .health()
+                .counts
+                .into_iter()
+                .for_each(|(name, n)| *self.earlier_counts.entry(name).or_default() += n);
+        }
+        self.disk.crash_after(None);
+        (self.peer, self.outputs, self.deadline) = (None, Vec::new(), Time::NEVER);
+        (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
+        self.errands.iter_mut().for_each(|errand| errand.request = None);
+    }
+
+    /// A clean stop.
+    pub fn close(&mut self, now: Time, listener: &mut impl Listener) {
+        self.poll(now, listener);
+        self.earlier_counts = self.counts();
+        if let Some(Ok(outputs)) = self.peer.take().map(Peer::close) {
+            self.outputs = outputs;
+            self.release(now, listener);
+        }
+        self.kill();
+    }
+
+    pub fn backup(&mut self) -> Backup {
+        Backup(self.disk.fork(), self.record.backup())
+    }
+
+    /// Swaps the disk of a stopped peer. The default backup is an empty disk.
+    pub fn restore(&mut self, Backup(disk, entrusted): &Backup) {
+        self.disk = disk.fork();
+        self.record.lose_disk(entrusted.clone());
+    }
+
+    pub fn receive(&mut self, now: Time, from: usize, bytes: &[u8]) {
+        let (local, from) = (self.local(now), self.charter.profiles[from].key);
+        self.call(|peer| peer.handle_packet(local, from, bytes));
+        self.wake_by(now);
+    }
+
+    /// The transport's hint that another peer's process is gone.
+    pub fn reset(&mut self, now: Time, from: usize) {
+        let (local, from) = (self.local(now), self.charter.profiles[from].key);
+        self.call(|peer| peer.handle_reset(local, from));
+        self.wake_by(now);
+    }
+
+    pub fn request(&mut self, now: Time, request: &Request) -> RequestId {
+        let (local, id) = (self.local(now), self.next_request());
+        self.call(|peer| peer.handle_request(local, id, request.clone()));
+        self.wake_by(now);
+        id
+    }
+
+    /// Lets the peer commit and speak. If its disk fails, it stops.
+    pub fn poll(&mut self, now: Time, listener: &mut impl Listener) {
+        self.run_errands(now);
+        let (local, wall) = (self.local(now), self.wall(now));
+        let Some(peer) = &mut self.peer else { return };
+        let polled = self.heap.charge(|| peer.poll(local, wall, &mut self.outputs));
+        let timer = Time { micros: peer.deadline().micros.saturating_sub(self.zero_micros) };
+        if let Err(error) = polled {
+            // Its last write may have landed whole, so the checker must know what that was.
+            for output in &self.outputs {
+                if let Output::Witness(witness) = output {
+                    self.record.witness(&self.charter.annals, now, witness);
+                    listener.output(now, output, &mut self.record);
+                }
+            }
+            return self.fail(error);
+        }
+        let syncs = self.disk.syncs();
+        if syncs > self.syncs {
+            self.disk_busy_until = self.disk_busy_until.max(now) + SYNC_TIME * (syncs - self.syncs) as u32;
+            (self.syncs, self.peak_disk_bytes) = (syncs, self.peak_disk_bytes.max(self.disk.used_bytes()));
+        }
+        self.release(now, listener);
+        let waiting = self.errands.iter().filter(|errand| errand.request.is_none()).map(|errand| errand.due);
+        self.deadline = Time::NEVER;
+        self.wake_by(waiting.fold(timer, Time::min).max(now + LEAST_TIME_BETWEEN_TIMERS));
+        self.has_unpolled_input = false;
+    }
+
+    /// What `look` sees in the peer, if that is running. It syncs first, so call it right after a poll.
+    pub fn inspect<T: Clone>(&mut self, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
+        // The peer's heap pays for looking, and gets it all back: the caller has a copy.
+        let seen = self.call(|peer| {
+            let seen = look(&mut peer.inspect()?);
+            Ok(uncharged(|| seen.clone()))
+        })?;
+        seen.map_err(|error| self.fail(error)).ok()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.heap.bytes()
+    }
+
+    pub fn peak_heap_bytes(&self) -> usize {
+        self.earlier_peak_heap_bytes.max(self.heap.peak_bytes())
+    }
+
+    /// How often each rare path has run, over all its starts.
+    pub fn counts(&mut self) -> BTreeMap<&'static str, u64> {
+        let recent = self.inspect(|inspector| inspector.health().counts).unwrap_or_default();
+        let mut counts = self.earlier_counts.clone();
+        recent.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+        counts
+    }
+
+    /// The simulator's clock is set back by this much. The peer notices nothing.
+    pub fn rewind(&mut self, micros: u64) {
+        (self.zero_micros, self.rewound_micros) = (self.zero_micros + micros, self.rewound_micros + micros);
+        self.disk_busy_until.micros = self.disk_busy_until.micros.saturating_sub(micros);
+        if self.is_running() {
+            self.deadline.micros = self.deadline.micros.saturating_sub(micros);
+        }
+    }
+
+    fn release(&mut self, now: Time, listener: &mut impl Listener) {
+        let (at, mut outputs) = (self.released(now), std::mem::take(&mut self.outputs));
+        let (mut acknowledged, mut may_discard) = (None, false);
+        for (place, output) in outputs.iter_mut().enumerate() {
+            match output {
+                Output::Packet { to, bytes } => {
+                    self.heap.hand_over(bytes.capacity());
+                    listener.packet(at, Charter::peer_of(to), std::mem::take(bytes));
+                    continue;
+                }
+                Output::Decided { id, result } => self.decided(now, *id, result.is_ok()),
+                Output::Witness(witness) => {
+                    self.record.witness(&self.charter.annals, now, witness);
+                    match witness {
+                        Witness::Withdrawn { ids, .. } => self.record.entrust(ids),
+                        Witness::Acknowledged { .. } => acknowledged = Some(place),
+                        Witness::MayDiscard { epoch, .. } => may_discard |= self.epoch != Some(*epoch),
+                        _ => {}
+                    }
+                }
+                Output::Reply { .. } | Output::Changed { .. } => {}
+            }
+            listener.output(at, output, &mut self.record);
+        }
+        if let Some(Output::Witness(Witness::Acknowledged { checkpoint, cut })) = acknowledged.map(|at| &outputs[at])
+            && self.inspect(|inspector| inspector.have().includes(cut)) == Some(false)
+        {
+            self.record.fail(now, format!("acknowledged checkpoint {}, which it does not hold", checkpoint.0));
+        }
+        if may_discard {
+            self.note_epoch();
+        }
+        if self.is_running() {
+            self.heap.charge(|| outputs.clear());
+            self.outputs = outputs;
+        }
+    }
+
+    fn call<T>(&mut self, call: impl FnOnce(&mut Peer) -> T) -> Option<T> {
+        let peer = self.peer.as_mut()?;
+        Some(self.heap.charge(|| call(peer)))
+    }
+
+    fn fail(&mut self, error: DiskError) {
+        self.kill();
+        self.disk_error = Some(error);
+    }
+
+    fn wake_by(&mut self, at: Time) {
+        if self.is_running() {
+            self.deadline = self.deadline.min(at.max(self.disk_busy_until));
+            self.has_unpolled_input = true;
+        }
+    }
+
+    fn next_request(&mut self) -> RequestId {
+        self.requests += 1;
+        RequestId(self.requests)
+    }
+
+    fn local(&self, now: Time) -> Time {
+        Time { micros: now.micros + self.zero_micros }
+    }
+
+    fn wall(&self, now: Time) -> Wall {
+        let true_seconds = charter::FOUNDED.unix_seconds + (now.micros + self.rewound_micros) / 1_000_000;
+        Wall { unix_seconds: true_seconds.saturating_add_signed(self.clock_off_by_seconds) }
+    }
+}

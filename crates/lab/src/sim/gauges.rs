@@ -1,0 +1,110 @@
+//! What is measured at one site besides delays: memory, traffic, and what follows a removal or a return.
+
+use crate::host::{Host, blockers};
+use crate::report::{document_multiple, peer_multiple};
+use driftline_protocol::api::State;
+use driftline_protocol::change::Index;
+use driftline_protocol::time::Time;
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// One point of the time series. Sizes are the most on any peer, and counts are totals since the start.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Sample {
+    pub seconds: f64,
+    pub memory_bytes: usize,
+    pub disk_bytes: u64,
+    pub markers: u64,
+    pub documents_behind: usize,
+    pub saved_edits: u64,
+    pub bytes_between_sites: u64,
+}
+
+impl Sample {
+    pub fn of(host: &mut Host) -> Sample {
+        let health = host.inspect(|inspector| inspector.health());
+        let (disk_bytes, markers, documents_behind) = health.map_or((0, 0, 0), |h| (h.disk_bytes, h.markers, h.behind));
+        let (memory_bytes, saved_edits) = (host.heap_bytes(), host.record.saved_count());
+        Sample { memory_bytes, disk_bytes, markers, documents_behind, saved_edits, ..Sample::default() }
+    }
+
+    pub fn join(&mut self, other: &Sample) {
+        self.seconds = self.seconds.max(other.seconds);
+        self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
+        self.disk_bytes = self.disk_bytes.max(other.disk_bytes);
+        self.markers = self.markers.max(other.markers);
+        self.documents_behind = self.documents_behind.max(other.documents_behind);
+        self.saved_edits += other.saved_edits;
+        self.bytes_between_sites += other.bytes_between_sites;
+    }
+}
+
+/// The worst memory multiple of a peer and of its documents, and whose it is.
+pub fn weigh(host: &mut Host) -> Option<(f64, Arc<str>)> {
+    let heap_bytes = host.heap_bytes();
+    host.inspect(|inspector| {
+        let views = inspector.views();
+        let live_bytes = || inspector.documents().unwrap_or_default().iter().map(|listing| listing.live_bytes).sum();
+        let whole = (peer_multiple(heap_bytes, live_bytes), "all documents".into());
+        let each = views.into_iter().map(|(doc, heap, live)| (document_multiple(heap, live), doc));
+        each.fold(whole, |worst, next| if next.0 > worst.0 { next } else { worst })
+    })
+}
+
+/// Whether this peer's status names each of `peers` as holding up cleanup.
+pub fn names_blockers(host: &mut Host, peers: &[usize]) -> bool {
+    host.inspect(|inspector| blockers(inspector)).is_some_and(|named| peers.iter().all(|peer| named.contains(peer)))
+}
+
+/// One member's wait for the markers that it had when a removal was asked for.
+pub struct Sweep {
+    /// The removal's place among the cues.
+    pub cue: usize,
+    checkpoint: Index,
+    waiting: BTreeSet<Arc<str>>,
+    last_discard: Time,
+}
+
+impl Sweep {
+    pub fn begin(now: Time, cue: usize, host: &mut Host) -> Sweep {
+        let listings = host.inspect(|inspector| inspector.documents().unwrap_or_default()).unwrap_or_default();
+        let waiting = listings.into_iter().filter(|listing| listing.markers > 0).map(|listing| listing.name).collect();
+        Sweep { cue, checkpoint: host.record.newest_acknowledged(), waiting, last_discard: now }
+    }
+
+    pub fn discarded(&mut self, at: Time, doc: &str, checkpoint: Index) {
+        if checkpoint >= self.checkpoint && self.waiting.remove(doc) {
+            self.last_discard = at;
+        }
+    }
+
+    pub fn finished(&self) -> Option<Time> {
+        self.waiting.is_empty().then_some(self.last_discard)
+    }
+}
+
+/// One peer's way back, from when it has paths to the majority.
+#[derive(Clone, Debug)]
+pub struct Homecoming {
+    pub peer: usize,
+    pub contact: Time,
+    /// When it was last seen to change.
+    pub changed: Time,
+    /// Its state, its stranded edits, and its reports.
+    pub seen: Option<(State, usize, usize)>,
+}
+
+impl Homecoming {
+    pub fn look(&mut self, now: Time, host: &mut Host) {
+        let seen =
+            host.inspect(|inspector| (inspector.state(), inspector.health().stranded, inspector.reports().len()));
+        if seen.is_some() && seen != self.seen {
+            (self.seen, self.changed) = (seen, now);
+        }
+    }
+
+    pub fn is_home(&self) -> bool {
+        matches!(self.seen, Some((State::Member, 0, _)))
+    }
+}

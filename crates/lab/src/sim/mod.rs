@@ -1,0 +1,147 @@
+//! Runs a scenario on virtual time, with real peers. The same scenario gives the same report on any number of threads.
+
+pub(crate) mod agenda;
+mod gauges;
+mod post;
+mod scheduler;
+mod site;
+mod summary;
+mod user;
+
+use crate::chance::generator;
+use crate::check::{self, Evidence};
+use crate::delay::{self, Odds, Sampler};
+use crate::host::Charter;
+use crate::load::{Load, document_name};
+use crate::paths::Paths;
+use crate::report::Report;
+use crate::scenario::{START, Scenario, Seat};
+use crate::timeline::Timeline;
+use driftline_protocol::time::Time;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rayon::prelude::*;
+use site::{Machine, Site};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+/// Before the scenario starts, the fleet has this long to find its links and elect a council.
+const SET_UP: Duration = Duration::from_secs(60);
+
+const POINTS_IN_SERIES: u32 = 240;
+const MIRRORED_RUNS: f64 = 20_000.0;
+
+/// An audit replays its document's whole history, so there are as many as this many edits allow, within bounds.
+const AUDITED_EDITS: usize = 200_000_000;
+const AUDITS: std::ops::RangeInclusive<usize> = 12..=200;
+
+/// All that the sites share. Only the annals change.
+struct World {
+    scenario: Scenario,
+    timeline: Timeline,
+    paths: Paths,
+    paths_without_stalls: Paths,
+    load: Load,
+    odds: Odds,
+    charter: Arc<Charter>,
+    names: Vec<Arc<str>>,
+    /// From each site to the core.
+    latencies_micros: Vec<u64>,
+    /// When which peer has which document read and held against the replica.
+    audits: Vec<(Time, usize, usize)>,
+    share_of_runs_mirrored: f64,
+    sample_every: Duration,
+}
+
+impl World {
+    fn new(scenario: &Scenario) -> World {
+        let timeline = Timeline::new(scenario);
+        let (layout, load) = (&timeline.layout, Load::new(scenario, &timeline));
+        let introduce = |seat: &Seat| {
+            let site = &layout.sites[seat.site];
+            (
+                seat.name.clone(),
+                site.name.clone(),
+                [site.group.up_kbit, site.group.down_kbit].map(|kbit| kbit.ceil() as u32),
+            )
+        };
+        let founders = layout.peers.iter().filter(|seat| seat.joins.is_none()).count();
+        let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();
+        let charter = Charter::new(scenario.seed, layout.peers.iter().map(introduce).collect(), founders, documents);
+
+        let mut rng = generator(scenario.seed, "audits", 0);
+        let count = (AUDITED_EDITS / (20 * load.runs.len() + 1)).clamp(*AUDITS.start(), *AUDITS.end());
+        let audit =
+            |_| load.runs.choose(&mut rng).map(|run| (run.at, rng.random_range(0..layout.peers.len()), run.doc));
+        World {
+            audits: (0..count).filter_map(audit).collect(),
+            share_of_runs_mirrored: (MIRRORED_RUNS / load.runs.len() as f64).min(1.0),
+            sample_every: ((scenario.ends() - START) / POINTS_IN_SERIES + Duration::from_micros(1))
+                .max(Duration::from_secs(1)),
+            latencies_micros: layout.sites.iter().map(|site| site.group.rtt.as_micros() as u64 / 2).collect(),
+            names: (0..scenario.documents.count).map(|doc| document_name(doc).into()).collect(),
+            charter: Arc::new(charter),
+            odds: Odds::new(&timeline, &load),
+            paths: Paths::new(&timeline),
+            paths_without_stalls: Paths::new(&Timeline::without_stalls(scenario)),
+            scenario: scenario.clone(),
+            load,
+            timeline,
+        }
+    }
+
+    fn sampler(&self) -> Sampler<'_> {
+        Sampler { paths: &self.paths, load: &self.load, odds: self.odds }
+    }
+}
+
+/// Runs `scenario` on up to `threads` threads. `progress` shows the scenario time reached, in microseconds.
+pub fn run(scenario: &Scenario, threads: usize, progress: &AtomicU64) -> Report {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started");
+    let (began, world) = (Instant::now(), World::new(scenario));
+    let numbers = 0..world.timeline.layout.sites.len();
+    let mut sites: Vec<Site> = pool.install(|| numbers.into_par_iter().map(|site| Site::new(&world, site)).collect());
+    scheduler::run(&mut sites, START + SET_UP, threads, &AtomicU64::new(0));
+    sites.iter_mut().for_each(|site| site.begin(START + SET_UP));
+    scheduler::run(&mut sites, scenario.ends(), threads, progress);
+    progress.store(u64::MAX, std::sync::atomic::Ordering::Relaxed);
+
+    let (ran, events) = (began.elapsed(), sites.iter().map(|site| site.events).sum::<u64>());
+    let mut report = pool.install(|| judge(&world, sites));
+    let [running_s, checking_s] = [ran, began.elapsed() - ran].map(|time| time.as_secs_f64());
+    report.note(
+        "effort",
+        serde_json::json!({ "threads": threads, "events": events, "running_s": running_s, "checking_s": checking_s }),
+    );
+    report
+}
+
+fn judge(world: &World, mut sites: Vec<Site>) -> Report {
+    let World { timeline, paths, .. } = world;
+    let mut report = Report::new("sim");
+    let looks: Vec<_> = sites.par_iter_mut().with_max_len(1).flat_map_iter(Site::finish).collect();
+    summary::measure(world, &mut sites, &mut report);
+
+    let mut machines: Vec<(Machine, _)> = sites.into_iter().flat_map(|site| site.machines).zip(looks).collect();
+    machines.sort_by_key(|(machine, _)| machine.host.number);
+    // The peers and their disks go here, before the replicas need the room.
+    let take_apart = |(Machine { host, user, .. }, look): (Machine, _)| {
+        (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_values().flatten()))))
+    };
+    let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
+    let evidence = Evidence {
+        annals: &world.charter.annals,
+        records: &records,
+        looks: &looks,
+        ends: timeline.ends,
+        all_in_contact: paths.is_calm(timeline.ends, Duration::ZERO),
+        next_with_majority: &|peer, at| paths.next_with_majority(peer, at),
+    };
+    let excused = check::judge(&evidence, &mut report);
+    let pairs = probes.into_iter().flatten().filter(|probe| !excused.covers(probe.ids)).map(|probe| probe.pair);
+    delay::judge(&Vec::from_iter(pairs), timeline, paths, &mut report);
+    report.note("audits", records.iter().map(check::Record::audit_count).sum::<usize>());
+    report.check_bounds(&world.scenario);
+    report
+}

@@ -1,0 +1,362 @@
+//! One site of a scenario: its machines, their users and its link. It knows other sites only by their mail.
+
+use super::World;
+use super::gauges::{self, Homecoming, Sample, Sweep};
+pub use super::post::Mail;
+use super::post::{Event, Packet, Post};
+use super::user::User;
+use crate::check::LastLook;
+use crate::host::{Backup, Host, Order};
+use crate::link::Switchboard;
+use crate::load::Run;
+use crate::scenario::START;
+use crate::timeline::{Action, Conditions, Ending};
+use driftline_protocol::time::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// What the kernel holds for a frozen process: about a default socket buffer.
+const FROZEN_PACKETS: usize = 128;
+const WEIGH_EVERY: Duration = Duration::from_secs(60);
+const FOLLOW_RETURN_EVERY: Duration = Duration::from_secs(2);
+/// A peer that has not heard of its removal looks just like one that is back, so it is followed for a while longer.
+const FOLLOW_RETURN_FOR: Duration = Duration::from_secs(300);
+
+pub struct Machine<'w> {
+    pub host: Host,
+    pub user: User<'w>,
+    /// While it is paused, the packets that wait for it.
+    frozen: Option<Vec<Packet>>,
+    backups: BTreeMap<usize, Backup>,
+}
+
+pub struct Site<'w> {
+    world: &'w World,
+    number: usize,
+    pub machines: Vec<Machine<'w>>,
+    /// When to poll each machine. Apart from them, because it is scanned at every event.
+    deadlines: Vec<Time>,
+    pub post: Post<'w>,
+    runs: Vec<Run>,
+    conditions: Conditions,
+    switchboard: Switchboard,
+    pub events: u64,
+    pub series: Vec<Sample>,
+    /// The worst memory multiple, and where and when it was.
+    pub heaviest: Option<(f64, String)>,
+    /// For each removal that was asked for here, by its cue: whether status named the peers as blockers.
+    pub named_blockers: Vec<(usize, bool)>,
+    pub homecomings: Vec<Homecoming>,
+}
+
+impl<'w> Site<'w> {
+    /// Starts the founding members, with nothing for them to do yet.
+    pub fn new(world: &'w World, number: usize) -> Site<'w> {
+        let layout = &world.timeline.layout;
+        let boot = |&peer: &usize| {
+            let (mut host, mut user) = (Host::new(&world.charter, peer), User::new(world, peer));
+            if layout.peers[peer].joins.is_none() {
+                host.start(START);
+                user.reopen(START, START, &mut host);
+            }
+            Machine { host, user, frozen: None, backups: BTreeMap::new() }
+        };
+        let machines: Vec<Machine> = layout.sites[number].peers.iter().map(boot).collect();
+        Site {
+            world,
+            number,
+            deadlines: machines.iter().map(|machine| machine.host.deadline()).collect(),
+            machines,
+            post: Post::new(world, number),
+            runs: world.load.runs.iter().filter(|run| layout.peers[run.author].site == number).copied().collect(),
+            conditions: Conditions::new(&world.timeline),
+            switchboard: Switchboard::default(),
+            events: 0,
+            series: Vec::new(),
+            heaviest: None,
+            named_blockers: Vec::new(),
+            homecomings: Vec::new(),
+        }
+    }
+
+    /// Ends the set-up, which has taken until `now`: that becomes the start of the scenario.
+    pub fn begin(&mut self, now: Time) {
+        let world = self.world;
+        self.post.rewind(now.micros);
+        self.machines.iter_mut().for_each(|machine| machine.host.rewind(now.micros));
+        (0..self.machines.len()).for_each(|place| self.refresh(place));
+        self.schedule_cue(0);
+        self.schedule_run(0);
+        self.post.schedule(START, Event::Sample);
+        self.post.schedule(START + WEIGH_EVERY, Event::Weigh);
+        for &peer in &world.timeline.layout.sites[self.number].peers {
+            world
+                .load
+                .opens
+                .changes(peer)
+                .iter()
+                .for_each(|change| self.post.schedule(change.at, Event::Reopen { peer }));
+            for &(at, _, doc) in world.audits.iter().filter(|&&(_, audited, _)| audited == peer) {
+                self.post.schedule(at, Event::Audit { peer, doc });
+            }
+        }
+    }
+
+    pub fn latency_micros(&self) -> u64 {
+        self.world.latencies_micros[self.number]
+    }
+
+    pub fn next(&self) -> Time {
+        self.deadlines.iter().copied().fold(self.post.agenda.next(), Time::min)
+    }
+
+    pub fn receive(&mut self, inbox: &mut Vec<Mail>) {
+        inbox.drain(..).for_each(|Mail { at, stamp, event, .. }| self.post.agenda.add(at, stamp, event));
+    }
+
+    /// Runs every event before `horizon`, and leaves the mail for other sites in the empty `sent`.
+    pub fn run(&mut self, horizon: Time, sent: &mut Vec<Mail>) {
+        loop {
+            let (place, &due) =
+                self.deadlines.iter().enumerate().min_by_key(|&(_, due)| due).expect("a site has peers");
+            let next = self.post.agenda.next();
+            if due.min(next) >= horizon {
+                return std::mem::swap(sent, &mut self.post.outbox);
+            }
+            self.events += 1;
+            if due < next {
+                self.poll(due, place);
+            } else if let Some((now, _, event)) = self.post.agenda.pop() {
+                self.handle(now, event);
+            }
+        }
+    }
+
+    /// Takes the last sample, and a last look at each peer.
+    pub fn finish(&mut self) -> Vec<Option<LastLook>> {
+        let (now, islands) = (self.world.timeline.ends, self.world.paths.islands(self.world.timeline.ends));
+        self.machines.iter_mut().for_each(|machine| machine.user.look_again());
+        self.sample(now);
+        self.weigh(now);
+        self.machines.iter_mut().map(|Machine { host, .. }| host.last_look(now, islands[host.number])).collect()
+    }
+
+    fn place_of(&self, peer: usize) -> Option<usize> {
+        self.world.timeline.layout.sites[self.number].peers.iter().position(|&here| here == peer)
+    }
+
+    /// Polls the machine of this peer, if it is here and awake, so that it can be looked at for free.
+    fn awake(&mut self, now: Time, peer: usize) -> Option<usize> {
+        let place = self.place_of(peer).filter(|_| self.conditions.is_running(peer))?;
+        self.poll(now, place);
+        Some(place)
+    }
+
+    fn all_awake(&mut self, now: Time) -> Vec<usize> {
+        let peers = &self.world.timeline.layout.sites[self.number].peers;
+        peers.iter().filter_map(|&peer| self.awake(now, peer)).collect()
+    }
+
+    fn poll(&mut self, now: Time, place: usize) {
+        let Machine { host, user, .. } = &mut self.machines[place];
+        user.poll(now, host, &mut self.post);
+        if let Some(error) = host.disk_error.take() {
+            host.record.fail(now, format!("stopped on a disk that works: {error}"));
+        }
+        self.refresh(place);
+    }
+
+    fn refresh(&mut self, place: usize) {
+        let Machine { host, frozen, .. } = &self.machines[place];
+        self.deadlines[place] = if frozen.is_some() { Time::NEVER } else { host.deadline() };
+    }
+
+    /// Acts on the machine of this peer, if it is here.
+    fn at(&mut self, peer: usize, act: impl FnOnce(&mut Machine<'w>, &mut Post<'w>)) {
+        if let Some(place) = self.place_of(peer) {
+            act(&mut self.machines[place], &mut self.post);
+            self.refresh(place);
+        }
+    }
+
+    fn handle(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Descends(packet) => self.post.descend(now, packet),
+            Event::Arrives(packet) if !self.post.fabric.reaches(packet.from, packet.to) => {}
+            Event::Arrives(packet) => self.at(packet.to, |machine, _| match &mut machine.frozen {
+                Some(waiting) => waiting.extend((waiting.len() < FROZEN_PACKETS).then_some(packet)),
+                None => machine.host.receive(now, packet.from, &packet.bytes),
+            }),
+            Event::Probe(probe) => self.at(probe.pair.receiver, |machine, _| machine.user.expect(*probe)),
+            Event::Cue(number) => {
+                self.play(now, number);
+                self.schedule_cue(number + 1);
+            }
+            Event::Run(number) => {
+                let run = self.runs[number];
+                if self.conditions.is_running(run.author) {
+                    self.at(run.author, |Machine { host, user, .. }, _| user.begin_run(now, number, run, host));
+                }
+                self.schedule_run(number + 1);
+            }
+            Event::Keystroke { peer, run } if self.conditions.is_running(peer) => {
+                self.at(peer, |Machine { host, user, .. }, post| user.keystroke(now, run, host, post));
+            }
+            Event::Reopen { peer } if self.conditions.is_running(peer) => {
+                self.at(peer, |Machine { host, user, .. }, _| user.reopen(now, now, host));
+            }
+            Event::Keystroke { .. } | Event::Reopen { .. } => {}
+            Event::Audit { peer, doc } => {
+                let (Some(place), doc) = (self.awake(now, peer), &self.world.names[doc]) else { return };
+                let holds = |inspector: &driftline_protocol::Inspector| {
+                    inspector.is_fresh(doc).then(|| inspector.have().clone())
+                };
+                self.machines[place].host.audit(now, doc, holds);
+            }
+            Event::Sample => {
+                self.sample(now);
+                self.post.schedule(now + self.world.sample_every, Event::Sample);
+            }
+            Event::Weigh => {
+                if self.world.paths_without_stalls.is_calm(now, self.world.scenario.settle) {
+                    self.weigh(now);
+                }
+                self.post.schedule(now + WEIGH_EVERY, Event::Weigh);
+            }
+            Event::FollowReturn { peer } => self.follow_return(now, peer),
+        }
+    }
+
+    fn schedule_cue(&mut self, number: usize) {
+        self.world.timeline.cues.get(number).into_iter().for_each(|cue| self.post.schedule(cue.at, Event::Cue(number)));
+    }
+
+    fn schedule_run(&mut self, number: usize) {
+        self.runs.get(number).into_iter().for_each(|run| self.post.schedule(run.at, Event::Run(number)));
+    }
+
+    fn play(&mut self, now: Time, cue: usize) {
+        let timeline = &self.world.timeline;
+        let action = &timeline.cues[cue].action;
+        self.conditions.apply(timeline, action);
+        self.switchboard.apply(timeline, action, &mut self.post.fabric);
+        match *action {
+            Action::Link { .. } | Action::Partition { .. } => {}
+            Action::Stop { peer, how } => self.at(peer, |machine, post| machine.stop(now, how, post)),
+            Action::Start { peer } => self.at(peer, |Machine { host, user, frozen, .. }, _| {
+                frozen.iter_mut().for_each(Vec::clear);
+                host.start(now);
+                user.reopen(now, now, host);
+                user.look_again();
+            }),
+            Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, post| {
+                user.poll(now, host, post);
+                user.end_runs(now, host);
+                user.poll(now, host, post);
+                *frozen = Some(Vec::new());
+            }),
+            Action::Resume { peer } => self.at(peer, |Machine { host, user, frozen, .. }, post| {
+                frozen.take().into_iter().flatten().for_each(|packet| host.receive(now, packet.from, &packet.bytes));
+                if host.is_running() {
+                    user.reopen(now, now, host);
+                    user.poll(now, host, post);
+                }
+            }),
+            Action::Backup { peer, number } => {
+                let awake = self.awake(now, peer).is_some();
+                self.at(peer, |Machine { host, backups, .. }, _| {
+                    awake.then(|| host.entrust_all());
+                    backups.insert(number, host.backup());
+                });
+            }
+            Action::OldDisk { peer, number } => {
+                self.at(peer, |machine, _| machine.host.restore(&machine.backups[&number]))
+            }
+            Action::EmptyDisk { peer } => self.at(peer, |machine, _| machine.host.restore(&Backup::default())),
+            Action::Clock { peer, off_by_seconds } => {
+                self.at(peer, |machine, _| machine.host.clock_off_by_seconds = off_by_seconds);
+            }
+            Action::Remove { ref peers, via } => self.remove(now, cue, peers, via),
+            Action::Return { ref peers } => self.readmit(now, peers),
+            Action::Join { ref peers, via } => {
+                self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
+            }
+        }
+    }
+
+    fn remove(&mut self, now: Time, cue: usize, peers: &[usize], via: usize) {
+        for place in self.all_awake(now) {
+            let Machine { host, user, .. } = &mut self.machines[place];
+            if host.number == via {
+                self.named_blockers.push((cue, gauges::names_blockers(host, peers)));
+            }
+            if self.world.timeline.is_steady(host.number) {
+                user.sweeps.push(Sweep::begin(now, cue, host));
+            }
+        }
+        self.at(via, |machine, _| machine.host.order(now, Order::Remove(peers.to_vec())));
+    }
+
+    /// A removed peer asks to return by itself, so operators need only stop asking for its removal.
+    fn readmit(&mut self, now: Time, peers: &[usize]) {
+        for place in 0..self.machines.len() {
+            let host = &mut self.machines[place].host;
+            for order in
+                host.give_up(|order| matches!(order, Order::Remove(named) if named.iter().any(|n| peers.contains(n))))
+            {
+                let Order::Remove(mut rest) = order else { continue };
+                rest.retain(|peer| !peers.contains(peer));
+                (!rest.is_empty()).then(|| host.order(now, Order::Remove(rest)));
+            }
+            let peer = host.number;
+            if let Some(contact) = self.world.paths.next_with_majority(peer, now).filter(|_| peers.contains(&peer)) {
+                self.homecomings.push(Homecoming { peer, contact, changed: contact, seen: None });
+                self.post.schedule(contact, Event::FollowReturn { peer });
+            }
+            self.refresh(place);
+        }
+    }
+
+    fn follow_return(&mut self, now: Time, peer: usize) {
+        let place = self.awake(now, peer);
+        let Some(homecoming) = self.homecomings.iter_mut().rfind(|homecoming| homecoming.peer == peer) else { return };
+        place.into_iter().for_each(|place| homecoming.look(now, &mut self.machines[place].host));
+        if self.conditions.is_member(peer) && (!homecoming.is_home() || now < homecoming.changed + FOLLOW_RETURN_FOR) {
+            self.post.schedule(now + FOLLOW_RETURN_EVERY, Event::FollowReturn { peer });
+        }
+    }
+
+    fn sample(&mut self, now: Time) {
+        self.all_awake(now);
+        let bytes_between_sites = self.post.fabric.site_traffic(self.number).sent_bytes;
+        let mut sample = Sample { seconds: (now - START).as_secs_f64(), bytes_between_sites, ..Sample::default() };
+        self.machines.iter_mut().for_each(|machine| sample.join(&Sample::of(&mut machine.host)));
+        self.series.push(sample);
+    }
+
+    fn weigh(&mut self, now: Time) {
+        for place in self.all_awake(now) {
+            let host = &mut self.machines[place].host;
+            let Some((multiple, doc)) = gauges::weigh(host).filter(|_| self.conditions.is_member(host.number)) else {
+                continue;
+            };
+            if self.heaviest.as_ref().is_none_or(|(worst, _)| multiple > *worst) {
+                let (name, seconds) = (&host.config.profile.name, (now - START).as_secs());
+                self.heaviest = Some((multiple, format!("{doc} on {name} at {seconds} s")));
+            }
+        }
+    }
+}
+
+impl Machine<'_> {
+    fn stop(&mut self, now: Time, how: Ending, post: &mut Post) {
+        match how {
+            Ending::Clean => self.user.close(now, &mut self.host, post),
+            Ending::Kill | Ending::PowerLoss => self.host.kill(),
+        }
+        if how == Ending::PowerLoss {
+            self.host.disk.lose_power();
+        }
+        self.user.forget();
+    }
+}

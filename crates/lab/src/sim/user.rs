@@ -1,0 +1,282 @@
+//! The user at one machine of a scenario: opens documents, types, and notes when sampled edits appear.
+
+use super::World;
+use super::gauges::Sweep;
+use super::post::{Event, Packet, Post};
+use crate::chance::generator;
+use crate::check::{Ask, Mirror, Record, edit_id};
+use crate::delay::Pair;
+use crate::host::{Host, Listener};
+use crate::load::{KEYSTROKE_GAP, Keystroke, Run, Typist};
+use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, State, Witness};
+use driftline_protocol::time::Time;
+use driftline_text::Span;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const TRY_OPENING_AGAIN: Duration = Duration::from_secs(1);
+
+/// A sampled pair whose edit its receiver has yet to show.
+pub struct Probe {
+    pub pair: Pair,
+    pub doc: usize,
+    pub ids: Span,
+}
+
+/// A run under way.
+struct Session {
+    number: usize,
+    run: Run,
+    /// None until the text has come.
+    typist: Option<Typist>,
+    /// For a sample of runs: the text as its client has been told it is.
+    mirror: Option<Mirror>,
+    last_edit_id: String,
+}
+
+enum Awaited {
+    Opened { doc: usize },
+    Text { run: usize },
+    Saved { number: u64, doc: usize, since: Time },
+    Mirrored { doc: usize, mirror: Mirror },
+}
+
+pub struct User<'w> {
+    world: &'w World,
+    peer: usize,
+    rng: SmallRng,
+    open: Vec<usize>,
+    sessions: Vec<Session>,
+    awaited: Vec<(RequestId, Awaited)>,
+    pub probes: FxHashMap<Arc<str>, Vec<Probe>>,
+    /// Documents with probes that have grown in this poll.
+    grown: Vec<Arc<str>>,
+    pub shown: Vec<Probe>,
+    /// How many saves took how many microseconds.
+    pub save_times: BTreeMap<u64, u64>,
+    pub sweeps: Vec<Sweep>,
+}
+
+impl<'w> User<'w> {
+    pub fn new(world: &'w World, peer: usize) -> User<'w> {
+        User {
+            world,
+            peer,
+            rng: generator(world.scenario.seed, "user", peer),
+            open: Vec::new(),
+            sessions: Vec::new(),
+            awaited: Vec::new(),
+            probes: FxHashMap::default(),
+            grown: Vec::new(),
+            shown: Vec::new(),
+            save_times: BTreeMap::new(),
+            sweeps: Vec::new(),
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, host: &mut Host, post: &mut Post) {
+        host.poll(now, &mut Hearing { user: self, post, now });
+        while let Some(doc) = self.grown.pop() {
+            let Some(probes) = self.probes.get_mut(&doc) else { continue };
+            let shows = |inspector: &mut driftline_protocol::Inspector| -> Vec<usize> {
+                (0..probes.len()).filter(|&at| inspector.shows(&doc, probes[at].ids)).collect()
+            };
+            for at in host.inspect(shows).unwrap_or_default().into_iter().rev() {
+                let mut probe = probes.swap_remove(at);
+                probe.pair.shown = Some(host.released(now));
+                self.shown.push(probe);
+            }
+            if probes.is_empty() {
+                self.probes.remove(&doc);
+            }
+        }
+    }
+
+    /// Looks for every sampled edit at the next poll, whether or not its document has grown.
+    pub fn look_again(&mut self) {
+        self.grown.extend(self.probes.keys().cloned());
+    }
+
+    pub fn expect(&mut self, probe: Probe) {
+        self.probes.entry(self.world.names[probe.doc].clone()).or_default().push(probe);
+    }
+
+    pub fn close(&mut self, now: Time, host: &mut Host, post: &mut Post) {
+        host.close(now, &mut Hearing { user: self, post, now });
+    }
+
+    /// The peer's process has gone, and with it every watch and every run.
+    pub fn forget(&mut self) {
+        self.open.clear();
+        self.sessions.clear();
+        self.awaited.clear();
+    }
+
+    /// Opens what the load says is open at `at`, and closes the rest.
+    pub fn reopen(&mut self, now: Time, at: Time, host: &mut Host) {
+        let wanted: Vec<usize> = self.world.load.opens.at(self.peer, at).collect();
+        for doc in self.open.extract_if(.., |doc| !wanted.contains(doc)) {
+            host.request(now, &Request::Unwatch { doc: self.world.names[doc].clone(), open: true });
+        }
+        for doc in wanted {
+            if !self.open.contains(&doc) {
+                let id = host.request(now, &Request::Watch { doc: self.world.names[doc].clone(), open: true });
+                self.awaited.push((id, Awaited::Opened { doc }));
+                self.open.push(doc);
+            }
+        }
+    }
+
+    pub fn begin_run(&mut self, now: Time, number: usize, run: Run, host: &mut Host) {
+        let id = host.request(now, &Request::Watch { doc: self.world.names[run.doc].clone(), open: false });
+        self.awaited.push((id, Awaited::Text { run: number }));
+        self.sessions.push(Session { number, run, typist: None, mirror: None, last_edit_id: String::new() });
+    }
+
+    pub fn keystroke(&mut self, now: Time, run: usize, host: &mut Host, post: &mut Post) {
+        // Positions refer to the current text, so the typist must have heard of every change to it.
+        if host.has_unpolled_input() {
+            self.poll(now, host, post);
+        }
+        let Some(place) = self.sessions.iter().position(|session| session.number == run) else { return };
+        let Session { run: Run { doc, .. }, typist: Some(typist), mirror, last_edit_id, .. } =
+            &mut self.sessions[place]
+        else {
+            return;
+        };
+        let keystroke = typist.next(&self.world.load).filter(|_| now < self.world.scenario.load_ends());
+        let Some(keystroke) = keystroke else { return self.end_run(now, place, host) };
+
+        let name = self.world.names[*doc].clone();
+        let (inserted, deleted) = match &keystroke {
+            Keystroke::Patch(patch) => (patch.inserted.to_string(), patch.deleted),
+            Keystroke::Append(text) => (text.clone(), 0),
+        };
+        host.record.is_removed = host.inspect(|inspector| inspector.state()) == Some(State::Removed);
+        let number = host.record.ask(Ask { doc: name.clone(), inserted, deleted, has_base: false });
+        *last_edit_id = edit_id(number);
+        let request = match keystroke {
+            Keystroke::Patch(patch) => {
+                mirror.iter_mut().for_each(|mirror| mirror.apply(&patch));
+                Request::Edit { doc: name, id: last_edit_id.clone(), base: None, patches: vec![patch] }
+            }
+            Keystroke::Append(text) => {
+                mirror.iter_mut().for_each(|mirror| mirror.append(&text));
+                Request::Append { doc: name, id: last_edit_id.clone(), text }
+            }
+        };
+        self.awaited.push((host.request(now, &request), Awaited::Saved { number, doc: *doc, since: now }));
+        let is_done = typist.is_done();
+        self.poll(now, host, post);
+        if is_done {
+            self.end_run(now, place, host);
+        } else {
+            post.schedule(now + KEYSTROKE_GAP, Event::Keystroke { peer: self.peer, run });
+        }
+    }
+
+    /// Call it right after a poll.
+    pub fn end_runs(&mut self, now: Time, host: &mut Host) {
+        (0..self.sessions.len()).rev().for_each(|place| self.end_run(now, place, host));
+    }
+
+    fn end_run(&mut self, now: Time, place: usize, host: &mut Host) {
+        let Session { run: Run { doc, .. }, mirror, .. } = self.sessions.swap_remove(place);
+        let name = &self.world.names[doc];
+        if let Some(mirror) = mirror {
+            self.awaited
+                .push((host.request(now, &Request::Read { doc: name.clone() }), Awaited::Mirrored { doc, mirror }));
+        }
+        host.request(now, &Request::Unwatch { doc: name.clone(), open: false });
+    }
+}
+
+/// A user listening to one poll.
+struct Hearing<'a, 'w, 'p> {
+    user: &'a mut User<'w>,
+    post: &'a mut Post<'p>,
+    now: Time,
+}
+
+impl Listener for Hearing<'_, '_, '_> {
+    fn packet(&mut self, at: Time, to: usize, bytes: Vec<u8>) {
+        self.post.send(at, Packet { from: self.user.peer, to, bytes });
+    }
+
+    fn output(&mut self, at: Time, output: &Output, record: &mut Record) {
+        let user = &mut *self.user;
+        match output {
+            Output::Changed { doc, splices, edit_id, .. } => {
+                for session in user.sessions.iter_mut().filter(|session| user.world.names[session.run.doc] == *doc) {
+                    for splice in splices.iter().filter(|_| edit_id.as_ref() != Some(&session.last_edit_id)) {
+                        session.typist.iter_mut().for_each(|typist| typist.follow(splice));
+                        session.mirror.iter_mut().for_each(|mirror| mirror.apply(splice));
+                    }
+                }
+            }
+            Output::Witness(Witness::Grew { doc }) => {
+                if let Some((doc, _)) = user.probes.get_key_value(doc).filter(|_| !user.grown.contains(doc)) {
+                    user.grown.push(doc.clone());
+                }
+            }
+            Output::Witness(Witness::Discarded { doc, checkpoint }) => {
+                user.sweeps.iter_mut().for_each(|sweep| sweep.discarded(at, doc, *checkpoint));
+            }
+            Output::Reply { id, result } => {
+                if let Some(place) = user.awaited.iter().position(|(awaited, _)| awaited == id) {
+                    let (_, awaited) = user.awaited.swap_remove(place);
+                    self.reply(at, awaited, result, record);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Hearing<'_, '_, '_> {
+    fn reply(&mut self, at: Time, awaited: Awaited, result: &Result<Reply, Rejection>, record: &mut Record) {
+        let Hearing { user, post, now } = self;
+        let (world, peer) = (user.world, user.peer);
+        match (awaited, result) {
+            (Awaited::Opened { .. }, Ok(_)) => {}
+            (Awaited::Opened { doc }, Err(_)) => {
+                user.open.retain(|&open| open != doc);
+                if user.awaited.iter().all(|(_, other)| !matches!(other, Awaited::Opened { .. })) {
+                    post.schedule(*now + TRY_OPENING_AGAIN, Event::Reopen { peer });
+                }
+            }
+            (Awaited::Text { run }, result) => {
+                let Some(place) = user.sessions.iter().position(|session| session.number == run) else { return };
+                let session = &mut user.sessions[place];
+                if let Ok(Reply::Text { text, .. }) = result {
+                    session.typist = Some(Typist::new(&world.load, &session.run, text.chars().count()));
+                    session.mirror = user.rng.random_bool(world.share_of_runs_mirrored).then(|| Mirror::new(text));
+                    return post.schedule(*now, Event::Keystroke { peer, run });
+                }
+                record.turned_away(session.run.edits);
+                if *result != Err(Rejection::Joining) {
+                    record.fail(at, format!("answered a read of {} with {result:?}", world.names[session.run.doc]));
+                }
+                user.sessions.swap_remove(place);
+            }
+            (Awaited::Saved { number, doc, since }, Ok(Reply::Saved { ids, .. })) => {
+                record.saved(at, number, *ids);
+                *user.save_times.entry((at - since).as_micros().next_multiple_of(100) as u64).or_default() += 1;
+                for pair in world.sampler().sample(&mut user.rng, peer, doc, at) {
+                    post.send_probe(*now, Probe { pair, doc, ids: *ids });
+                }
+            }
+            (Awaited::Saved { number, .. }, Err(why)) => record.rejected(at, number, why),
+            (Awaited::Mirrored { mirror, .. }, Ok(Reply::Text { text, .. }))
+                if mirror.text().as_ref() == Some(text) => {}
+            (Awaited::Mirrored { doc, .. }, _) => {
+                record.fail(at, format!("reads {} other than its edits and its changes said", world.names[doc]));
+            }
+            (Awaited::Saved { .. }, Ok(reply)) => record.fail(at, format!("answered an edit with {reply:?}")),
+        }
+    }
+}

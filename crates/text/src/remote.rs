@@ -30,6 +30,7 @@ impl Document {
         if matches!(result, Err(Error::IdInUse(_))) && had(edit.span()) { Ok(()) } else { result }
     }
 
+    #[inline]
     fn integrate_insert(
         &mut self,
         id: Id,

@@ -5,6 +5,7 @@
 mod coder;
 mod ids;
 mod model;
+mod predictor;
 mod script;
 mod text;
 

@@ -1,5 +1,6 @@
 //! Inserting a run, and turning one into a marker.
 
+use super::index::Move;
 use super::leaf::{self, FULL_BYTES, Leaf, MAX_BYTES, MAX_RUNS};
 use super::run::{self, Name, Run};
 use super::tree::Summary;
@@ -12,7 +13,7 @@ const MAX_OPEN: usize = 64;
 
 impl Sequence {
     /// A leaf's runs, unpacked for editing.
-    #[inline]
+    #[inline(always)]
     pub(super) fn open(&mut self, leaf: usize) -> &mut Vec<Run> {
         if !self.leaves[leaf].is_open() {
             self.unpack(leaf);
@@ -91,7 +92,7 @@ impl Sequence {
     }
 
     /// Where some characters are in their leaf's text.
-    #[inline]
+    #[inline(always)]
     fn bytes(&self, leaf: usize, chars: Range<usize>) -> Range<usize> {
         let text = &self.leaves[leaf].text;
         if text.len() == self.tree.summary(leaf).live as usize {
@@ -122,15 +123,15 @@ impl Sequence {
         leaf::cut(runs, &text, max_runs, max_bytes, |runs, text| {
             let number = if let Some(previous) = previous {
                 self.tree.insert_after(previous, Summary::of(runs, text));
-                self.leaves.push(Leaf::new(runs, text));
+                self.leaves.push(Leaf::default());
                 self.leaves.len() - 1
             } else {
                 self.tree.set(leaf, Summary::of(runs, text));
-                runs.clone_into(self.open(leaf));
-                self.leaves[leaf].text = text.into();
                 leaf
             };
-            moves.extend(runs.iter().map(|run| (run.name, Some(number))));
+            runs.clone_into(self.open(number));
+            self.leaves[number].text = text.into();
+            moves.extend(runs.iter().map(|run| Move::new(run.name, Some(number))));
             previous = Some(number);
         });
         self.rehome(leaf, &mut moves);
@@ -138,12 +139,10 @@ impl Sequence {
     }
 
     /// Tells the indexes where every run that was in the leaf `from` is now.
-    pub(super) fn rehome(&mut self, from: usize, moves: &mut [(Name, Option<usize>)]) {
-        moves.sort_unstable_by_key(|&(name, _)| name);
-        for moves in moves.chunk_by_mut(|a, b| run::slot(a.0) == run::slot(b.0)) {
-            let index = &mut self.streams[run::slot(moves[0].0)].index;
-            moves.iter_mut().for_each(|(name, _)| *name = run::counter(*name));
-            index.rehome(from, moves);
+    pub(super) fn rehome(&mut self, from: usize, moves: &mut [Move]) {
+        moves.sort_unstable_by_key(|moved| moved.name);
+        for moves in moves.chunk_by(|a, b| run::slot(a.name) == run::slot(b.name)) {
+            self.streams[run::slot(moves[0].name)].index.rehome(from, moves);
         }
     }
 

@@ -32,7 +32,7 @@ impl Place {
 
 impl Sequence {
     /// The character at `place`, and the rest of its run.
-    #[inline]
+    #[inline(always)]
     pub fn rest(&mut self, place: Place) -> Run {
         let mut run = self.open(place.leaf)[place.run];
         run.split_off(place.offset)
@@ -64,11 +64,26 @@ impl Sequence {
     #[inline]
     pub fn find(&mut self, name: Name) -> Option<Place> {
         let finger = self.finger;
-        if let Some(run) = self.leaves[finger.leaf].open_run(finger.run).filter(|run| run.contains(name)) {
-            return Some(Place { offset: name - run.name, ..finger });
+        match self.leaves[finger.leaf].open_run(finger.run) {
+            Some(run) if run.contains(name) => Some(Place { offset: name - run.name, ..finger }),
+            _ => self.look_up(name),
         }
-        let leaf = self.leaf_of(name)?;
-        locate(self.open(leaf), leaf, name)
+    }
+
+    fn look_up(&mut self, name: Name) -> Option<Place> {
+        let (leaf, mut near) = (self.leaf_of(name)?, self.finger);
+        let runs = self.open(leaf);
+        if leaf != near.leaf {
+            self.finger = locate(runs, Place::start_of(leaf), name)?;
+            self.finger_start = None;
+            return Some(self.finger);
+        }
+        // A backspace goes one run to the left, and a long delete a few to the right.
+        if let Some(run) = near.run.checked_sub(1) {
+            near = Place { run, before: near.before - runs[run].live(), ..near };
+        }
+        self.finger = locate(runs, near, name).or_else(|| locate(runs, Place::start_of(leaf), name))?;
+        Some(self.finger)
     }
 
     /// The first of the names from `name` up to `end`, in one stream, that is in the sequence.
@@ -97,7 +112,7 @@ impl Sequence {
     pub fn position_of(&self, name: Name) -> Option<(usize, Run)> {
         let leaf = self.leaf_of(name)?;
         let runs = self.leaves[leaf].runs();
-        let place = locate(&runs, leaf, name)?;
+        let place = locate(&runs, Place::start_of(leaf), name)?;
         let run = runs[place.run];
         Some((self.tree.start(leaf) + place.before + run.live().min(place.offset as usize), run))
     }
@@ -156,14 +171,14 @@ impl Sequence {
     }
 }
 
+/// Looks for `name` in one leaf's runs, from `place` on.
 #[inline]
-fn locate(runs: &[Run], leaf: usize, name: Name) -> Option<Place> {
-    let mut before = 0;
-    for (index, run) in runs.iter().enumerate() {
+fn locate(runs: &[Run], mut place: Place, name: Name) -> Option<Place> {
+    for run in &runs[place.run..] {
         if run.contains(name) {
-            return Some(Place { leaf, run: index, offset: name - run.name, before });
+            return Some(Place { offset: name - run.name, ..place });
         }
-        before += run.live();
+        (place.run, place.before) = (place.run + 1, place.before + run.live());
     }
     None
 }

@@ -4,7 +4,7 @@
 //! burst of typing mostly stays in one leaf, so it needs one entry however many runs it breaks into. Every entry
 //! covers at least one character, and neighbouring entries name different leaves.
 
-use super::run::{COUNTER_BITS, COUNTER_LIMIT};
+use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, Name};
 use crate::Error;
 use crate::bytes::{Reader, put_varint};
 use smallvec::{SmallVec, smallvec};
@@ -34,6 +34,28 @@ impl Entry {
     }
 }
 
+/// The first name of a run, and the leaf that has it from now on, if any.
+#[derive(Clone, Copy)]
+pub struct Move {
+    pub name: Name,
+    to: Option<u32>,
+}
+
+impl Move {
+    #[inline]
+    pub fn new(name: Name, to: Option<usize>) -> Move {
+        Move { name, to: to.map(|leaf| leaf as u32) }
+    }
+
+    fn counter(&self) -> u64 {
+        run::counter(self.name)
+    }
+
+    fn to(&self) -> Option<usize> {
+        self.to.map(|leaf| leaf as usize)
+    }
+}
+
 /// Most streams write to a document once or twice, and then this needs no allocation.
 type Chunk = SmallVec<[Entry; 2]>;
 
@@ -60,7 +82,7 @@ impl Index {
     /// The first entry after `counter`.
     pub fn after(&self, counter: u64) -> Option<Entry> {
         let (chunk, after) = self.search(counter);
-        self.0.get(chunk)?.get(after).or_else(|| self.0.get(chunk + 1)?.first()).copied()
+        self.entry(chunk, after)
     }
 
     /// Records a character that is newer than all the others.
@@ -73,25 +95,28 @@ impl Index {
         }
     }
 
-    /// Records where runs went. `moves` is sorted, and has each run that this stream had in the leaf `from`: its
-    /// first counter, and its leaf from now on, if any.
-    pub fn rehome(&mut self, from: usize, mut moves: &[(u64, Option<usize>)]) {
-        while let Some(changed) = moves.iter().position(|&(_, to)| to != Some(from)) {
-            let (Some(old), next) = (self.at(moves[changed].0), self.after(moves[changed].0)) else { return };
+    /// Records where runs went. `moves` is sorted, and has each run that this stream had in the leaf `from`.
+    pub fn rehome(&mut self, from: usize, mut moves: &[Move]) {
+        while let Some(changed) = moves.iter().find(|moved| moved.to() != Some(from)) {
+            let (chunk, after) = self.search(changed.counter());
+            let (old, next) = (self.0[chunk][after - 1], self.entry(chunk, after));
+            let previous = self.0[chunk][..after - 1].last().or_else(|| self.0[..chunk].last()?.last());
+
             let end = next.map_or(COUNTER_LIMIT, Entry::counter);
-            let (covered, rest) = moves.split_at(moves.partition_point(|&(counter, _)| counter < end));
-            self.remove(old);
-            let mut current = self.at(old.counter()).map(Entry::leaf);
-            for &(counter, to) in covered.iter().filter(|&&(counter, _)| counter >= old.counter()) {
-                if let Some(leaf) = to.filter(|_| to != current) {
-                    self.insert(Entry::new(counter, leaf));
-                    current = to;
+            let covered;
+            (covered, moves) = moves.split_at(moves.iter().take_while(|moved| moved.counter() < end).count());
+            let (mut current, mut entries) = (previous.map(|entry| entry.leaf()), SmallVec::<[Entry; 4]>::new());
+            for moved in covered.iter().filter(|moved| moved.counter() >= old.counter()) {
+                if let Some(leaf) = moved.to().filter(|&leaf| Some(leaf) != current) {
+                    entries.push(Entry::new(moved.counter(), leaf));
+                    current = Some(leaf);
                 }
             }
+            self.replace(chunk, after - 1, &entries);
             if let Some(next) = next.filter(|next| Some(next.leaf()) == current) {
-                self.remove(next);
+                let (chunk, after) = self.search(next.counter());
+                self.replace(chunk, after - 1, &[]);
             }
-            moves = rest;
         }
     }
 
@@ -155,22 +180,26 @@ impl Index {
         (chunk, self.0.get(chunk).map_or(0, |chunk| chunk.partition_point(|entry| entry.counter() <= counter)))
     }
 
-    fn insert(&mut self, entry: Entry) {
-        let (number, after) = self.search(entry.counter());
-        let Some(chunk) = self.0.get_mut(number) else { return self.0.push(smallvec![entry]) };
-        chunk.insert(after, entry);
-        if chunk.len() > MAX_CHUNK {
-            let upper = chunk.drain(MAX_CHUNK / 2..).collect();
-            chunk.shrink_to_fit();
-            self.0.insert(number + 1, upper);
-        }
+    /// An entry of a chunk, or the first of the next.
+    fn entry(&self, chunk: usize, index: usize) -> Option<Entry> {
+        self.0.get(chunk)?.get(index).or_else(|| self.0.get(chunk + 1)?.first()).copied()
     }
 
-    fn remove(&mut self, entry: Entry) {
-        let (chunk, after) = self.search(entry.counter());
-        self.0[chunk].remove(after - 1);
-        if self.0[chunk].is_empty() {
-            self.0.remove(chunk);
+    /// Puts any number of entries in the place of one.
+    fn replace(&mut self, number: usize, index: usize, entries: &[Entry]) {
+        let chunk = &mut self.0[number];
+        if let Some((first, rest)) = entries.split_first() {
+            chunk[index] = *first;
+            chunk.insert_from_slice(index + 1, rest);
+        } else {
+            chunk.remove(index);
+        }
+        if chunk.is_empty() {
+            self.0.remove(number);
+        } else if chunk.len() > MAX_CHUNK {
+            let parts: Vec<Chunk> = chunk.chunks(MAX_CHUNK * 5 / 8).map(Chunk::from_slice).collect();
+            self.0.remove(number);
+            self.0.insert_many(number, parts);
         }
     }
 }

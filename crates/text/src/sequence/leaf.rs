@@ -52,7 +52,7 @@ impl Leaf {
     pub fn runs(&self) -> Cow<'_, [Run]> {
         match &self.runs {
             Runs::Open(runs) => runs.into(),
-            Runs::Packed(packed) => packed.runs().collect(),
+            Runs::Packed(packed) => Cow::Owned(packed.runs().collect()),
         }
     }
 

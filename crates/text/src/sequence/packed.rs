@@ -24,10 +24,19 @@ fn row(run: &Run) -> Row {
 }
 
 pub fn pack(runs: &[Run], out: &mut Vec<u8>) {
+    if runs.iter().all(|run| run.key == LOWEST && run.is_live()) {
+        pack_columns::<KEY>(runs, out);
+    } else {
+        pack_columns::<COLUMNS>(runs, out);
+    }
+}
+
+/// Packs runs whose other columns are all zero.
+fn pack_columns<const USED: usize>(runs: &[Run], out: &mut Vec<u8>) {
     // In the last three columns zero stays zero, and the base is just below the lowest other value.
     let (mut bases, mut highest) = ([u64::MAX; COLUMNS], [0; COLUMNS]);
     for row in runs.iter().map(row) {
-        for column in 0..COLUMNS {
+        for column in 0..USED {
             bases[column] = bases[column].min(row[column].wrapping_sub((column >= KEY).into()));
             highest[column] = highest[column].max(row[column]);
         }
@@ -38,19 +47,21 @@ pub fn pack(runs: &[Run], out: &mut Vec<u8>) {
     out.extend(widths.map(|width| width as u8));
     bases.iter().for_each(|&base| put_varint(out, base));
 
-    let mut at = out.len();
-    let end = at + (widths.iter().sum::<u64>() as usize * runs.len()).div_ceil(8);
-    out.resize(end + 8, 0);
-    let (mut pending, mut bits) = (0, 0);
+    let (start, len) = (out.len(), (widths.iter().sum::<u64>() as usize * runs.len()).div_ceil(8));
+    out.resize(start + len + 8, 0);
+    let (body, mut at, mut pending, mut bits) = (&mut out[start..], 0, 0, 0);
     for row in runs.iter().map(row) {
-        for column in 0..COLUMNS {
+        for column in 0..USED {
             pending |= row[column].saturating_sub(bases[column]) << bits;
             bits += widths[column];
-            out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-            (at, pending, bits) = (at + bits as usize / 8, pending >> (bits & !7), bits & 7);
+            // Flushing is needed only when the next field might not fit.
+            if column + 1 == USED || bits + widths[column + 1] >= 64 {
+                body[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+                (at, pending, bits) = (at + bits as usize / 8, pending >> (bits & !7), bits & 7);
+            }
         }
     }
-    out.truncate(end);
+    out.truncate(start + len);
 }
 
 /// Packed runs whose header has been checked. With no runs, it may have no bytes.

@@ -1,6 +1,7 @@
 //! What a purge does to the layout, a leaf at a time.
 
 use super::Sequence;
+use super::index::Move;
 use super::leaf::{FULL_BYTES, FULL_RUNS, MAX_RUNS};
 use super::run::{self, LOWEST, Name, Run};
 use super::tree::{Summary, Tree};
@@ -25,7 +26,7 @@ impl Sequence {
         let (mut moves, mut forgotten, mut barrier) = (Vec::with_capacity(runs.len()), LOWEST, false);
         for mut run in runs {
             let goes = !run.is_live() && stable(run.deleted_by) > 0;
-            moves.push((run.name, (!goes).then_some(leaf)));
+            moves.push(Move::new(run.name, (!goes).then_some(leaf)));
             if goes {
                 forgotten = forgotten.max(run::key_at(run.key, run.len - 1));
                 self.streams[run::slot(run.deleted_by)].markers -= run.len;
@@ -78,7 +79,7 @@ impl Sequence {
         let moved = mem::take(&mut self.leaves[right]);
         let (runs, mut moves) = (self.open(left), Vec::with_capacity(moved.run_count()));
         for &run in moved.runs().iter() {
-            moves.push((run.name, Some(left)));
+            moves.push(Move::new(run.name, Some(left)));
             run::push(runs, run);
         }
         self.rehome(right, &mut moves);

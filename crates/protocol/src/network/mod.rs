@@ -27,7 +27,7 @@ use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use session::Lane;
+use session::{Garbled, Lane};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,6 +36,8 @@ use wire::{Call, End, Packet, Segment};
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;
 /// A guest has only questions to ask.
 const MAX_GUEST_MESSAGE_BYTES: usize = 1 << 20;
+/// A guest that lets this much of our answers pile up is sent away.
+const MAX_GUEST_QUEUE_BYTES: u64 = 2 << 20;
 /// Calls beyond this many between two polls go unanswered.
 const MAX_CALLS: usize = 1024;
 
@@ -194,6 +196,9 @@ impl Network {
             Lane::Payload => self.events.push_back(Event::Message { link: id, bytes }),
             Lane::Routed | Lane::Tree => for_us.push((lane, bytes)),
         });
+        if link.is_guest() && link.session.queued_bytes() > MAX_GUEST_QUEUE_BYTES {
+            result = Err(Garbled);
+        }
         if link.health() != health {
             self.note_reshaped();
         }

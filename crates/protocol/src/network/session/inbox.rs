@@ -62,7 +62,9 @@ impl Inbox {
         if end > self.through + MAX_AHEAD_BYTES {
             return Err(Garbled);
         } else if data.offset > self.through {
-            self.strand(data.offset, data.bytes);
+            if end <= self.through + max_message_bytes as u64 {
+                self.strand(data.offset, data.bytes);
+            }
         } else {
             self.accept(data.offset, data.bytes, max_message_bytes, deliver)?;
             while self.islands.first().is_some_and(|&(offset, _)| offset <= self.through) {

@@ -199,10 +199,8 @@ impl Session {
         let resumes = self.pulse.hear(now);
         if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
-            let is_timely = segment.ack.delay_micros <= 2 * ACK_DELAY.as_micros() as u64;
-            let rtt_micros = (progress.sent_at.filter(|_| is_timely))
-                .map(|sent_at| now.micros.saturating_sub(sent_at.micros + segment.ack.delay_micros))
-                .filter(|&micros| !was_stalled || micros < self.pulse.probe_interval(now).as_micros() as u64 * 16);
+            let sent_at = progress.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
+            let rtt_micros = sent_at.map(|at| now.micros.saturating_sub(at.micros + segment.ack.delay_micros));
             if let Some(micros) = rtt_micros {
                 self.rtt.sample(now, micros);
             }

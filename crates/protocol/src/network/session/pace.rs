@@ -82,6 +82,8 @@ impl Rtt {
     }
 
     pub fn sample(&mut self, now: Time, micros: u64) {
+        // A pause of either process can make one sample minutes long.
+        let micros = micros.min(2 * self.smooth_micros + SECOND_MICROS);
         self.spread_micros = (3 * self.spread_micros + self.smooth_micros.abs_diff(micros)) / 4;
         self.smooth_micros = (7 * self.smooth_micros + micros) / 8;
         if now >= self.period_ends {

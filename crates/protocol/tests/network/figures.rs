@@ -45,7 +45,7 @@ pub fn failover(seed: u64, sites: &[Site], load: Load, peers: Range<usize>) -> D
     fleet.run(secs(70));
     fleet.set_load(load);
     let phase = ms(fleet.rng.random_range(0..1000));
-    fleet.run(secs(25) + phase);
+    fleet.run(if load == Load::Idle { secs(600) + 60 * phase } else { secs(25) + phase });
     fleet.kill(peers);
     fleet.run_until(secs(120), Fleet::is_one_tree)
 }

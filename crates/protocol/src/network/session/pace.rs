@@ -183,7 +183,7 @@ impl Pace {
         let rtt_micros = round.last_rtt_micros[0].min(round.last_rtt_micros[1]);
         let crossing_micros = (MAX_PACKET_BYTES as u64 * SECOND_MICROS) / rate.max(self.ceiling / 10);
         let queue_micros = rtt_micros.saturating_sub(rtt.base_micros() + crossing_micros);
-        let is_lossy = round.lost_packets >= 4 && 4 * round.lost_packets > round.delivered_packets;
+        let is_lossy = round.lost_packets >= 4 && 2 * round.lost_packets > round.delivered_packets;
         self.lossy_rounds = if is_lossy { self.lossy_rounds + 1 } else { 0 };
 
         let queue_limit_micros = if round.was_backlogged { QUEUE_LIMIT_MICROS } else { FOREIGN_QUEUE_LIMIT_MICROS };

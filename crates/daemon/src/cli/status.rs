@@ -33,6 +33,10 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
         lines.extend(links(&fleet).into_iter().map(|link| ("", link)));
         lines.push(("Documents", documents(&status)));
         lines.extend(cleanup(peer, &status, &fleet).await?);
+        if !fleet.council.waiting_for.is_empty() {
+            let voters = list(&fleet.council.waiting_for);
+            lines.push(("Council", format!("Out of contact with {voters}, so cleanup, joining and removal wait.")));
+        }
     }
     let lines = lines.iter().map(|(label, text)| format!("{label:12}{}\n", harmless(text)));
     ask.format.print(&status, |_| lines.collect())

@@ -78,6 +78,10 @@ pub struct Scene<'a> {
 }
 
 impl Scene<'_> {
+    pub fn names_of(&self, ids: &[PeerId]) -> Vec<String> {
+        ids.iter().map(|id| self.name_of(*id)).collect()
+    }
+
     pub fn name_of(&self, id: PeerId) -> String {
         let member = self.peer.ledger().and_then(|ledger| ledger.roster().get(id));
         member.map(|member| member.profile.name.clone()).unwrap_or_default()

@@ -1,6 +1,6 @@
 //! The fleet, as this peer knows it.
 
-use super::{Answer, App};
+use super::{Answer, App, cleanup};
 use crate::engine::Scene;
 use crate::hex;
 use crate::problem::Problem;
@@ -121,6 +121,8 @@ pub struct Epoch {
 pub struct Council {
     pub voters: Vec<String>,
     pub leader: Option<String>,
+    /// The voters that are out of contact, if it cannot decide without them.
+    pub waiting_for: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -170,12 +172,11 @@ pub(super) fn ledger<'a>(scene: &'a Scene) -> Result<&'a Ledger, Problem> {
 
 impl Fleet {
     fn of(scene: &Scene, ledger: &Ledger) -> Fleet {
-        let names = |peers: &[_]| peers.iter().map(|peer| scene.name_of(*peer)).collect();
-        let (members, blockers) = (members(scene, ledger), blockers(ledger));
+        let (members, blockers) = (members(scene, ledger), blockers(scene, ledger));
         let history = ledger.history().iter().map(|epoch| Epoch {
             epoch: epoch.number,
             event: epoch.event,
-            names: names(&epoch.peers),
+            names: scene.names_of(&epoch.peers),
             by: epoch.by.map(|by| scene.name_of(by)),
             reason: epoch.reason.clone(),
             at: epoch.wall.unix_seconds,
@@ -189,7 +190,11 @@ impl Fleet {
             traffic: Traffic::of(scene),
             cost: Cost::of(if blockers.is_empty() { 0 } else { scene.peer.health().markers }),
             history: history.collect(),
-            council: Council { voters: names(ledger.voters()), leader: ledger.leader().map(|id| scene.name_of(id)) },
+            council: Council {
+                voters: scene.names_of(ledger.voters()),
+                waiting_for: scene.names_of(&cleanup::awaited_voters(scene, ledger)),
+                leader: ledger.leader().map(|id| scene.name_of(id)),
+            },
             policy: ledger.policy().into(),
             members,
             blockers,
@@ -221,8 +226,8 @@ fn members(scene: &Scene, ledger: &Ledger) -> Vec<Member> {
     members.collect()
 }
 
-fn blockers(ledger: &Ledger) -> Vec<Blocker> {
-    let blockers = ledger.blockers().into_iter().filter_map(|blocker| {
+fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
+    let blockers = cleanup::blockers(scene, ledger).into_iter().filter_map(|blocker| {
         let (profile, since) = (&ledger.roster().get(blocker.peer)?.profile, blocker.since.unix_seconds);
         Some(Blocker {
             name: profile.name.clone(),

@@ -1,7 +1,7 @@
 //! Prometheus metrics, read from the peer at each scrape.
 
 use super::fleet::{self, Link, Traffic};
-use super::{App, status::Status};
+use super::{App, cleanup, status::Status};
 use crate::engine::Scene;
 use crate::problem::Problem;
 use axum::extract::State;
@@ -26,7 +26,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse,
 
 fn gather(scene: &mut Scene) -> Registry {
     let (status, traffic, links) = (Status::of(scene, false), Traffic::of(scene), fleet::links(scene));
-    let blockers = scene.peer.ledger().map(|ledger| ledger.blockers()).unwrap_or_default();
+    let blockers = scene.peer.ledger().map(|ledger| cleanup::blockers(scene, ledger)).unwrap_or_default();
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
         ("problem", "Whether status names a problem", status.problem.is_some().into()),

@@ -1,7 +1,7 @@
 //! What operators ask of the council. It is the ledger that judges who may ask, not this.
 
 use super::fleet::{Cost, Policy, ledger};
-use super::{Answer, App, Body};
+use super::{Answer, App, Body, cleanup};
 use crate::engine::Scene;
 use crate::folder::Contact;
 use crate::problem::{Code, Problem};
@@ -33,16 +33,10 @@ async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), app.engine.submit(motion)).await {
         return decision.map(|()| Json(Agreed {}));
     }
-    let absent = app.engine.inspect(|scene| {
-        let voters = ledger(scene)?.voters();
-        let absent = voters.iter().filter(|voter| !scene.peer.network().contact().contains(**voter));
-        Ok((voters.len(), absent.map(|voter| scene.name_of(*voter)).collect::<Vec<_>>()))
-    });
-    let why = match absent.await? {
-        (_, absent) if absent.is_empty() => "all its voters are in contact, so ask again".into(),
-        (voters, absent) => {
-            format!("it needs {} of its {voters} voters; out of contact: {}", voters / 2 + 1, absent.join(", "))
-        }
+    let awaited = app.engine.inspect(|scene| Ok(scene.names_of(&cleanup::awaited_voters(scene, ledger(scene)?))));
+    let why = match awaited.await?.join(", ") {
+        nobody if nobody.is_empty() => "ask again".into(),
+        voters => format!("it waits for voters that are out of contact: {voters}"),
     };
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
 }
@@ -158,7 +152,7 @@ async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) 
 
 /// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
 fn foresee(scene: &Scene, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
-    let blockers = ledger.blockers();
+    let blockers = cleanup::blockers(scene, ledger);
     let remaining: Vec<_> = blockers.iter().filter(|blocker| !peers.contains(&blocker.peer)).collect();
     let freed_share = match (blockers.first(), remaining.first()) {
         (None, _) => 0.0,
@@ -166,7 +160,7 @@ fn foresee(scene: &Scene, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
         (Some(first), Some(next)) => 1.0 - next.silent_for.div_duration_f64(first.silent_for),
     };
     Expelled {
-        names: peers.iter().map(|peer| scene.name_of(*peer)).collect(),
+        names: scene.names_of(peers),
         epoch: ledger.epoch(),
         frees: Cost::of((scene.peer.health().markers as f64 * freed_share) as u64),
         still_blocking: remaining.iter().map(|blocker| scene.name_of(blocker.peer)).collect(),

@@ -1,6 +1,6 @@
 //! How this peer is doing.
 
-use super::{Answer, App, Body};
+use super::{Answer, App, Body, cleanup};
 use crate::engine::{Sample, Scene};
 use crate::{heap, hex};
 use axum::Json;
@@ -131,7 +131,7 @@ impl Status {
             in_contact: scene.peer.network().contact().len().max(1),
             member_count: ledger.roster().members().count(),
             members: members.collect(),
-            blockers: ledger.blockers().iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
+            blockers: cleanup::blockers(scene, ledger).iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
             removal: removal.map(|epoch| Removal {
                 by: epoch.by.map(|by| scene.name_of(by)),
                 reason: epoch.reason.clone(),

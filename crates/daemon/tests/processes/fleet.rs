@@ -86,15 +86,12 @@ async fn a_revoked_key_is_told_why_and_gets_nothing_more() {
 
 #[tokio::test]
 async fn a_silent_member_is_named_removed_and_told_what_became_of_its_edit() {
-    let [mut ada, mut bo, mut ship] = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
+    let [ada, bo, mut ship] = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
     ada.reaches("everyone holds the text", |status| status.reach == Reach::Everyone).await;
-    ada.stop();
-    bo.stop();
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
     let edit = |id: &str, patch| json!({"id": id, "patches": [patch]});
     ship.client().post::<Saved>("/v1/docs/log/edits", &edit("gusts", json!([7, 0, "+"]))).await.unwrap();
-    ship.stop();
-    ada.start().await;
-    bo.start().await;
     ada.client().post::<Saved>("/v1/docs/log/edits", &edit("calm", json!([4, 3, ""]))).await.unwrap();
     assert_eq!(ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await.markers, 3);
     let status = ada.says("status");
@@ -103,6 +100,7 @@ async fn a_silent_member_is_named_removed_and_told_what_became_of_its_edit() {
     ada.says("remove ship --reason sailed");
     assert!(bo.says("members").contains("ship"));
     ada.reaches("the markers are gone", |status| status.markers == 0).await;
+    ship.stop();
     ship.start().await;
     ada.shows("wind+ kn").await;
     let reports = until("it reports", async || {
@@ -111,6 +109,21 @@ async fn a_silent_member_is_named_removed_and_told_what_became_of_its_edit() {
     let reports = reports.await.into_iter().map(|report| (report.id, report.outcome, report.text, report.position));
     assert_eq!(reports.collect::<Vec<_>>(), [("gusts".into(), Outcome::Moved, "+".into(), Some(4))]);
     assert!(ship.says("reports").contains("moved"));
+}
+
+/// A restarted voter in a council of three must hear from both others, so here there is no council to name anyone.
+#[tokio::test]
+async fn a_silent_voter_is_named_even_when_the_council_waits_for_it() {
+    let mut stations = fleet(["ada", "bo", "ship"], "wind 40 kn").await;
+    stations.iter_mut().for_each(Station::stop);
+    let [ada, bo, ship] = &mut stations;
+    ada.start().await;
+    bo.start().await;
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 3, ""]]})).await.unwrap();
+    assert_eq!(ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await.markers, 3);
+    assert!(ada.says("status").contains("Out of contact with ship"));
+    ship.start().await;
+    ada.reaches("the markers are gone", |status| status.markers == 0 && status.blockers.is_empty()).await;
 }
 
 #[tokio::test]

@@ -115,6 +115,16 @@ impl Station {
         self.start_with(|_| {}).await;
     }
 
+    /// For this start only, it listens where nobody dials, and dials the `others` where nobody listens.
+    pub async fn start_at_sea<const N: usize>(&mut self, others: [&str; N]) {
+        let mut lost = Settings { advertise: Some(self.settings.listen.to_string()), ..self.settings.clone() };
+        lost.listen.set_port(17702);
+        lost.addresses = others.map(|name| (name.into(), format!("{}:17703", lost.listen.ip()))).into();
+        self.folder.save_settings(&lost).unwrap();
+        self.start().await;
+        self.folder.save_settings(&self.settings).unwrap();
+    }
+
     pub async fn start_with(&mut self, prepare: impl FnOnce(&mut Command)) {
         let mut command = self.command(&format!("run --clock-scale {}", self.clock_scale));
         prepare(command.stderr(File::options().create(true).append(true).open(self.path("stderr")).unwrap()));

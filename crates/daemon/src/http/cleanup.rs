@@ -1,0 +1,38 @@
+//! Whom cleanup waits for. The ledger names silent members, but only while there is a council to write it.
+
+use crate::engine::Scene;
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::ledger::{Blocker, Ledger};
+use std::time::Duration;
+
+/// After a start, everyone is out of contact for a moment.
+const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
+
+/// The voters that are out of contact, if the council cannot decide without them.
+pub fn awaited_voters(scene: &Scene, ledger: &Ledger) -> Vec<PeerId> {
+    let council = scene.peer.council().status();
+    let is_stuck = !council.quorum || (council.voter && !council.confirmed);
+    let is_absent =
+        |voter: &PeerId| !scene.peer.network().contact().contains(*voter) && Some(*voter) != scene.peer.me();
+    ledger.voters().iter().copied().filter(|voter| is_stuck && is_absent(voter)).collect()
+}
+
+/// The longest silent first.
+pub fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
+    let (mut blockers, awaited) = (ledger.blockers(), awaited_voters(scene, ledger));
+    // When most of the fleet is out of contact, it is this peer that is away.
+    let is_with_the_fleet = 2 * scene.peer.network().contact().len() >= ledger.roster().members().count();
+    let has_settled = scene.clock.started.elapsed().mul_f64(scene.clock.scale) > TIME_TO_CONNECT;
+    if is_with_the_fleet && has_settled && !awaited.is_empty() && scene.peer.health().markers > 0 {
+        for peer in awaited {
+            if blockers.iter().all(|blocker| blocker.peer != peer) {
+                let since = scene.history.last_contact.get(&peer).copied().unwrap_or(ledger.wall());
+                let silent_for =
+                    Duration::from_secs(scene.clock.wall().unix_seconds.saturating_sub(since.unix_seconds));
+                blockers.push(Blocker { peer, acknowledged: ledger.row(peer), since, silent_for, warned: false });
+            }
+        }
+        blockers.sort_by_key(|blocker| blocker.since);
+    }
+    blockers
+}

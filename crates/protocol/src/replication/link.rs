@@ -79,7 +79,7 @@ impl Link {
     pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut Surroundings) {
         let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
         let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
-        self.known = theirs.is_some() || (ledger.is_none() && config.contacts.contains(&self.key));
+        self.known = theirs.is_some() || config.contacts.contains(&self.key);
         self.syncing = ours == Some(Standing::Member) && theirs == Some(Standing::Member);
         if !self.syncing {
             self.intake.reset();

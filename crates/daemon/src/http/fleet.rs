@@ -149,6 +149,7 @@ impl From<Policy> for ledger::Policy {
         ledger::Policy {
             warn_after: duration(policy.warn_after_seconds),
             remove_after: policy.remove_after_seconds.map(duration),
+            ..ledger::Policy::default()
         }
     }
 }

@@ -55,6 +55,9 @@ impl Fates {
         }
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
+            if look.island.is_some() && evidence.all_in_contact {
+                failures.extend(unsettled(evidence, peer, look));
+            }
             let own = record.remembered.without(&self.refused);
             if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {
                 let author = evidence.records.iter().find(|record| record.saved.touches(ids));
@@ -63,9 +66,6 @@ impl Fates {
             }
             if let Some(ids) = look.island.and_then(|_| self.refused.intersection(&look.have).spans().next()) {
                 failures.push(format!("{name} holds {}, which was refused back to its author", show(ids)));
-            }
-            if look.island.is_some() && evidence.all_in_contact {
-                failures.extend(unsettled(evidence, peer, look));
             }
         }
         if let Some(ids) = self.refused.intersection(&self.saved).without(&self.outlawed).spans().next() {

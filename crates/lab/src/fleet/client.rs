@@ -34,13 +34,20 @@ pub(super) struct Client {
     reads: BTreeMap<RequestId, Request>,
     replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
     sent: Vec<Sent>,
+    /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
+    after_own_edit: Option<String>,
 }
 
 impl Client {
     pub fn hear(&mut self, now: Time, output: &Output, record: &mut Record) {
         match output {
-            Output::Changed { doc, splices, .. } => match self.watched.get_mut(doc) {
-                Some((mirror, _)) => splices.iter().for_each(|splice| mirror.apply(splice)),
+            Output::Changed { doc, splices, edit_id, .. } => match self.watched.get_mut(doc) {
+                Some((mirror, _)) => {
+                    splices.iter().for_each(|splice| mirror.apply(splice));
+                    if edit_id.is_some() {
+                        self.after_own_edit = mirror.text();
+                    }
+                }
                 None => record.fail(now, format!("told of a change to {doc}, which nobody watches")),
             },
             Output::Reply { id, result } => {
@@ -164,20 +171,27 @@ impl Fleet {
         request: impl FnOnce(String) -> Request,
         is_right: impl Fn(&str) -> bool,
     ) -> bool {
-        let read = Request::Read { doc: ask.doc.clone() };
+        let (doc, read) = (ask.doc.clone(), Request::Read { doc: ask.doc.clone() });
         let number = self.machines[peer].host.record.ask(ask);
         let request = request(edit_id(number));
         self.say(format_args!("{peer} is asked {request:?}"));
-        let replies = self.call(peer, [&request, &read]);
+        let replies = if self.machines[peer].client.watched.contains_key(&doc) {
+            self.call(peer, [&request, &read])
+        } else {
+            let (watch, unwatch) =
+                (Request::Watch { doc: doc.clone(), open: false }, Request::Unwatch { doc, open: false });
+            self.call(peer, [&watch, &request, &read, &unwatch]).map(|[_, saved, read, _]| [saved, read])
+        };
 
         let Machine { host, client, .. } = &mut self.machines[peer];
         let mut sent = Sent { number, request, saved_as: None };
         match replies {
-            Some([Ok(Reply::Saved { ids, .. }), after]) => {
+            Some([Ok(Reply::Saved { ids, .. }), _]) => {
                 host.record.saved(self.now, number, ids);
                 sent.saved_as = Some(ids);
-                if !matches!(&after, Ok(Reply::Text { text, .. }) if is_right(text)) {
-                    host.record.fail(self.now, format!("was asked {:?}, and then read {after:?}", sent.request));
+                let after = client.after_own_edit.take();
+                if !after.as_deref().is_some_and(is_right) {
+                    host.record.fail(self.now, format!("was asked {:?}, and made {after:?}", sent.request));
                 }
             }
             Some([Err(why), _]) => {
@@ -219,8 +233,8 @@ impl Fleet {
         self.machines[peer].client.sent = all;
     }
 
-    /// No retry can be told from a new edit once the disk is lost, or a day has passed.
-    pub fn give_up_retries(&mut self, peer: usize) {
+    /// No retry can be told from a new edit once the disk is lost.
+    pub(super) fn give_up_retries(&mut self, peer: usize) {
         self.machines[peer].client.sent.clear();
     }
 }

@@ -201,6 +201,16 @@ impl Fleet {
         self.start(peer);
     }
 
+    /// Starts each newcomer again that was turned away because it came before its invitation.
+    pub fn knock_again(&mut self) {
+        for peer in self.plan.founders..self.machines.len() {
+            if self.is_awake(peer) && self.machines[peer].host.was_turned_away() {
+                self.stop(peer);
+                self.start(peer);
+            }
+        }
+    }
+
     /// What `via`'s roster says of `peer`.
     pub fn standing(&mut self, via: usize, peer: usize) -> Option<Standing> {
         let key = self.charter.profiles[peer].key;

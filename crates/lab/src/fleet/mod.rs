@@ -20,6 +20,7 @@ use crate::sim::agenda::Agenda;
 use client::Client;
 use driftline_protocol::api::Output;
 use driftline_protocol::config::{Config, Thresholds};
+use driftline_protocol::ledger::Policy;
 use driftline_protocol::time::Time;
 use driftline_text::Span;
 use rand::Rng;
@@ -46,6 +47,7 @@ pub struct Plan {
     pub documents: Vec<(String, String)>,
     pub memory_budget_bytes: usize,
     pub thresholds: Thresholds,
+    pub policy: Policy,
     /// The chance that a document is read and held against the replica when it has changed.
     pub audit_chance: f64,
     /// Whether to print all that happens.
@@ -64,6 +66,7 @@ impl Plan {
             documents,
             memory_budget_bytes: Config::DEFAULT_MEMORY_BUDGET_BYTES,
             thresholds: Thresholds::USUAL,
+            policy: Policy::NEVER_REMOVE,
             audit_chance: 1.0,
             trace: false,
         }
@@ -127,10 +130,13 @@ impl Fleet {
             (format!("peer-{peer}"), format!("site-{site}"), [if site < 3 { 10_000 - site as u32 } else { 352 }; 2])
         };
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
-        let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone()));
+        let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
         let machine = |peer| {
             let mut host = Host::new(&charter, peer);
             (host.config.memory_budget_bytes, host.config.thresholds) = (plan.memory_budget_bytes, plan.thresholds);
+            if plan.policy.remove_after.is_some() {
+                host.record.removal_asked(&charter.profiles[peer].name);
+            }
             Machine { host, client: Client::default(), frozen: None, traced: trace::Traced::default() }
         };
         let count = plan.sites.len();

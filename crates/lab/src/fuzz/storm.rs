@@ -9,15 +9,12 @@ use crate::fleet::{Crash, Fleet, Plan, Weather};
 use crate::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::{Config, Thresholds};
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{Policy, Standing};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-/// Past the 48 hours for which cleanup waits after a removal, so that the edits of members die too.
-const LONG_WAIT: Duration = Duration::from_secs(49 * 3600);
 
 type Counts = BTreeMap<&'static str, u64>;
 
@@ -108,6 +105,12 @@ impl Storm {
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },
             thresholds: if rng.random_bool(0.7) { Thresholds::TINY } else { Thresholds::USUAL },
+            // Without the courtesy of waiting after a removal, the edits of members die too.
+            policy: Policy {
+                warn_after: Duration::from_secs(40),
+                remove_after: rng.random_bool(0.2).then_some(Duration::from_secs(80)),
+                hand_in: if rng.random() { Duration::ZERO } else { Policy::default().hand_in },
+            },
             // Looking loads documents, so some seeds go unwatched.
             audit_chance: *[0.0, 0.05, 0.3].choose(&mut rng).expect("not empty"),
             trace,
@@ -138,9 +141,8 @@ impl Storm {
         };
         let weights = Weights::new(MOVES.iter().map(weigh));
         let (patience, restart_chance) = (rng.random_range(0.02..0.3), rng.random_range(0.05..0.6));
-        let long_wait_at = if rng.random_bool(0.004) { rng.random_range(0..60) } else { usize::MAX };
         self.change_weather(0);
-        for step in 0..self.rng.random_range(20..150) {
+        for _ in 0..self.rng.random_range(20..150) {
             let (name, .., make) = MOVES[weights.draw(&mut self.rng)];
             let peer = self.any_peer();
             *self.counts.entry(name).or_default() += u64::from(make(self, peer));
@@ -151,11 +153,7 @@ impl Storm {
             let most_millis =
                 if self.rng.random_bool(patience) { 45_000 } else { [0, 20, 800, 3000][self.rng.random_range(0..4)] };
             self.fleet.run_for(Duration::from_millis(self.rng.random_range(0..=most_millis)));
-            if step == long_wait_at {
-                *self.counts.entry("fuzz: two days pass").or_default() += 1;
-                self.fleet.peers().for_each(|peer| self.fleet.give_up_retries(peer));
-                self.fleet.run_for(LONG_WAIT);
-            }
+
             if self.fleet.has_failed() {
                 return;
             }
@@ -179,7 +177,10 @@ impl Storm {
             self.fleet.order(host, Order::Invite(peer));
         }
         (self.voter_lost_a_disk, self.operator_acted) = (false, false);
-        let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest();
+        let is_calm = |fleet: &mut Fleet| {
+            fleet.knock_again();
+            fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest()
+        };
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
@@ -407,6 +408,7 @@ impl Storm {
     }
 
     fn join(&mut self, via: usize) -> bool {
+        self.fleet.knock_again();
         let is_room = self.invited < self.plan.sites.len();
         if is_room {
             self.fleet.join(self.invited, via);

@@ -29,7 +29,13 @@ pub struct Charter {
 }
 
 impl Charter {
-    pub fn new(seed: u64, peers: Vec<Introduction>, founders: usize, documents: Vec<(String, String)>) -> Charter {
+    pub fn new(
+        seed: u64,
+        peers: Vec<Introduction>,
+        founders: usize,
+        documents: Vec<(String, String)>,
+        policy: Policy,
+    ) -> Charter {
         let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| {
             let mut key = Key(generator(seed, "key", peer).random());
             key.0[28..].copy_from_slice(&(peer as u32).to_le_bytes());
@@ -37,13 +43,7 @@ impl Charter {
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
         let members = profiles[..founders].iter().map(|profile| (profile.clone(), true)).collect();
-        let founding = Founding {
-            fleet: seed,
-            members,
-            policy: Policy::NEVER_REMOVE,
-            documents: documents.clone(),
-            wall: FOUNDED,
-        };
+        let founding = Founding { fleet: seed, members, policy, documents: documents.clone(), wall: FOUNDED };
         let first_disk = MemoryDisk::new();
         found(Box::new(first_disk.clone()), founding).expect("a new disk works");
 

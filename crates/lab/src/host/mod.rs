@@ -14,6 +14,7 @@ use crate::check::{self, Record};
 use crate::heap::{Account, uncharged};
 use driftline_protocol::api::{Output, Request, RequestId, Witness};
 use driftline_protocol::config::Config;
+use driftline_protocol::ledger::Denial;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Inspector, Peer};
@@ -160,6 +161,11 @@ impl Host {
             self.release(now, listener);
         }
         self.kill();
+    }
+
+    /// Whether it is a newcomer that came before its invitation was agreed, and must be started again.
+    pub fn was_turned_away(&mut self) -> bool {
+        self.inspect(|inspector| inspector.denied() == Some(Denial::BadTicket)) == Some(true)
     }
 
     pub fn backup(&mut self) -> Backup {

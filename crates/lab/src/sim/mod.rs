@@ -17,6 +17,7 @@ use crate::paths::Paths;
 use crate::report::Report;
 use crate::scenario::{START, Scenario, Seat};
 use crate::timeline::Timeline;
+use driftline_protocol::ledger::Policy;
 use driftline_protocol::time::Time;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -68,7 +69,13 @@ impl World {
         };
         let founders = layout.peers.iter().filter(|seat| seat.joins.is_none()).count();
         let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();
-        let charter = Charter::new(scenario.seed, layout.peers.iter().map(introduce).collect(), founders, documents);
+        let charter = Charter::new(
+            scenario.seed,
+            layout.peers.iter().map(introduce).collect(),
+            founders,
+            documents,
+            Policy::NEVER_REMOVE,
+        );
 
         let mut rng = generator(scenario.seed, "audits", 0);
         let count = (AUDITED_EDITS / (20 * load.runs.len() + 1)).clamp(*AUDITS.start(), *AUDITS.end());

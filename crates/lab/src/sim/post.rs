@@ -42,6 +42,9 @@ pub enum Event {
     },
     Sample,
     Weigh,
+    FollowJoin {
+        peer: usize,
+    },
     FollowReturn {
         peer: usize,
     },

@@ -18,7 +18,7 @@ use std::time::Duration;
 /// What the kernel holds for a frozen process: about a default socket buffer.
 const FROZEN_PACKETS: usize = 128;
 const WEIGH_EVERY: Duration = Duration::from_secs(60);
-const FOLLOW_RETURN_EVERY: Duration = Duration::from_secs(2);
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 /// A peer that has not heard of its removal looks just like one that is back, so it is followed for a while longer.
 const FOLLOW_RETURN_FOR: Duration = Duration::from_secs(300);
 
@@ -223,6 +223,7 @@ impl<'w> Site<'w> {
                 }
                 self.post.schedule(now + WEIGH_EVERY, Event::Weigh);
             }
+            Event::FollowJoin { peer } => self.follow_join(now, peer),
             Event::FollowReturn { peer } => self.follow_return(now, peer),
         }
     }
@@ -243,12 +244,7 @@ impl<'w> Site<'w> {
         match *action {
             Action::Link { .. } | Action::Partition { .. } => {}
             Action::Stop { peer, how } => self.at(peer, |machine, post| machine.stop(now, how, post)),
-            Action::Start { peer } => self.at(peer, |Machine { host, user, frozen, .. }, _| {
-                frozen.iter_mut().for_each(Vec::clear);
-                host.start(now);
-                user.reopen(now, now, host);
-                user.look_again();
-            }),
+            Action::Start { peer } => self.at(peer, |machine, _| machine.start(now)),
             Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, post| {
                 user.poll(now, host, post);
                 user.end_runs(now, host);
@@ -280,6 +276,7 @@ impl<'w> Site<'w> {
             Action::Return { ref peers } => self.readmit(now, peers),
             Action::Join { ref peers, via } => {
                 self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
+                peers.iter().for_each(|&peer| self.at(peer, |_, post| post.schedule(now, Event::FollowJoin { peer })));
             }
         }
     }
@@ -317,12 +314,28 @@ impl<'w> Site<'w> {
         }
     }
 
+    /// A newcomer starts at once, and so may be there before the council has agreed to its invitation.
+    fn follow_join(&mut self, now: Time, peer: usize) {
+        if let Some(place) = self.awake(now, peer) {
+            let machine = &mut self.machines[place];
+            if machine.host.inspect(|inspector| inspector.me()).flatten().is_some() {
+                return;
+            }
+            if machine.host.was_turned_away() {
+                machine.stop(now, Ending::Clean, &mut self.post);
+                machine.start(now);
+                self.refresh(place);
+            }
+        }
+        self.post.schedule(now + FOLLOW_EVERY, Event::FollowJoin { peer });
+    }
+
     fn follow_return(&mut self, now: Time, peer: usize) {
         let place = self.awake(now, peer);
         let Some(homecoming) = self.homecomings.iter_mut().rfind(|homecoming| homecoming.peer == peer) else { return };
         place.into_iter().for_each(|place| homecoming.look(now, &mut self.machines[place].host));
         if self.conditions.is_member(peer) && (!homecoming.is_home() || now < homecoming.changed + FOLLOW_RETURN_FOR) {
-            self.post.schedule(now + FOLLOW_RETURN_EVERY, Event::FollowReturn { peer });
+            self.post.schedule(now + FOLLOW_EVERY, Event::FollowReturn { peer });
         }
     }
 
@@ -349,6 +362,13 @@ impl<'w> Site<'w> {
 }
 
 impl Machine<'_> {
+    fn start(&mut self, now: Time) {
+        self.frozen.iter_mut().for_each(Vec::clear);
+        self.host.start(now);
+        self.user.reopen(now, now, &mut self.host);
+        self.user.look_again();
+    }
+
     fn stop(&mut self, now: Time, how: Ending, post: &mut Post) {
         match how {
             Ending::Clean => self.user.close(now, &mut self.host, post),

@@ -14,18 +14,18 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// A member is named as holding up cleanup once it has had this long to acknowledge.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
 
-/// The longest that cleanup waits for members to hand in what they hold of a removed peer's edits.
-const HAND_IN: Duration = HOUR.saturating_mul(48);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     pub warn_after: Duration,
     /// None leaves every removal to operators.
     pub remove_after: Option<Duration>,
+    /// The longest that cleanup waits for members to hand in what they hold of a removed peer's edits.
+    pub hand_in: Duration,
 }
 
 impl Policy {
-    pub const NEVER_REMOVE: Policy = Policy { warn_after: HOUR.saturating_mul(48), remove_after: None };
+    pub const NEVER_REMOVE: Policy =
+        Policy { warn_after: HOUR.saturating_mul(48), remove_after: None, hand_in: HOUR.saturating_mul(48) };
 
     pub fn is_valid(&self) -> bool {
         !self.warn_after.is_zero() && self.remove_after.is_none_or(|remove_after| remove_after > self.warn_after)
@@ -89,7 +89,8 @@ impl Ledger {
         let rows = || self.roster.iter().zip(rows.iter().copied());
         let least = rows().filter(|(peer, _)| peer.is_member()).map(|(_, row)| row).min().unwrap_or_default();
         let awaited = |peer: &Member| {
-            age.since(peer.since) < HAND_IN && self.epoch_of(peer.id).is_some_and(|removal| least < removal.index)
+            age.since(peer.since) < self.policy().hand_in
+                && self.epoch_of(peer.id).is_some_and(|removal| least < removal.index)
         };
         rows().filter(|(peer, _)| !peer.is_member() && awaited(peer)).map(|(_, row)| row).fold(least, Index::min)
     }
@@ -102,7 +103,7 @@ impl Ledger {
 
     /// The members that the policy removes at `age`. However late a warning came, it stands for its full time.
     pub(crate) fn to_remove(&self, age: Age) -> Vec<PeerId> {
-        let Policy { warn_after, remove_after: Some(remove_after) } = self.policy() else { return Vec::new() };
+        let Policy { warn_after, remove_after: Some(remove_after), .. } = self.policy() else { return Vec::new() };
         let notice = remove_after.saturating_sub(warn_after);
         let warned = |peer| self.warning(peer).is_some_and(|warning| age.since(warning.age) >= notice);
         let overdue = self.behind().filter(|&(peer, since)| age.since(since) >= remove_after && warned(peer));

@@ -1,6 +1,7 @@
 //! Making a sequence out of runs that nobody vouches for, and checking one.
 
-use super::index::Entry;
+use super::chunk::Entry;
+use super::index::Index;
 use super::leaf::{self, FULL_BYTES, FULL_RUNS, Leaf};
 use super::run::{self, LOWEST, Run};
 use super::tree::{Summary, Tree};
@@ -28,25 +29,26 @@ impl Sequence {
             return Err(Error::Corrupt("the runs do not fit the text"));
         }
 
-        let (mut leaves, mut summaries, mut homes) = (Vec::new(), Vec::new(), Vec::with_capacity(runs.len()));
+        let (mut leaves, mut order, mut homes) = (Vec::new(), Vec::new(), Vec::with_capacity(runs.len()));
         leaf::cut(runs.iter().copied(), text, FULL_RUNS, FULL_BYTES, |runs, text| {
             homes.extend(runs.iter().map(|run| (run.name, run.len, leaves.len())));
+            order.push((leaves.len() as u32, Summary::of(runs, text)));
             leaves.push(Leaf::new(runs, text));
-            summaries.push(Summary::of(runs, text));
         });
         homes.sort_unstable_by_key(|&(name, ..)| name);
         if homes.windows(2).any(|pair| pair[0].0 + pair[0].1 > pair[1].0) {
             return Err(Error::Corrupt("an id is used twice"));
         }
-        for (name, _, leaf) in homes {
-            streams[run::slot(name)].index.append(run::counter(name), leaf);
+        for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
+            let entries = homes.iter().map(|&(name, _, leaf)| Entry { counter: run::counter(name), leaf });
+            streams[run::slot(homes[0].0)].index = Index::new(entries.collect());
         }
         for run in runs.iter().filter(|run| !run.is_live()) {
             streams[run::slot(run.deleted_by)].markers += run.len;
         }
         streams.forget(|_| false);
         leaves.shrink_to_fit();
-        Ok(Sequence::assemble(streams, leaves, summaries))
+        Ok(Sequence::assemble(streams, leaves, order))
     }
 
     /// Builds it again from its runs and text, trusting nothing else.
@@ -59,13 +61,13 @@ impl Sequence {
         Sequence::build(self.streams, runs, &text, clock)
     }
 
-    pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, summaries: Vec<Summary>) -> Sequence {
+    pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {
         Sequence {
             live_bytes: leaves.iter().map(|leaf| leaf.text.len()).sum(),
             markers: streams.slots().iter().map(|stream| stream.markers).fold(0, u64::wrapping_add),
             streams,
             leaves,
-            tree: Tree::new(summaries),
+            tree: Tree::new(order),
             opened: VecDeque::new(),
             finger: Place::START,
             finger_start: None,
@@ -89,7 +91,7 @@ impl Sequence {
                 }
                 let index = &self.streams[run::slot(run.name)].index;
                 for counter in [run::counter(run.name), run::counter(run.name) + run.len - 1] {
-                    assert_eq!(index.at(counter).map(Entry::leaf), Some(number));
+                    assert_eq!(index.leaf(counter), Some(number));
                 }
                 names.push((run.name, run.len, number));
             }
@@ -97,7 +99,7 @@ impl Sequence {
         names.sort_unstable();
         assert!(names.windows(2).all(|pair| pair[0].0 + pair[0].1 <= pair[1].0));
         names.dedup_by_key(|(name, _, leaf)| (run::slot(*name), *leaf));
-        assert_eq!(names.len(), self.streams.slots().iter().map(|stream| stream.index.entries().count()).sum());
+        assert_eq!(names.len(), self.streams.slots().iter().map(|stream| stream.index.len()).sum());
         assert!(self.streams.slots().iter().map(|stream| stream.markers).eq(markers.iter().copied()));
         assert_eq!(self.markers, markers.iter().sum());
         assert_eq!(self.live_bytes, self.text().len());

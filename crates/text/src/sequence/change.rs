@@ -8,8 +8,8 @@ use super::{Place, Sequence};
 use crate::utf8;
 use std::ops::Range;
 
-/// Enough for every cursor in the busiest document.
-const MAX_OPEN: usize = 64;
+/// Enough for forty cursors in one document, at 2.6 KB each.
+const MAX_OPEN: usize = 48;
 
 impl Sequence {
     /// A leaf's runs, unpacked for editing.

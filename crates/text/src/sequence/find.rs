@@ -1,7 +1,6 @@
 //! Finding a place: by position, by name, or by the insertion scan.
 
 use super::Sequence;
-use super::index::Entry;
 use super::run::{self, Name, Run};
 use crate::StreamId;
 
@@ -89,8 +88,8 @@ impl Sequence {
     /// The first of the names from `name` up to `end`, in one stream, that is in the sequence.
     pub fn find_first(&mut self, mut name: Name, end: Name) -> Option<Place> {
         while name < end {
-            let next = self.streams[run::slot(name)].index.after(run::counter(name));
-            let next = next.map_or(end, |entry| end.min(run::name(run::slot(name), entry.counter())));
+            let next = self.streams[run::slot(name)].index.step_after(run::counter(name));
+            let next = next.map_or(end, |counter| end.min(run::name(run::slot(name), counter)));
             if let Some(leaf) = self.leaf_of(name) {
                 let runs = self.open(leaf).iter().filter(|run| run.name + run.len > name && run.name < next);
                 if let Some(first) = runs.map(|run| run.name.max(name)).min() {
@@ -167,7 +166,7 @@ impl Sequence {
 
     #[inline]
     fn leaf_of(&self, name: Name) -> Option<usize> {
-        self.streams[run::slot(name)].index.at(run::counter(name)).map(Entry::leaf)
+        self.streams[run::slot(name)].index.leaf(run::counter(name))
     }
 }
 

@@ -4,36 +4,39 @@ use super::leaf::Leaf;
 use super::tree::Summary;
 use super::{Sequence, Streams};
 use crate::Error;
-use crate::bytes::{Reader, TRUNCATED, put_varint};
+use crate::bytes::{Reader, put_varint};
+
+const DISORDERED: Error = Error::Corrupt("the leaves are out of order");
 
 impl Sequence {
+    /// Leaves keep their numbers, so that the indexes can be copied as they are.
     pub fn write_image(&self, out: &mut Vec<u8>) {
-        let order: Vec<usize> = self.order().collect();
-        self.streams.write(&self.numbers(&order), out);
-        put_varint(out, order.len() as u64);
-        for leaf in order {
+        self.streams.write(out);
+        put_varint(out, self.leaves.len() as u64);
+        for leaf in self.tree.leaves() {
             let Summary { live, astral, lowest } = self.tree.summary(leaf);
-            [live.into(), astral.into(), lowest].into_iter().for_each(|number| put_varint(out, number));
-            self.leaves[leaf].write(out);
+            [leaf as u64, live.into(), astral.into(), lowest].into_iter().for_each(|number| put_varint(out, number));
         }
+        self.leaves.iter().for_each(|leaf| leaf.write(out));
     }
 
     /// Unless the image is known to be genuine, the result is good for nothing but [`Sequence::rebuild`].
     pub fn read_image(reader: &mut Reader) -> Result<Sequence, Error> {
         let (streams, count) = (Streams::read(reader)?, reader.count(usize::MAX)?);
-        let (mut leaves, mut summaries) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let (mut order, mut placed) = (Vec::with_capacity(count), vec![false; count]);
         for _ in 0..count {
+            let leaf = reader.varint()? as usize;
             let (live, astral, lowest) = (reader.varint()? as u32, reader.varint()? as u32, reader.varint()?);
-            summaries.push(Summary { live, astral, lowest });
+            *placed.get_mut(leaf).filter(|placed| !**placed).ok_or(DISORDERED)? = true;
+            order.push((leaf as u32, Summary { live, astral, lowest }));
+        }
+        if !matches!(order.first(), Some((0, _))) {
+            return Err(DISORDERED);
+        }
+        let mut leaves = Vec::with_capacity(count);
+        for _ in 0..count {
             leaves.push(Leaf::read(reader)?);
         }
-        if count == 0 { Err(TRUNCATED) } else { Ok(Sequence::assemble(streams, leaves, summaries)) }
-    }
-
-    /// For each leaf, where it comes in `order`.
-    pub(super) fn numbers(&self, order: &[usize]) -> Vec<u32> {
-        let mut numbers = vec![0; self.leaves.len()];
-        order.iter().zip(0..).for_each(|(&leaf, number)| numbers[leaf] = number);
-        numbers
+        Ok(Sequence::assemble(streams, leaves, order))
     }
 }

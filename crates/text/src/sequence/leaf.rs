@@ -7,10 +7,10 @@ use crate::{Error, utf8};
 use std::borrow::Cow;
 
 /// A leaf with more runs or more text than this is split.
-pub const MAX_RUNS: usize = 64;
+pub const MAX_RUNS: usize = 80;
 pub const MAX_BYTES: usize = 2048;
 /// Building and joining fill leaves to here, which leaves room to edit.
-pub const FULL_RUNS: usize = 56;
+pub const FULL_RUNS: usize = 74;
 pub const FULL_BYTES: usize = 1536;
 
 #[derive(Clone)]

@@ -2,6 +2,7 @@
 
 mod build;
 mod change;
+mod chunk;
 mod find;
 mod image;
 mod index;
@@ -43,7 +44,7 @@ pub struct Sequence {
 
 impl Default for Sequence {
     fn default() -> Sequence {
-        Sequence::assemble(Streams::default(), vec![Leaf::default()], vec![Summary::EMPTY])
+        Sequence::assemble(Streams::default(), vec![Leaf::default()], vec![(0, Summary::EMPTY)])
     }
 }
 

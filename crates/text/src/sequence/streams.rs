@@ -51,6 +51,9 @@ impl Streams {
     fn admit(&mut self, id: StreamId) -> usize {
         let slot = self.vacant.pop().map_or(self.slots.len(), |slot| slot as usize);
         if slot == self.slots.len() {
+            if slot == self.slots.capacity() {
+                self.slots.reserve_exact(slot / 4 + 2);
+            }
             self.slots.push(Stream { id, next: 0, markers: 0, index: Index::default() });
         }
         self.slots[slot].id = id;
@@ -102,14 +105,14 @@ impl Streams {
         self.vacant.shrink_to_fit();
     }
 
-    /// Writes every slot, with the leaves numbered afresh, and then their order.
-    pub fn write(&self, numbers: &[u32], out: &mut Vec<u8>) {
+    /// Writes every slot, and then their order.
+    pub fn write(&self, out: &mut Vec<u8>) {
         put_varint(out, self.slots.len() as u64);
         for stream in &self.slots {
             out.extend_from_slice(&stream.id.0.to_le_bytes());
             put_varint(out, stream.next);
             put_varint(out, stream.markers);
-            stream.index.write(numbers, out);
+            stream.index.write(out);
         }
         self.sorted.iter().for_each(|&slot| put_varint(out, slot.into()));
     }

@@ -105,9 +105,10 @@ impl Sequence {
         }
         let order: Vec<usize> = self.order().collect();
         if (self.leaves.len() - order.len()) * 16 > order.len() {
-            let numbers = self.numbers(&order);
-            self.streams.slots_mut().iter_mut().for_each(|stream| stream.index.renumber(&numbers));
-            self.tree = Tree::new(order.iter().map(|&leaf| self.tree.summary(leaf)).collect());
+            let mut numbers = vec![0; self.leaves.len()];
+            order.iter().zip(0..).for_each(|(&leaf, number)| numbers[leaf] = number);
+            self.streams.slots_mut().iter_mut().for_each(|stream| stream.index = stream.index.renumbered(&numbers));
+            self.tree = Tree::new(order.iter().map(|&leaf| (numbers[leaf], self.tree.summary(leaf))).collect());
             self.leaves = order.iter().map(|&leaf| mem::take(&mut self.leaves[leaf])).collect();
             self.generation += 1;
             self.drop_finger();

@@ -77,24 +77,20 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// A tree over at least one leaf.
-    pub fn new(mut level: Vec<Summary>) -> Tree {
+    /// A tree over at least one leaf, given from left to right with their numbers.
+    pub fn new(mut level: Vec<(u32, Summary)>) -> Tree {
         let homes = vec![Home { node: NO_PARENT, index: 0 }; level.len()];
         let nodes = Vec::with_capacity(level.len().div_ceil(FANOUT - 1));
         let mut tree = Tree { nodes, homes, root: 0, total: Summary::EMPTY };
-        let mut first_child = 0;
         loop {
-            let first_node = tree.nodes.len();
-            for (group, summaries) in level.chunks(FANOUT).enumerate() {
-                tree.root = tree.add_node(first_node == 0);
-                for (index, summary) in summaries.iter().enumerate() {
-                    tree.hang(tree.root, index, (first_child + group * FANOUT + index) as u32, *summary);
-                }
-                tree.nodes[tree.root].len = summaries.len() as u8;
-            }
-            level = tree.nodes[first_node..].iter().map(|node| node.sum(node.len.into())).collect();
-            first_child = first_node;
-            if let [total] = level[..] {
+            let holds_leaves = tree.nodes.is_empty();
+            let add = |row: &[(u32, Summary)]| {
+                tree.root = tree.add_node(holds_leaves);
+                tree.fill(tree.root, row);
+                (tree.root as u32, tree.nodes[tree.root].sum(row.len()))
+            };
+            level = level.chunks(FANOUT).map(add).collect();
+            if let [(_, total)] = level[..] {
                 return Tree { total, ..tree };
             }
         }
@@ -182,9 +178,18 @@ impl Tree {
         }
     }
 
+    /// Gives back spare room, and fills up the nodes if splits have left many half empty.
     pub fn shrink(&mut self) {
+        if self.nodes.len() > 3 + self.homes.len() / (FANOUT * 3 / 4) {
+            *self = Tree::new(self.leaves().map(|leaf| (leaf as u32, self.summary(leaf))).collect());
+        }
         self.nodes.shrink_to_fit();
         self.homes.shrink_to_fit();
+    }
+
+    /// Every leaf, from left to right.
+    pub fn leaves(&self) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(0), |&leaf| self.next(leaf, |_| true))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -204,16 +209,6 @@ impl Tree {
         let (home, summaries) = (Home { node: NO_PARENT, index: 0 }, [Summary::EMPTY; FANOUT]);
         self.nodes.push(Node { home, len: 0, holds_leaves, children: [0; FANOUT], summaries });
         self.nodes.len() - 1
-    }
-
-    fn hang(&mut self, node: usize, index: usize, child: u32, summary: Summary) {
-        let (home, parent) = (Home { node: node as u32, index: index as u32 }, &mut self.nodes[node]);
-        (parent.children[index], parent.summaries[index]) = (child, summary);
-        if parent.holds_leaves {
-            self.homes[child as usize] = home;
-        } else {
-            self.nodes[child as usize].home = home;
-        }
     }
 
     /// Hangs `child` right of `after`. The sums above must count it already.
@@ -242,7 +237,13 @@ impl Tree {
     fn fill(&mut self, node: usize, row: &[(u32, Summary)]) {
         self.nodes[node].len = row.len() as u8;
         for (index, &(child, summary)) in row.iter().enumerate() {
-            self.hang(node, index, child, summary);
+            let (home, parent) = (Home { node: node as u32, index: index as u32 }, &mut self.nodes[node]);
+            (parent.children[index], parent.summaries[index]) = (child, summary);
+            if parent.holds_leaves {
+                self.homes[child as usize] = home;
+            } else {
+                self.nodes[child as usize].home = home;
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What the engine promises, checked against a replica too simple to be wrong.
 
+mod bad_input;
+mod cases;
 mod fleet;
 mod histories;
 mod naive;

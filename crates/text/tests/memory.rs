@@ -1,0 +1,158 @@
+//! What a document holds after cleanup, as the allocator sees it.
+
+use driftline_text::{Document, Id, PurgeCursor, Span, StreamId, Version};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// Many authors taking turns at one replica.
+struct Desk {
+    document: Document,
+    /// The next id of each author.
+    authors: Vec<Id>,
+    rng: SmallRng,
+}
+
+impl Desk {
+    fn new(authors: usize) -> Desk {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let authors = (0..authors).map(|_| Id { stream: StreamId(rng.random()), counter: 0 }).collect();
+        Desk { document: Document::new(), authors, rng }
+    }
+
+    fn insert(&mut self, author: usize, position: usize, text: &str) {
+        self.authors[author] = self.document.insert(self.authors[author], position, text).unwrap().span().end();
+    }
+
+    fn delete(&mut self, author: usize, position: usize, len: usize) {
+        self.authors[author] = self.document.delete(self.authors[author], position, len).unwrap().span().end();
+    }
+
+    /// Bursts of typing at random places, and random deletes that hold the text at `size`.
+    fn churn(&mut self, size: usize, edits: usize) {
+        for _ in 0..edits / 20 {
+            let author = self.rng.random_range(0..self.authors.len());
+            let mut cursor = self.rng.random_range(0..=self.document.len());
+            for _ in 0..self.rng.random_range(1..=40) {
+                if cursor > 0 && self.rng.random_ratio(1, 10) {
+                    cursor -= 1;
+                    self.delete(author, cursor, 1);
+                } else {
+                    self.insert(author, cursor, "x");
+                    cursor += 1;
+                }
+            }
+            while self.document.len() > size {
+                let len = self.rng.random_range(1..=80);
+                let position = self.rng.random_range(0..=self.document.len() - len);
+                self.delete(author, position, len);
+            }
+        }
+    }
+
+    fn everything(&self) -> Version {
+        self.authors.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>().into()
+    }
+
+    /// Does `work` and then a purge up to `stable`, and checks that `heap_bytes` changed by what the allocator saw.
+    fn heap_after(&mut self, work: impl FnOnce(&mut Desk), stable: impl FnOnce(&Desk) -> Version) -> usize {
+        let before = self.document.heap_bytes();
+        let counted = allocation_counter::measure(|| {
+            work(self);
+            self.document.purge(&stable(self));
+        });
+        assert_eq!(self.document.heap_bytes() as i64, before as i64 + counted.bytes_current);
+        self.document.heap_bytes()
+    }
+}
+
+#[test]
+fn churn_stays_flat_and_under_three_times_the_text() {
+    for authors in [1, 600] {
+        let mut desk = Desk::new(authors);
+        desk.insert(0, 0, &"x".repeat(100_000));
+        let heaps = [(); 3].map(|()| desk.heap_after(|desk| desk.churn(100_000, 700_000), Desk::everything));
+        assert!(heaps.iter().all(|&heap| heap < 3 * 100_000), "{authors} authors: {heaps:?}");
+        assert!(heaps[2] * 100 < heaps[0] * 105, "{authors} authors: {heaps:?}");
+    }
+}
+
+#[test]
+fn editing_between_purges_takes_under_200_kb_more() {
+    for size in [1000, 10_000, 100_000] {
+        let mut desk = Desk::new(600);
+        for _ in 0..60 {
+            let stable = desk.everything();
+            desk.churn(size, 3000);
+            assert!(desk.document.heap_bytes() < 4 * size + 200_000, "{} for {size}", desk.document.heap_bytes());
+            desk.document.purge(&stable);
+        }
+    }
+}
+
+#[test]
+fn a_marker_that_must_be_kept_costs_under_six_bytes() {
+    let mut desk = Desk::new(600);
+    desk.insert(0, 0, &"x".repeat(100_000));
+    let heap = desk.heap_after(|desk| desk.churn(100_000, 1_000_000), |_| Version::default());
+    assert!((heap as u64) < 6 * desk.document.markers(), "{heap} for {:?}", desk.document);
+}
+
+/// One-byte characters that are each a run of their own, with an index entry of their own, and with counters as far
+/// apart as they may be. Then as many are deleted as it takes to leave the leaves emptiest.
+#[test]
+fn the_worst_case_is_under_sixteen_times_the_text_plus_the_streams() {
+    // Only streams that have each used hundreds of billions of ids can pass sixteen.
+    for (authors, counter_bits, limit) in
+        [(1, 40, 16.0), (600, 32, 16.0), (6000, 32, 16.0), (60_000, 32, 16.0), (600, 40, 17.0), (6000, 40, 17.0)]
+    {
+        let mut desk = Desk::new(authors);
+        let stride = ((1u64 << counter_bits) / (60_000 / authors as u64 + 1)).max(1);
+        for turn in 0..60_000 {
+            let (author, position) = (turn % authors, desk.rng.random_range(0..=turn));
+            desk.authors[author].counter += desk.rng.random_range(stride * 3 / 4..stride - 30_000.min(stride / 8));
+            desk.insert(author, position, "x");
+        }
+        let mut worst = 0.0f64;
+        while desk.document.len() > 10_000 {
+            let thin_out = |desk: &mut Desk| {
+                for _ in 0..2000 {
+                    let position = desk.rng.random_range(0..desk.document.len());
+                    desk.delete(0, position, 1);
+                }
+            };
+            let heap = desk.heap_after(thin_out, Desk::everything);
+            let (live, streams) = (desk.document.live_bytes(), authors.min(desk.document.len()));
+            worst = worst.max(heap.saturating_sub(1024 + 68 * streams) as f64 / live as f64);
+        }
+        println!("{authors} authors, {counter_bits}-bit counters: {worst:.1}");
+        assert!(worst <= limit);
+    }
+}
+
+#[test]
+fn streams_that_left_nothing_are_forgotten() {
+    let mut desk = Desk::new(20_000);
+    let visit = |desk: &mut Desk| {
+        for author in 0..20_000 {
+            desk.insert(author, 0, "hello");
+            desk.delete(author, 0, if author == 12_345 { 4 } else { 5 });
+        }
+    };
+    assert!(desk.heap_after(visit, Desk::everything) < 1024);
+    assert_eq!(desk.document.text(), "o");
+}
+
+#[test]
+fn a_purge_in_steps_takes_edits_in_between() {
+    let mut desk = Desk::new(40);
+    desk.churn(10_000, 400_000);
+    let (stable, mut cursor, mut steps) = (desk.everything(), PurgeCursor::default(), 0);
+    let mut markers = desk.document.markers();
+    while !desk.document.purge_some(&stable, &mut cursor, 500) {
+        assert!(markers - desk.document.markers() < 600 * 40, "a step does no more than its budget and one leaf");
+        desk.insert(0, steps * 50 % desk.document.len(), "new");
+        (markers, steps) = (desk.document.markers(), steps + 1);
+    }
+    desk.document.check_invariants();
+    assert!(steps > 100 && desk.document.markers() == 0);
+}

@@ -1,0 +1,161 @@
+//! Small stories, each about one promise.
+
+use crate::{id, spliced};
+use driftline_rules::Rule;
+use driftline_text::{Document, Edit, Error, Outcome, Span, Version};
+
+fn holding(edits: &[&Edit]) -> Document {
+    let mut document = Document::new();
+    edits.iter().for_each(|edit| document.apply(edit).unwrap());
+    document
+}
+
+fn version(edits: &[&Edit]) -> Version {
+    edits.iter().map(|edit| edit.span()).collect()
+}
+
+fn insert(stream: u64, anchor: (u64, u64), clock: u64, text: &str) -> Edit {
+    Edit::Insert { id: id(stream, 0), anchor: Some(id(anchor.0, anchor.1)), clock, text: text.into() }
+}
+
+/// Types `text` a key at a time, moving the cursor on by `step`.
+fn keystrokes(document: &mut Document, stream: u64, position: usize, text: &str, step: usize) -> Vec<Edit> {
+    let key = |(n, key): (usize, char)| document.insert(id(stream, n as u64), position + n * step, &key.to_string());
+    text.chars().enumerate().map(key).collect::<Result<_, _>>().unwrap()
+}
+
+#[test]
+fn a_purged_marker_still_stops_a_late_insert() {
+    let text = || {
+        let mut document = Document::new();
+        let (start, delete) = (document.insert(id(1, 0), 0, "AT").unwrap(), document.delete(id(1, 2), 1, 1).unwrap());
+        document.apply(&insert(2, (1, 1), 9, "S")).unwrap();
+        document.purge(&version(&[&start, &delete]));
+        document.apply(&insert(3, (1, 0), 5, "X")).unwrap();
+        document.text()
+    };
+    assert_eq!(text(), "AXS");
+    assert_eq!(Rule::Barrier.dropped(text), "ASX");
+}
+
+#[test]
+fn passages_typed_forward_stay_whole_and_those_typed_backward_do_not() {
+    let merged = |left: &str, right: &str, step| {
+        let start = Document::new().insert(id(1, 0), 0, "[]").unwrap();
+        let [mut a, mut b] = [(); 2].map(|()| holding(&[&start]));
+        let (from_a, from_b) = (keystrokes(&mut a, 2, 1, left, step), keystrokes(&mut b, 3, 1, right, step));
+        from_b.iter().for_each(|edit| a.apply(edit).unwrap());
+        from_a.iter().for_each(|edit| b.apply(edit).unwrap());
+        assert_eq!(a.text(), b.text());
+        a.text()
+    };
+    assert_eq!(merged("abc", "123", 1), "[123abc]");
+    assert_eq!(merged("cba", "321", 0), "[1a2b3c]");
+}
+
+#[test]
+fn typing_keeps_consecutive_keys_while_others_type_elsewhere() {
+    let mut document = Document::new();
+    document.insert(id(1, 0), 0, "[]").unwrap();
+    document.insert(id(2, 0), 1, "a").unwrap();
+    document.apply(&insert(3, (1, 1), 50, "elsewhere")).unwrap();
+    assert!(matches!(document.insert(id(2, 1), 2, "b"), Ok(Edit::Insert { clock: 4, .. })));
+    // Someone else's text right after the cursor must still be overtaken.
+    document.apply(&insert(4, (2, 1), 70, "!")).unwrap();
+    assert!(matches!(document.insert(id(2, 2), 3, "c"), Ok(Edit::Insert { clock: 71, .. })));
+}
+
+#[test]
+fn an_insert_passes_a_long_rival_passage() {
+    let start = Document::new().insert(id(1, 0), 0, "[]").unwrap();
+    let mut document = holding(&[&start]);
+    keystrokes(&mut document, 3, 1, &"x".repeat(50_000), 0);
+    document.apply(&insert(2, (1, 0), 3, "!")).unwrap();
+    assert!(document.text().ends_with("x!]"));
+    document.check_invariants();
+}
+
+#[test]
+fn duplicates_change_nothing_even_once_their_stream_is_forgotten() {
+    let mut document = Document::new();
+    let edits = [&document.insert(id(1, 0), 0, "gone").unwrap(), &document.delete(id(1, 4), 0, 4).unwrap()];
+    assert_eq!(edits.map(|edit| document.apply(edit)), [Ok(()), Ok(())]);
+    document.purge(&version(&edits));
+    let mut document = Document::from_snapshot(&document.snapshot()).unwrap();
+    assert_eq!(
+        edits.map(|edit| document.apply(edit)),
+        [Err(Error::Stale(id(1, 0))), Err(Error::UnknownTarget(id(1, 0)))]
+    );
+    assert!(document.is_empty());
+}
+
+#[test]
+fn positions_convert_to_utf16_and_back() {
+    let (mut document, text) = (Document::new(), "a🐧é氷🧊".repeat(1000));
+    document.insert(id(1, 0), 0, &text).unwrap();
+    document.delete(id(1, 5000), 1001, 1500).unwrap();
+    let (chars, mut offset): (Vec<char>, _) = (document.text().chars().collect(), 0);
+    for (position, character) in chars.iter().enumerate() {
+        assert_eq!(document.position_to_utf16(position), Ok(offset));
+        assert_eq!(document.position_from_utf16(offset), Ok(position));
+        if character.len_utf16() == 2 {
+            assert_eq!(document.position_from_utf16(offset + 1), Err(Error::InsideCharacter(offset + 1)));
+        }
+        offset += character.len_utf16();
+    }
+    assert_eq!((document.len_utf16(), document.position_from_utf16(offset)), (offset, Ok(chars.len())));
+    assert_eq!(document.slice(500..3000), Ok(chars[500..3000].iter().collect()));
+    assert_eq!(document.slice(3500..3500), Ok(String::new()));
+}
+
+#[test]
+fn a_stranded_passage_reads_the_same_after_its_anchor_has_gone() {
+    let start = Document::new().insert(id(1, 0), 0, "wind 40 kn, rising").unwrap();
+    let (mut old, mut new) = (holding(&[&start]), holding(&[&start]));
+    let stranded = [
+        old.insert(id(2, 0), 10, " gustinf"),
+        old.delete(id(2, 8), 17, 1),
+        old.insert(id(2, 9), 17, "g"),
+        old.delete(id(2, 10), 5, 2),
+    ];
+    let delete = new.delete(id(1, 18), 4, 6).unwrap();
+    let settled = version(&[&start, &delete]);
+    new.purge(&settled);
+
+    let before = new.clone();
+    let reissued = new.reanchor(&old, &stranded.map(Result::unwrap), &settled).unwrap();
+    assert_eq!(new.text(), "wind gusting, rising");
+    let outcomes: Vec<Outcome> = reissued.iter().map(|(_, outcome)| *outcome).collect();
+    assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact, Outcome::AlreadyGone]);
+    assert_eq!(before.splices_to(&new).len(), 1);
+}
+
+#[test]
+fn splices_give_the_right_text_when_ids_have_changed_places() {
+    let start = Document::new().insert(id(1, 0), 0, "0123").unwrap();
+    let old = holding(&[&start, &insert(2, (1, 0), 9, "abc"), &insert(3, (1, 2), 9, "xyz")]);
+    let new = holding(&[&start, &insert(2, (1, 3), 9, "abc"), &insert(3, (1, 0), 9, "xyz")]);
+    assert_eq!(spliced(&old.text(), &old.splices_to(&new)), new.text());
+}
+
+#[test]
+fn a_gap_in_a_thin_copy_stops_scans_but_is_no_anchor() {
+    let mut whole = Document::new();
+    let edits = [&whole.insert(id(1, 0), 0, "a123b").unwrap(), &whole.delete(id(1, 5), 1, 3).unwrap()];
+    let mut thin = whole.thinned(&Version::default(), &version(&edits));
+    assert_eq!(thin.apply(&insert(2, (1, 1), 3, "?")), Err(Error::UnknownAnchor(id(1, 1))));
+    thin.apply(&insert(2, (1, 0), 3, "!")).unwrap();
+    assert_eq!(thin.text(), "a!b");
+    thin.apply(&Edit::Delete { id: id(3, 0), targets: [Span { start: id(1, 0), len: 4 }].into() }).unwrap();
+    assert_eq!(thin.text(), "!b");
+}
+
+#[test]
+fn long_and_repetitive_texts_survive_a_snapshot() {
+    let words = (0..40_000u64).map(|n| format!("{} ", n * n % 9973)).collect();
+    for text in [words, "é".repeat(3_000_000), (1..5000).filter_map(char::from_u32).collect()] {
+        let mut document = Document::new();
+        document.insert(id(1, 0), 0, &text).unwrap();
+        assert!(Document::from_snapshot(&document.snapshot()).unwrap().text() == text);
+    }
+}

@@ -100,6 +100,9 @@ backspace, as if nothing had happened. People retype, and every real trace gets 
 
 - The estimate on paper was 3.8 bytes, of which 1.2 for the targets of range deletes. All places and ranges together take
   0.46.
+- The model's jitter makes turns dearer than they are. Batches recorded on two hub links in the simulator, over the first
+  100 s of the same load, cost 1.85 and 1.86 bytes a change, with 1.43 bits for the turn. So sorting each batch into the
+  expected order, which looked like the next gain, was not built.
 - Adding zstd to a context seemed sure to help. For lone keystrokes it turns 3.1 bytes into 6.1.
 - The aim was 256 KB of state for each direction of a link. It is 134 KB for one author, 310 KB at peak and 464 KB in the
   surge, most of the growth being seats. Halving the table of guesses would save 32 KB and cost 2% more bytes.

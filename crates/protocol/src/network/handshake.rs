@@ -85,6 +85,7 @@ impl Network {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let offer = Offer {
                 lineage: Lineage { tree: ours, path },
+                epoch: self.atlas.epoch(),
                 is_settled: self.branch.is_settled(now) && !self.is_behind,
                 is_full: self.is_full(),
                 crew: place.is_gateway().then(|| place.crew()),

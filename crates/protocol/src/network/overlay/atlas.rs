@@ -25,6 +25,7 @@ pub struct Entry {
 pub struct Atlas {
     profile: Profile,
     contacts: Vec<Key>,
+    epoch: u64,
     me: Option<Entry>,
     /// Best first.
     members: Vec<Entry>,
@@ -52,6 +53,7 @@ impl Atlas {
         Atlas {
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
+            epoch: 0,
             me: None,
             members: Vec::new(),
             by_key: FxHashMap::default(),
@@ -99,6 +101,7 @@ impl Atlas {
         self.members.sort_by_key(|member| member.rank);
         self.by_key = roster.iter().map(|peer| (peer.profile.key, None)).collect();
         self.by_key.extend(self.members.iter().enumerate().map(|(at, member)| (member.key, Some(at))));
+        self.epoch = roster.iter().map(|peer| peer.epoch).max().unwrap_or(0);
         self.me = self.member(&self.profile.key).copied();
 
         let sites: Vec<Site> = crews.iter().map(|(_, crew)| crew.link).collect();
@@ -122,6 +125,10 @@ impl Atlas {
     /// `None` for a guest: a peer that has no roster, or is not a member by it.
     pub fn me(&self) -> Option<PeerId> {
         self.me.map(|me| me.id)
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     pub fn rank(&self) -> Rank {

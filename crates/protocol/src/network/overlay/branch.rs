@@ -87,6 +87,7 @@ pub struct Branch {
     upward: Edition,
     downward: Edition,
     minority_since: Option<Time>,
+    lost_contact_at: Time,
     settles_at: Time,
 }
 
@@ -104,6 +105,7 @@ impl Branch {
             upward: Edition::default(),
             downward: Edition::default(),
             minority_since: Some(now),
+            lost_contact_at: now,
             settles_at: now + SETTLES_IN,
         }
     }
@@ -148,6 +150,9 @@ impl Branch {
             self.upward.pressing += u64::from(self.beneath.len() == count);
             self.upward.other += 1;
             self.beneath = beneath;
+        }
+        if contact.len() < self.contact.len() {
+            self.lost_contact_at = now;
         }
         if contact != self.contact {
             (self.contact_runs, self.contact) = (Runs::of(&contact), contact);
@@ -198,6 +203,11 @@ impl Branch {
 
     pub fn minority_since(&self) -> Option<Time> {
         self.minority_since
+    }
+
+    /// When a member last dropped out of contact.
+    pub fn lost_contact_at(&self) -> Time {
+        self.lost_contact_at
     }
 
     pub fn is_settled(&self, now: Time) -> bool {

@@ -61,6 +61,8 @@ impl Lineage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub lineage: Lineage,
+    /// Of its roster.
+    pub epoch: u64,
     /// It has been in the fleet for a while and has caught up, so edits would not wait at it.
     pub is_settled: bool,
     /// Its uplink has as many children as it can feed.

@@ -24,8 +24,10 @@ const UNPLANNED: Duration = Duration::from_secs(2);
 const THROUGH_THE_LOST: Duration = Duration::from_secs(2);
 /// The parent answers. If its tree is cut off, its root gets this long to find the way back first.
 const DESERTION: Duration = Duration::from_secs(3);
-/// It does not take us for a member: we were removed, or its roster is old.
-const AS_A_GUEST: Duration = Duration::from_secs(2);
+/// It does not take us for a member, and its roster is newer than ours.
+const AS_A_GUEST: Duration = Duration::from_secs(1);
+/// It does not take us for a member, because its roster is older. That may change, and nobody else may be in reach.
+const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
@@ -122,14 +124,12 @@ impl Offers {
         let wait = if place.atlas.me().is_none() {
             let may_move = is_adrift || (ours.lacks_majority && has_waited);
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
+        } else if lineage.path.is_empty() && heard.offer.epoch > place.atlas.epoch() {
+            // We have been removed, and our tree, however large it looks to us, may be of others who have not heard.
+            return Some(AS_A_GUEST);
         } else if lineage.path.is_empty() {
-            // Nobody else may be in reach, or we may have been removed. Only a link will tell.
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
-            let is_worth_it = !lineage.tree.lacks_majority || ours.lacks_majority;
-            match is_adrift {
-                true => (is_alone && is_worth_it).then_some(AS_A_GUEST)?,
-                false => (ours.lacks_majority && !lineage.tree.lacks_majority).then_some(AS_A_GUEST + DESERTION)?,
-            }
+            (is_adrift && is_alone).then_some(BEHIND_THE_TIMES)?
         } else if lineage.tree.beats(ours) {
             let mut ancestors = lineage.path.iter().rev().skip(1);
             let is_through_lost = is_adrift && ancestors.any(|&ancestor| Some(ancestor) == self.lost);

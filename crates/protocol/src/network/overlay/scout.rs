@@ -197,7 +197,8 @@ impl Scout {
             if atlas.me().is_none() || (atlas.has_address() && !is_root) {
                 return;
             }
-            rhythm(since, 5000 * scale, 5000 * scale, 600_000 * scale)
+            let since = if is_root || scale == 1 { since.max(place.branch.lost_contact_at()) } else { since };
+            rhythm(since, 5000 * scale, 5000 * scale, if is_root { 60_000 } else { 600_000 } * scale)
         } else if place.branch.contact().len() > atlas.mates().len() + 1 || place.branch.spans_sites() {
             // The site's link works, so the fleet is split.
             if is_root { rhythm(since, 3000, 1000, 10_000) } else { rhythm(since, 10_000, 2000, 30_000) }

@@ -137,6 +137,7 @@ fn documents(status: &Status) -> String {
             format!("Catching up: {} of {} to go{time}", catch_up.left, catch_up.total)
         }
         None if !status.confirmed => "Not compared with another member since the start, so they may be old".into(),
+        None if status.in_contact == 1 && status.member_count > 1 => "They may lack what others wrote lately".into(),
         None => "Up to date with everyone in contact".into(),
     };
     let (disk, memory) = (bytes(status.disk_bytes), bytes(status.heap_bytes as u64));

@@ -33,6 +33,11 @@ impl FileDisk {
         check(data)?;
         Ok(FileDisk { log: Log::open(&data.join(LOG))?, blobs: Blobs::open(&data.join(BLOBS))? })
     }
+
+    /// Cuts off the holes at the end of the file, which a copy would fill.
+    pub fn compact(&mut self) -> Result<(), DiskError> {
+        self.blobs.compact()
+    }
 }
 
 /// The folder appears whole or not at all, so a file that is missing from it later was lost.
@@ -117,7 +122,7 @@ impl Disk for FileDisk {
     }
 
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
-        self.blobs.keys()
+        Ok(self.blobs.keys())
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {

@@ -52,7 +52,7 @@ impl Disk for ScratchDisk {
     }
 
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
-        self.blobs.keys()
+        Ok(self.blobs.keys())
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {

@@ -2,6 +2,7 @@ use super::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 
 type Model = BTreeMap<u64, Blob>;
 
@@ -20,7 +21,7 @@ fn write_at_random(disk: &mut dyn Disk, model: &mut Model, rng: &mut SmallRng) {
 }
 
 fn contents(disk: &mut dyn Disk) -> Result<Model, DiskError> {
-    disk.blob_keys()?.into_iter().map(|key| Ok((key, disk.read_blob(key)?.unwrap_or_default()))).collect()
+    disk.blob_keys()?.into_iter().map(|key| Ok((key, disk.read_blob(key)?.expect("its key is listed")))).collect()
 }
 
 fn filled(rng: &mut SmallRng) -> (tempfile::TempDir, PathBuf, Model) {
@@ -59,20 +60,22 @@ fn blobs_take_little_more_than_their_size_and_give_it_back() {
 }
 
 #[test]
-fn a_damaged_page_is_named_or_left_to_the_checksums() {
+fn no_blob_vanishes_unnoticed_from_a_damaged_file() {
     let rng = &mut SmallRng::seed_from_u64(2);
-    let (_folder, data, _) = filled(rng);
+    let (_folder, data, model) = filled(rng);
     let whole = fs::read(data.join(BLOBS)).unwrap();
     let mut named = 0;
-    for page in (0..whole.len() / 4096).filter(|page| whole[page * 4096] != 0).take(100) {
-        let mut bytes = whole.clone();
-        rng.fill(&mut bytes[page * 4096..][..64]);
-        fs::write(data.join(BLOBS), bytes).unwrap();
+    let file = File::options().write(true).open(data.join(BLOBS)).unwrap();
+    let pages = (0..whole.len()).step_by(4096).filter(|page| whole[*page] != 0).skip(1);
+    // A page starts with its keys, and with where its values and children are.
+    for at in pages.flat_map(|page| (0..12).map(move |_| page)).map(|page| page + rng.random_range(0..48)) {
+        file.write_all_at(&[whole[at] ^ 1 << (at % 7)], at as u64).unwrap();
         match ScratchDisk::open(&data).and_then(|mut disk| contents(&mut disk)) {
-            Ok(_) => {}
+            Ok(found) => assert!(found.keys().eq(model.keys()), "byte {at}"),
             Err(DiskError::Damaged(_)) => named += 1,
-            Err(other) => panic!("page {page}: {other}"),
+            Err(other) => panic!("byte {at}: {other}"),
         }
+        file.write_all_at(&whole[at..=at], at as u64).unwrap();
     }
     assert!(named > 0);
 }

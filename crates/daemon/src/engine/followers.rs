@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 const MAX_LAG_BYTES: usize = 64 << 20;
 const MAX_AWAITS: usize = 100_000;
@@ -26,12 +26,20 @@ pub struct FollowerId(u64);
 pub struct Outbox {
     sender: mpsc::UnboundedSender<(Utf8Bytes, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
+    _held: oneshot::Sender<()>,
+}
+
+/// The client's end of an outbox.
+pub struct Inbox {
+    pub messages: mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>,
+    /// Ends when the engine lets go of the follower, however much is still to be sent.
+    pub dismissal: oneshot::Receiver<()>,
 }
 
 impl Outbox {
-    pub fn new() -> (Outbox, mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Outbox { sender, room: Arc::new(Semaphore::new(MAX_LAG_BYTES)) }, receiver)
+    pub fn new() -> (Outbox, Inbox) {
+        let ((sender, messages), (_held, dismissal)) = (mpsc::unbounded_channel(), oneshot::channel());
+        (Outbox { sender, room: Arc::new(Semaphore::new(MAX_LAG_BYTES)), _held }, Inbox { messages, dismissal })
     }
 
     /// After one message that did not fit, none is ever taken again.

@@ -28,6 +28,7 @@ pub fn found_fleet(
     let fleet = u64::from_le_bytes(random());
     let founding = Founding { fleet, members, policy, documents, wall: system_wall() };
     found(Box::new(FileDisk::open(&first.data())?), founding)?;
+    FileDisk::open(&first.data())?.compact()?;
     others.iter().try_for_each(|other| copy(&first.data(), &other.data()))
 }
 

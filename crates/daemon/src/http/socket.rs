@@ -2,7 +2,7 @@
 
 use super::documents::Named;
 use super::{App, MAX_REQUEST_BYTES};
-use crate::engine::{FollowerId, Handle, Outbox};
+use crate::engine::{FollowerId, Handle, Inbox, Outbox};
 use crate::live::{FromClient, Wish};
 use crate::problem::{Code, Problem};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
@@ -10,10 +10,15 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use driftline_protocol::api::Request;
 use futures_util::stream::SplitStream;
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde::Deserialize;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
+
+/// How long a client that has stopped reading can keep its last messages in memory.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 pub(super) struct Manner {
@@ -43,7 +48,7 @@ pub(super) async fn follow_any(State(app): State<App>, upgrade: WebSocketUpgrade
 fn accept(upgrade: WebSocketUpgrade, engine: Handle, first: Option<(Arc<str>, Wish)>) -> Response {
     let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
     upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
-        let (outbox, mut messages) = Outbox::new();
+        let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(follower) = engine.follow(outbox).await else { return };
         let (mut sink, stream) = socket.split();
         let write = async {
@@ -57,10 +62,11 @@ fn accept(upgrade: WebSocketUpgrade, engine: Handle, first: Option<(Arc<str>, Wi
         };
         tokio::select! {
             _ = write => {}
+            () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
             () = read(stream, &engine, follower, first) => {}
         }
         drop(messages);
-        let _ = sink.close().await;
+        let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
     })
 }
 

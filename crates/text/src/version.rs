@@ -32,7 +32,7 @@ impl Version {
 
     /// The counters that it has of one stream, in order.
     pub fn ranges(&self, stream: StreamId) -> &[Range<u64>] {
-        self.streams.binary_search(&stream).map_or(&[], |at| &self.ranges[at])
+        self.search(stream).map_or(&[], |at| &self.ranges[at])
     }
 
     /// Each stream with its counters, in order.
@@ -74,7 +74,7 @@ impl Version {
         if new.is_empty() {
             return;
         }
-        let at = self.streams.binary_search(&span.start.stream).unwrap_or_else(|at| {
+        let at = self.search(span.start.stream).unwrap_or_else(|at| {
             self.streams.insert(at, span.start.stream);
             self.ranges.insert(at, Ranges::new());
             at
@@ -114,6 +114,24 @@ impl Version {
     /// The ids that both have.
     pub fn intersection(&self, other: &Version) -> Version {
         self.without(&self.without(other))
+    }
+
+    /// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses.
+    fn search(&self, stream: StreamId) -> Result<usize, usize> {
+        const NEAR: usize = 4;
+        let streams = &self.streams[..];
+        if let [first, .., last] = streams
+            && streams.len() > 4 * NEAR
+        {
+            let share = stream.0.saturating_sub(first.0) as f64 / (last.0 - first.0) as f64;
+            let start = ((share * streams.len() as f64) as usize).clamp(NEAR, streams.len() - NEAR) - NEAR;
+            let near = &streams[start..start + 2 * NEAR];
+            if (near[0]..=near[2 * NEAR - 1]).contains(&stream) {
+                let at = start + near.iter().filter(|&&other| other < stream).count();
+                return if streams[at] == stream { Ok(at) } else { Err(at) };
+            }
+        }
+        streams.binary_search(&stream)
     }
 
     /// The ranges of `id`'s stream that reach `id` or lie after it.
@@ -164,6 +182,18 @@ mod tests {
     fn random_span(rng: &mut SmallRng) -> Span {
         let start = Id { stream: StreamId(rng.random_range(0..2)), counter: rng.random_range(0..30) };
         Span { start, len: rng.random_range(0..8) }
+    }
+
+    #[test]
+    fn finds_streams_however_they_are_spread() {
+        let rng = &mut SmallRng::seed_from_u64(2);
+        for count in 0..200 {
+            let stream = |number: u64| StreamId(number.pow(1 + count % 3) + rng.random_range(0..3));
+            let version: Version = (0..u64::from(count)).map(stream).map(|stream| Span::new(stream, 0..1)).collect();
+            for near in version.streams().iter().flat_map(|stream| stream.0.saturating_sub(1)..=stream.0 + 1) {
+                assert_eq!(version.search(StreamId(near)), version.streams().binary_search(&StreamId(near)));
+            }
+        }
     }
 
     #[test]

@@ -48,6 +48,14 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
     Account::default().charge(work)
 }
 
+/// Makes the allocator keep freed pages. Hundreds of peers free and ask again all the time, and the kernel would spend
+/// a tenth of a run on clearing those pages.
+pub fn keep_freed_pages() {
+    const PURGE_DELAY_MILLIS: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: it stores one number, which may be changed at any time.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_MILLIS, 60_000) }
+}
+
 #[inline]
 fn count(change: isize) {
     let Account { bytes, peak_bytes } = CURRENT.get();

@@ -86,6 +86,7 @@ fn publish(figures: &impl serde::Serialize, path: Option<PathBuf>) -> Result<()>
 }
 
 fn main() -> ExitCode {
+    driftline_lab::heap::keep_freed_pages();
     match execute(Arguments::parse().command) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,

@@ -16,9 +16,8 @@ const MAX_FAILURES: usize = 3;
 pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -> Findings {
     let mut findings = Findings::default();
     let history = History::gather(doc, evidence, &mut findings.failures);
-    let mut held = Version::default();
-    evidence.looks().filter(|(_, look)| look.island.is_some()).for_each(|(_, look)| held.merge(&look.have));
-    let case = Case { doc, evidence, history: &history, held: &held };
+
+    let case = Case { doc, evidence, history: &history, held: &fates.held };
 
     case.check_texts(cleanup, &mut findings.failures);
     findings.failures.extend(case.uninvited());
@@ -32,7 +31,7 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
         findings.refused += u64::from(fates.refused.covers(original.ids));
         findings.destroyed += u64::from(fates.destroyed.covers(original.ids));
     }
-    findings.cleanup_lag = cleanup.lag(doc, &history, &held, evidence);
+    findings.cleanup_lag = cleanup.lag(doc, &history, &fates.held, evidence);
     findings
 }
 

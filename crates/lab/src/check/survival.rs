@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 /// What became of the saved edits.
 pub struct Fates {
     saved: Version,
+    /// What any member holds at the end.
+    pub held: Version,
     /// Saved, but every disk that had them was lost.
     pub destroyed: Version,
     pub refused: Version,
@@ -19,7 +21,7 @@ pub struct Fates {
 
 impl Fates {
     pub fn new(evidence: &Evidence) -> Fates {
-        let [mut saved, mut on_some_disk, mut refused, mut outlawed] = Default::default();
+        let [mut saved, mut held, mut on_some_disk, mut refused, mut outlawed] = Default::default();
         for record in evidence.records {
             Version::merge(&mut saved, &record.saved);
             Version::merge(&mut on_some_disk, &record.entrusted);
@@ -27,6 +29,9 @@ impl Fates {
         let mut removed: Vec<&String> = Vec::new();
         for (_, look) in evidence.looks() {
             on_some_disk.merge(&look.have);
+            if look.island.is_some() {
+                Version::merge(&mut held, &look.have);
+            }
             let refusals = look.reports.iter().filter(|report| report.outcome == Outcome::Refused);
             Version::extend(&mut refused, refusals.map(|report| report.ids));
             removed.extend(&look.removals);
@@ -36,7 +41,7 @@ impl Fates {
         }
         removed.sort_unstable();
         let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
-        Fates { destroyed: saved.without(&on_some_disk), saved, refused, outlawed, was_removed }
+        Fates { destroyed: saved.without(&on_some_disk), saved, held, refused, outlawed, was_removed }
     }
 
     pub fn excused(mut self) -> Version {

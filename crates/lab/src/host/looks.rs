@@ -3,7 +3,7 @@
 use super::{Charter, Host};
 use crate::check::{Audit, Digest, LastLook, Shown};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Listing, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Event, Ledger, Standing};
 use driftline_protocol::time::Time;
@@ -15,17 +15,15 @@ fn how_far_read(inspector: &Inspector) -> Index {
     inspector.ledger().map_or(Index(0), Ledger::index)
 }
 
-/// A document that cannot be read shows the reason, which no replica will agree with.
-fn documents(inspector: &mut Inspector, wanted: impl Fn(&str) -> bool) -> BTreeMap<Arc<str>, Shown> {
-    let mut shown = BTreeMap::new();
-    for listing in inspector.documents().unwrap_or_default().into_iter().filter(|listing| wanted(&listing.name)) {
-        let text = inspector.peek(&listing.name).unwrap_or_else(|why| format!("<{why}>"));
-        let markers = listing.markers;
-        let is_listed_right = listing.live_bytes == text.len() as u64;
-        let text = if is_listed_right { text } else { format!("<listed with {} bytes>{text}", listing.live_bytes) };
-        shown.insert(listing.name, Shown { text: Digest::of(&text), markers });
-    }
-    shown
+/// A document that cannot be read, or is listed wrongly, shows that in a text which no replica will agree with.
+fn shown(inspector: &mut Inspector, Listing { name, live_bytes, markers, .. }: Listing) -> (Arc<str>, Shown) {
+    let text = inspector.peek(&name).unwrap_or_else(|why| format!("<{why}>"));
+    let text = if live_bytes == text.len() as u64 { text } else { format!("<listed with {live_bytes} bytes>{text}") };
+    (name, Shown { text: Digest::of(&text), markers })
+}
+
+fn documents(inspector: &mut Inspector) -> BTreeMap<Arc<str>, Shown> {
+    inspector.documents().unwrap_or_default().into_iter().map(|listing| shown(inspector, listing)).collect()
 }
 
 fn removals(ledger: &Ledger) -> Vec<String> {
@@ -73,7 +71,8 @@ impl Host {
         let audit = self.inspect(|inspector| {
             (inspector.state() == State::Member && inspector.health().stranded == 0).then_some(())?;
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
-            let (doc, shown) = documents(inspector, |name| name == doc).pop_first()?;
+            let listing = inspector.listing(doc).ok()?;
+            let (doc, shown) = shown(inspector, listing);
             Some(Audit { at: now, doc, shown, holds, read })
         });
         audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
@@ -97,7 +96,7 @@ impl Host {
                 state: health.state,
                 have,
                 read: how_far_read(inspector),
-                documents: island.map(|_| documents(inspector, |_| true)).unwrap_or_default(),
+                documents: island.map(|_| documents(inspector)).unwrap_or_default(),
                 markers: health.markers,
                 stranded: health.stranded,
                 reports: inspector.reports(),

@@ -82,6 +82,12 @@ impl Inspector<'_> {
         Ok(library.docs().collect::<Vec<_>>().into_iter().map(|doc| library.listing(doc)).collect())
     }
 
+    /// One of [`Inspector::documents`].
+    pub fn listing(&mut self, doc: &str) -> Result<Listing, Rejection> {
+        let doc = self.0.readable(doc)?;
+        Ok(self.0.library.listing(doc))
+    }
+
     /// Each document, with a number that rises whenever it changes, until the next start.
     pub fn names(&self) -> Vec<(Arc<str>, u64)> {
         let library = &self.0.library;

@@ -49,7 +49,7 @@ pub(super) struct Answer {
 pub(super) enum Memory {
     /// It knows only the ledger.
     Blank,
-    /// From a disk that is not confirmed, or while the voters may be changing.
+    /// From a log that is not confirmed or is below its floor, or while the voters may be changing.
     Doubtful,
     Sure,
 }

@@ -131,8 +131,9 @@ impl Consensus {
             Body::Canvass { pre: true, .. } => self.note_sounding(term),
             // Raft would count a late answer to the sounding of an earlier term.
             Body::Ballot { pre: true, granted: true } if term != self.log().term + 1 => return,
-            // What a voter has committed, it holds. This is how the leader hears that the ledger has caught one up.
-            Body::Beat { commit } if commit > self.matched(from).0 => {
+            // What a voter has committed, it holds. This tells the leader where to go on from, if it has lost the
+            // place in a log that is trimmed, or the ledger has caught the voter up.
+            Body::Beat { commit } => {
                 self.step(turn, from, Packet { term, body: Body::Appended { index: commit } });
             }
             _ => {}

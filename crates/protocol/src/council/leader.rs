@@ -139,7 +139,7 @@ impl Leader {
         overdue: &[PeerId],
     ) -> Option<Vec<PeerId>> {
         let established = *self.established.get_or_insert(turn.now);
-        let may_add = turn.ledger.voters().len() == 1 || turn.is_due(established + SETTLE);
+        let may_add = turn.is_due(established + SETTLE);
         let named = self.petitions.values().flat_map(|(petition, _)| turn.ledger.expels(petition));
         let leaving = named.chain(overdue.iter().copied()).collect();
         let voters = turn.ledger.voters().iter().copied();

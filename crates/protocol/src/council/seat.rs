@@ -174,11 +174,11 @@ impl Seat {
         let log = self.consensus.log();
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
-            true if !log.undecided().any(changes_voters) => Memory::Sure,
-            false if log.blank => Memory::Blank,
+            true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
+            _ if log.blank => Memory::Blank,
             _ => Memory::Doubtful,
         };
-        let (term, last, voters) = (log.term.max(log.sounded), log.last().max(self.floor), turn.ledger.voters_index());
+        let (term, last, voters) = (log.term.max(log.sounded), log.last(), turn.ledger.voters_index());
         turn.send(from, Message::Answer(Answer { ask, term, last, voters, memory }));
     }
 

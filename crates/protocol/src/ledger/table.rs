@@ -88,7 +88,7 @@ struct Packed {
 
 impl From<Table> for Packed {
     fn from(table: Table) -> Packed {
-        let ago = |age: Age| table.age.seconds - age.seconds;
+        let ago = |age: Age| table.age.seconds.saturating_sub(age.seconds);
         let marks = table.marks.iter().scan(0, |above, mark| {
             let step = std::mem::replace(above, mark.acknowledged.0).abs_diff(mark.acknowledged.0);
             Some((step, mark.behind_since.map_or(0, ago)))

@@ -1,1 +1,214 @@
+use super::*;
+use crate::identity::{Invitation, Key};
+use crate::store::{MemoryDisk, Store, encode};
+use driftline_text::{Span, StreamId};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+const TICKET: Invitation = Invitation([7; 16]);
+
+fn profile(number: u16) -> Profile {
+    let mut key = Key([0; 32]);
+    key.0[..2].copy_from_slice(&number.to_le_bytes());
+    let kbit = if number < 20 { 10_000 } else { 352 };
+    let (name, site) = (format!("peer {number}"), format!("site {}", number / 5));
+    Profile { key, name, site, address: None, up_kbit: kbit, down_kbit: kbit }
+}
+
+/// Only the first peer is an operator.
+fn found(peers: u16) -> Ledger {
+    let members = (0..peers).map(|number| (profile(number), number == 0)).collect();
+    Ledger::found(1, members, Policy::default(), Version::default(), Wall::default())
+}
+
+fn ids(author: u16, len: u64) -> Version {
+    Version::from_iter([Span::new(PeerId(author).stream(0), 0..len)])
+}
+
+impl Ledger {
+    fn record(&mut self, seconds_later: u32, record: Record) {
+        let age = Age { seconds: self.age().seconds + seconds_later };
+        let entry = Entry { leader: PeerId(0), age, wall: Wall { unix_seconds: age.seconds.into() }, record };
+        self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
+    }
+
+    fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
+        let (from, token) = (PeerId(from), self.index().0 as u32);
+        let petition = Petition { from, read: self.index(), motions: vec![(token, PeerId(on_behalf_of), motion)] };
+        self.record(0, Record::Petition(petition));
+        self.decision(from, token)
+    }
+
+    fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
+        let (moved, gone) = Default::default();
+        self.ask(by, by, Motion::Claim(Claim { by: PeerId(by), nonce: 0, ids, moved, gone }))
+    }
+
+    fn join(&mut self, number: u16) -> Option<Result<(), Denial>> {
+        self.ask(1, 1, Motion::Join { profile: profile(number), invitation: TICKET })
+    }
+
+    /// A checkpoint in which everyone has acknowledged the last.
+    fn all_in(&self, cut: &Version) -> Record {
+        let rows = vec![self.newest.index; self.roster.len()];
+        Record::Checkpoint(self.propose(cut, self.index(), &rows, &self.newest))
+    }
+}
+
+fn invite(uses: u32) -> Motion {
+    Motion::Invite { invitation: TICKET, uses, expires: Duration::from_secs(100), operator: false }
+}
+
+fn expel(peer: u16, for_good: bool) -> Motion {
+    let (peers, reason) = (vec![PeerId(peer)], String::new());
+    if for_good { Motion::Revoke { peers, reason } } else { Motion::Remove { peers, reason } }
+}
+
+#[test]
+fn the_first_council_sits_at_the_fast_sites_one_seat_each() {
+    assert_eq!(found(600).voters(), [0, 5, 10, 15, 20].map(PeerId));
+    assert_eq!(found(7).voters(), [0, 5, 1, 6, 2].map(PeerId));
+}
+
+#[test]
+fn a_ticket_runs_out_expires_and_is_not_kept() {
+    let mut ledger = found(3);
+    assert_eq!(ledger.join(3), Some(Err(Denial::BadTicket)));
+    assert_eq!(ledger.ask(0, 0, invite(2)), Some(Ok(())));
+    assert!(!ledger.update_since(Index(0)).rest.windows(16).any(|bytes| bytes == TICKET.0));
+    assert_eq!([3, 3, 4, 5].map(|peer| ledger.join(peer).unwrap()), [Ok(()), Ok(()), Ok(()), Err(Denial::BadTicket)]);
+    ledger.ask(0, 0, invite(2));
+    let namesake = Motion::Join { profile: Profile { name: profile(0).name, ..profile(5) }, invitation: TICKET };
+    assert_eq!(ledger.ask(0, 0, namesake), Some(Err(Denial::NameTaken)));
+    ledger.record(101, Record::Tick);
+    assert_eq!(ledger.join(5), Some(Err(Denial::BadTicket)));
+}
+
+#[test]
+fn only_operators_change_the_roster_and_a_revoked_key_never_returns() {
+    let mut ledger = found(10);
+    for motion in [invite(1), expel(9, false), expel(9, true), Motion::SetVoters(Vec::new())] {
+        assert_eq!(ledger.ask(1, 1, motion.clone()), Some(Err(Denial::NotOperator)));
+        assert_eq!(ledger.ask(1, 0, motion), Some(Err(Denial::NotOperator)));
+    }
+    assert_eq!(ledger.ask(0, 0, expel(0, true)), Some(Err(Denial::LastOperator)));
+    assert_eq!(ledger.ask(0, 0, expel(9, false)), Some(Ok(())));
+    assert_eq!(ledger.ask(9, 9, Motion::Return), None);
+    assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, expel(9, true)), Some(Ok(())));
+    assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Err(Denial::Revoked)));
+    assert_eq!(ledger.join(9), Some(Err(Denial::Revoked)));
+    assert_eq!(ledger.ask_claim(1, ids(9, 1)), Some(Err(Denial::RevokedAuthor)));
+    let events = [Event::Founded, Event::Removed, Event::Returned, Event::Revoked];
+    assert!(ledger.history().iter().map(|epoch| epoch.event).eq(events));
+}
+
+#[test]
+fn a_claim_shuts_out_rivals_for_twice_as_long_each_time() {
+    let mut ledger = found(3);
+    assert_eq!(ledger.ask_claim(1, ids(1, 5)), Some(Ok(())));
+    assert_eq!(ledger.ask_claim(2, ids(2, 5)), Some(Ok(())));
+    for (rival, seconds) in [(2, 60), (1, 120), (2, 240)] {
+        let wait = Duration::from_secs(seconds.into());
+        assert_eq!(ledger.ask_claim(rival, ids(1, 9)), Some(Err(Denial::LockedOut { wait })));
+        ledger.record(seconds, Record::Tick);
+        assert_eq!(ledger.ask_claim(rival, ids(1, 9)), Some(Ok(())));
+    }
+    ledger.record(0, ledger.all_in(&ids(1, 2)));
+    assert_eq!(ledger.ask_claim(2, ids(1, 9)), Some(Err(Denial::InCut)));
+}
+
+#[test]
+fn an_overtaken_checkpoint_does_no_harm() {
+    let mut ledger = found(3);
+    let overtaken = ledger.all_in(&ids(1, 5));
+    ledger.ask_claim(2, ids(1, 5));
+    ledger.record(0, overtaken);
+    assert!(ledger.newest().cut.is_empty());
+
+    ledger.record(0, ledger.all_in(&ids(2, 5)));
+    let overtaken = ledger.all_in(&ids(2, 6));
+    ledger.ask(0, 0, invite(1));
+    ledger.join(3);
+    ledger.record(0, overtaken);
+    assert_eq!((&*ledger.newest().cut, ledger.stable().index), (&ids(2, 6), Index(1)));
+    assert!(!ledger.all_acknowledged_stable());
+}
+
+#[test]
+fn an_update_for_600_peers_is_small() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut ledger = found(600);
+    let mut rows = ledger.rows();
+    let mut sizes = Vec::new();
+    for round in 1..=3000 {
+        // Sites drop out for up to two hours, a fifth of them on average and once nearly all, and single peers are a little late.
+        for (site, rows) in rows.chunks_mut(5).enumerate() {
+            let is_out = (round + site * 37) % (200 + site * 9) < (200 + site * 9) / 5;
+            rows.iter_mut().filter(|_| !is_out && rng.random_bool(0.98)).for_each(|row| *row = ledger.newest.index);
+        }
+        let (since, cut) = (ledger.index(), ids(0, round as u64));
+        ledger.record(30, Record::Checkpoint(ledger.propose(&cut, since, &rows, &ledger.stable)));
+        assert_eq!(ledger.rows(), rows);
+        sizes.push(ledger.update_since(since).rest.len());
+    }
+    let (mean, most) = (sizes.iter().sum::<usize>() / sizes.len(), sizes.iter().max().unwrap());
+    println!("table and head: mean {mean} bytes, most {most}");
+    assert!(mean < 250 && *most < 1000);
+}
+
+/// Every kind of record, in a random order.
+fn history(rng: &mut SmallRng) -> Vec<Ledger> {
+    let mut ledger = found(8);
+    let step = |round: u16| {
+        let peer = rng.random_range(1..ledger.roster.len() as u16);
+        let mut cut = Version::clone(&ledger.newest.cut);
+        cut.insert(Span::new(StreamId(peer.into()), 0..round.into()));
+        match rng.random_range(0..8) {
+            0 => _ = ledger.ask(0, 0, invite(2)),
+            1 => _ = ledger.join(round + 8),
+            2 => _ = ledger.ask(0, 0, expel(peer, rng.random_bool(0.2))),
+            3 => _ = ledger.ask(0, peer, Motion::Return),
+            4 => _ = ledger.ask_claim(peer, ids(round + 1, 3)),
+            5 => ledger.record(100_000, Record::Review),
+            _ => ledger.record(30, ledger.all_in(&cut)),
+        }
+        ledger.clone()
+    };
+    (0..200).map(step).collect()
+}
+
+#[test]
+fn updates_and_the_disk_give_back_the_very_same_ledger() {
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let history = history(rng);
+    let mut store = Store::open(Box::new(MemoryDisk::new()), 0).unwrap();
+    let mut journal = Journal::default();
+    for (at, ledger) in history.iter().enumerate() {
+        let mut older = history[rng.random_range(0..=at)].clone();
+        let since = Index(rng.random_range(0..=older.index().0));
+        assert_eq!(ledger.clone().learn(&older.update_since(since)), Ok(false));
+        older.learn(&ledger.update_since(since)).unwrap();
+        assert_eq!(&older, ledger);
+        journal.save(&mut store, ledger);
+        assert_eq!(Journal::open(&mut store).1.as_ref(), Some(ledger));
+    }
+    assert_eq!(history[0].clone().learn(&history[9].update_since(history[5].index())), Err(BadUpdate::Gap));
+}
+
+#[test]
+fn a_damaged_update_is_refused_or_harmless() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    let history = history(rng);
+    for _ in 0..20_000 {
+        let at = rng.random_range(0..40);
+        let (mut ledger, mut update) = (history[at].clone(), history[at + 3].update_since(history[at].index()));
+        let byte = rng.random_range(0..update.rest.len());
+        update.rest[byte] = rng.random();
+        if ledger.learn(&update).is_err() {
+            assert_eq!(ledger, history[at]);
+        }
+        ledger.record(0, ledger.all_in(&ledger.newest.cut));
+        ledger.record(0, Record::Review);
+        encode(&(ledger.update_since(Index(0)), ledger.blockers().len()));
+    }
+}

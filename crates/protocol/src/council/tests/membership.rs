@@ -1,0 +1,100 @@
+//! Joining, removal, and giving up on a council.
+
+use super::fleet::{Fleet, id};
+use super::peer::{Peer, profile};
+use super::{HOUR, MINUTE, SECOND, remove};
+use crate::identity::Invitation;
+use crate::ledger::{BadUpdate, Denial, Motion};
+use crate::store::MemoryDisk;
+
+const TICKET: Invitation = Invitation([9; 16]);
+
+fn restore() -> Motion {
+    Motion::Restore { reason: "the base burnt down".into() }
+}
+
+#[test]
+fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
+    let mut fleet = Fleet::found(1, &[1]);
+    assert_eq!(fleet.ask(0, Motion::Invite { invitation: TICKET, uses: 9, expires: HOUR, operator: false }), Ok(()));
+    for (number, site) in (1..).zip([0, 0, 0, 0, 1, 2, 3, 4]) {
+        assert_eq!(fleet.ask(0, Motion::Join { profile: profile(number, site), invitation: TICKET }), Ok(()));
+        fleet.peers.push(Peer::new(profile(number, site), MemoryDisk::new()));
+        fleet.start(number);
+        fleet.edit(0);
+        fleet.run(MINUTE);
+    }
+    fleet.within(MINUTE * 2, |fleet| fleet.voters() == [0, 5, 6, 7, 8] && fleet.is_clean());
+    assert_eq!(fleet.ask(8, remove(&[1])), Err(Denial::NotOperator));
+}
+
+#[test]
+fn removing_every_voter_at_once_moves_the_council_first() {
+    let mut fleet = Fleet::led(2, &[1; 8]);
+    assert_eq!(fleet.ask(7, remove(&[0, 1, 2, 3, 4])), Ok(()));
+    fleet.edit(7);
+    fleet.within(MINUTE * 2, |fleet| fleet.voters() == [5, 6, 7] && fleet.is_clean());
+}
+
+#[test]
+fn two_peers_can_part_and_meet_again() {
+    let mut fleet = Fleet::led(3, &[1, 1]);
+    assert_eq!(fleet.ask(1, remove(&[0])), Ok(()));
+    assert_eq!(fleet.voters(), [1]);
+    fleet.submit(1, 0, Motion::Return);
+    fleet.within(MINUTE, |fleet| fleet.voters() == [0, 1] && fleet.is_clean());
+}
+
+#[test]
+fn when_two_sides_remove_each_other_only_the_majority_succeeds() {
+    let mut fleet = Fleet::led(4, &[1; 5]);
+    fleet.cut_off(&[0, 1]);
+    let minority = fleet.submit(0, 0, remove(&[2, 3, 4]));
+    assert_eq!(fleet.ask(2, remove(&[0, 1])), Ok(()));
+    fleet.cut_off(&[]);
+    fleet.run(MINUTE);
+    assert_eq!(fleet.decisions[&minority], Err(Denial::NotMember));
+    assert_eq!(fleet.ledger().roster().members().count(), 3);
+}
+
+#[test]
+fn a_working_council_refuses_to_be_restored() {
+    let mut fleet = Fleet::led(5, &[1; 7]);
+    fleet.stop(0);
+    assert_eq!(fleet.ask(6, restore()), Err(Denial::CouncilAlive));
+}
+
+#[test]
+fn a_restored_council_still_waits_for_every_member() {
+    let mut fleet = Fleet::led(6, &[1; 7]);
+    (0..3).for_each(|peer| fleet.stop(peer));
+    fleet.edit(6);
+    assert_eq!(fleet.ask(6, restore()), Ok(()));
+    fleet.run(MINUTE * 5);
+    assert_eq!(fleet.voters(), [3, 4, 5, 6]);
+    assert!(fleet.ledger().stable().cut.is_empty());
+    assert_eq!(fleet.ledger().blockers().len(), 3);
+
+    // One of the lost turns up after all. It had read nothing that the others had not, so it follows.
+    fleet.start(2);
+    assert_eq!(fleet.ask(6, remove(&[0, 1])), Ok(()));
+    fleet.within(MINUTE * 2, Fleet::is_clean);
+}
+
+#[test]
+fn a_peer_that_went_on_under_the_old_council_is_kept_out() {
+    let mut fleet = Fleet::led(7, &[1; 7]);
+    fleet.run(SECOND * 10);
+    fleet.cut_off(&[0, 1, 2]);
+    let before = fleet.ledger().index();
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1), id(2)])), Ok(()));
+    let forked = fleet.ledger().clone();
+    (0..3).for_each(|peer| fleet.stop(peer));
+    fleet.oracle.ledgers.retain(|&index, _| index <= before);
+
+    assert_eq!(fleet.ask(6, restore()), Ok(()));
+    let mut restored = fleet.ledger().clone();
+    assert_eq!(forked.clone().learn(&restored.update_since(forked.index())), Err(BadUpdate::Fork));
+    assert_eq!(restored.learn(&forked.update_since(before)), Err(BadUpdate::Fork));
+    assert!(restored.newest_claim() > forked.index(), "so nobody takes its edits");
+}

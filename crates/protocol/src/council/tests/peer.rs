@@ -1,0 +1,85 @@
+//! A peer without documents: its edits are bare ids, which live and die by the rules of the real ones.
+
+use crate::change::Index;
+use crate::council::Council;
+use crate::identity::{Key, Profile};
+use crate::ledger::Ledger;
+use crate::store::{MemoryDisk, Store};
+use crate::time::Time;
+use driftline_text::{Id, Version};
+use std::collections::BTreeMap;
+
+/// One version of an edit.
+#[derive(Clone, Copy, Debug)]
+pub struct Issue {
+    pub basis: Index,
+    /// The claim under which it was issued again, or zero.
+    pub claim: Index,
+}
+
+#[derive(Clone, Default)]
+pub struct Library {
+    pub have: Version,
+    /// What it holds beyond the cut.
+    pub tail: BTreeMap<Id, Issue>,
+    pub read: Index,
+    pub held: Index,
+}
+
+impl Library {
+    pub fn add(&mut self, id: Id, issue: Issue) {
+        self.have.insert(id.into());
+        self.tail.insert(id, issue);
+    }
+
+    /// Withdraws what is dead.
+    pub fn read(&mut self, ledger: &Ledger) {
+        let (cut, claims) = (&ledger.newest().cut, ledger.claims_after(self.read));
+        let mut dead = Version::default();
+        self.tail.retain(|&id, issue| {
+            let is_late = issue.basis < ledger.stable().index && !cut.contains(id);
+            if is_late || claims.clone().any(|(_, claim)| claim.ids.contains(id)) {
+                dead.insert(id.into());
+            }
+            !dead.contains(id) && !cut.contains(id)
+        });
+        (self.have, self.read) = (self.have.without(&dead), ledger.index());
+    }
+}
+
+pub struct Peer {
+    pub profile: Profile,
+    pub disk: MemoryDisk,
+    pub library: Library,
+    pub running: Option<Running>,
+    /// Peers on one side reach each other.
+    pub side: u8,
+    /// Its library is busy, and reads no ledger until then.
+    pub busy_until: Time,
+    pub sent_bytes: usize,
+}
+
+pub struct Running {
+    pub council: Council,
+    pub store: Store,
+    pub next_id: Id,
+    pub acknowledged: Option<(Index, Version)>,
+}
+
+impl Peer {
+    pub fn new(profile: Profile, disk: MemoryDisk) -> Peer {
+        let (library, busy_until) = (Library::default(), Time::default());
+        Peer { profile, disk, library, running: None, side: 0, busy_until, sent_bytes: 0 }
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.running.as_ref()?.council.ledger()
+    }
+}
+
+pub fn profile(number: usize, site: usize) -> Profile {
+    let mut key = Key([0; 32]);
+    key.0[..8].copy_from_slice(&number.to_le_bytes());
+    let (name, site) = (format!("peer {number}"), format!("site {site}"));
+    Profile { key, name, site, address: None, up_kbit: 352, down_kbit: 352 }
+}

@@ -1,0 +1,133 @@
+//! Voters that fail, forget, and are replaced.
+
+use super::fleet::{Fleet, id};
+use super::{MINUTE, SECOND, remove};
+use crate::ledger::{Motion, Policy};
+use driftline_rules::Rule;
+use rand::Rng;
+
+fn trivial() -> Motion {
+    Motion::SetPolicy(Policy::NEVER_REMOVE)
+}
+
+#[test]
+fn a_lost_leader_is_replaced_within_half_a_minute_even_if_the_tree_does_not_notice() {
+    for seed in 0..20 {
+        let mut fleet = Fleet::led(seed, &[3, 3, 3]);
+        fleet.loss = 0.0;
+        fleet.run(MINUTE * 3);
+        fleet.unobservant = seed % 2 == 1;
+        let lost = fleet.ledger().leader();
+        fleet.stop(fleet.leader());
+        fleet.edit(8);
+        fleet.within(SECOND * 30, |fleet| ![lost, None].contains(&fleet.ledger().leader()));
+    }
+}
+
+#[test]
+fn absent_voters_are_replaced_one_after_another() {
+    let mut fleet = Fleet::led(1, &[1; 9]);
+    for lost in [[0, 1], [2, 3]] {
+        lost.into_iter().for_each(|peer| fleet.stop(peer));
+        fleet.run(MINUTE * 3);
+    }
+    assert_eq!(fleet.voters(), [4, 5, 6, 7, 8]);
+}
+
+#[test]
+fn three_peers_can_remove_a_lost_one_after_a_restart() {
+    let mut fleet = Fleet::led(2, &[1, 1, 1]);
+    fleet.stop(0);
+    fleet.run(MINUTE * 3);
+    fleet.start(1);
+    assert_eq!(fleet.ask(2, remove(&[0])), Ok(()));
+}
+
+#[test]
+fn a_whole_council_restarts_even_if_one_voter_never_does() {
+    let mut fleet = Fleet::led(3, &[1; 5]);
+    (0..5).for_each(|peer| fleet.start(peer));
+    assert_eq!(fleet.ask(4, trivial()), Ok(()));
+    fleet.stop(0);
+    (1..5).for_each(|peer| fleet.start(peer));
+    assert_eq!(fleet.ask(4, trivial()), Ok(()));
+}
+
+#[test]
+fn wiped_voters_carry_on_as_long_as_anyone_remembers() {
+    for (sites, wiped) in [(2, 0..1), (3, 0..2), (5, 0..2), (6, 0..5)] {
+        let mut fleet = Fleet::led(4, &vec![1; sites]);
+        fleet.edit(0);
+        fleet.within(MINUTE * 2, Fleet::is_clean);
+        wiped.for_each(|peer| fleet.wipe(peer));
+        fleet.edit(sites - 1);
+        fleet.within(MINUTE * 2, Fleet::is_clean);
+    }
+}
+
+#[test]
+fn an_operator_overrides_the_voters() {
+    let mut fleet = Fleet::led(5, &[3, 3, 3]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(2), id(5), id(8)])), Ok(()));
+    fleet.within(MINUTE * 3, |fleet| fleet.voters() == [2, 5, 8]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(Vec::new())), Ok(()));
+    fleet.within(MINUTE * 3, |fleet| fleet.voters().len() == 5);
+}
+
+/// Two voters decide something, one of them forgets it, and then meets only the third.
+fn forgetful_voter_meets_a_lagging_one(wiped: bool) {
+    let mut fleet = Fleet::led(6, &[1, 1, 1]);
+    fleet.run(SECOND * 10);
+    let backup = fleet.back_up(1);
+    fleet.cut_off(&[2]);
+    assert_eq!(fleet.ask(0, trivial()), Ok(()));
+    fleet.cut_off(&[0]);
+    if wiped {
+        fleet.wipe(1)
+    } else {
+        fleet.restore(1, &backup)
+    }
+    let motion = fleet.submit(2, 2, remove(&[0]));
+    fleet.run(MINUTE * 10);
+    assert!(!fleet.decisions.contains_key(&motion));
+    fleet.cut_off(&[]);
+    fleet.within(MINUTE, |fleet| fleet.decisions.contains_key(&motion));
+    assert_eq!(fleet.ledger().policy(), Policy::NEVER_REMOVE);
+}
+
+#[test]
+fn a_forgetful_voter_waits_for_the_one_that_remembers() {
+    forgetful_voter_meets_a_lagging_one(false);
+    forgetful_voter_meets_a_lagging_one(true);
+}
+
+#[test]
+#[should_panic = "the ledger forked"]
+fn without_voter_confirms_an_old_disk_forks_the_ledger() {
+    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(false));
+}
+
+#[test]
+#[should_panic = "the ledger forked"]
+fn without_voter_confirms_an_empty_disk_forks_the_ledger() {
+    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(true));
+}
+
+#[test]
+fn garbage_never_panics_a_voter() {
+    for seed in 0..20 {
+        let mut fleet = Fleet::led(seed, &[1, 1, 1]);
+        let (now, mut ledger) = (fleet.now, fleet.ledger().clone());
+        let running = fleet.peers[seed as usize % 3].running.as_mut().unwrap();
+        for _ in 0..5000 {
+            // Small numbers, so that most of it decodes, and lands near the real terms and indices.
+            let mut bytes: Vec<u8> = (0..16).map(|_| fleet.rng.random_range(0..8)).collect();
+            bytes[..2].copy_from_slice(&[0, if fleet.rng.random() { 2 } else { fleet.rng.random_range(0..11) }]);
+            running.council.handle(now, id(fleet.rng.random_range(0..4)), &bytes);
+            let (store, have, contact) = (&mut running.store, &Default::default(), &(0..3).map(id).collect());
+            let (wall, read) = (ledger.wall(), ledger.index());
+            running.council.advance(now, crate::council::Context { store, wall, have, read, parent: None, contact });
+            ledger.clone_from(running.council.ledger().unwrap());
+        }
+    }
+}

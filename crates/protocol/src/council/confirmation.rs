@@ -14,7 +14,7 @@ use super::message::Message;
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::Position;
+use crate::ledger::{Member, Position, Standing};
 use crate::time::Time;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -108,11 +108,12 @@ impl Confirmation {
     fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
-        if others.is_empty() || others.iter().filter(is_blank).count() + usize::from(log.blank) >= turn.majority() {
-            turn.ledger.roster().members().map(|member| member.id).filter(|&member| member != turn.me).collect()
-        } else {
-            others
+        if !others.is_empty() && others.iter().filter(is_blank).count() + usize::from(log.blank) < turn.majority() {
+            return others;
         }
+        // A lone voter's disk may be from before a removed peer came back.
+        let may_know = |peer: &&Member| peer.is_member() || (others.is_empty() && peer.standing == Standing::Removed);
+        turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
     }
 
     fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {

@@ -10,11 +10,14 @@ use super::{Denial, Motion, MotionId};
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::Petition;
+use crate::store::encode;
 use crate::time::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 const REPEAT: Duration = Duration::from_secs(8);
+/// A claim of many edits is large, and must not be repeated while it is still crossing a thin link.
+const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
 const MOTIONS_PER_PETITION: usize = 64;
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
@@ -83,14 +86,17 @@ impl Motions {
                 turn.send(voter, Message::Nudge { holds_uncut: false });
             }
         }
+        let mut repeat_at = turn.now + REPEAT;
         if let Some(leader) = to.0 {
             let motions = self.pending.iter().take(MOTIONS_PER_PETITION);
             let motions =
                 motions.map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
-            turn.send(leader, Message::Petition(Petition { from: me, read, motions }));
+            let petition = Petition { from: me, read, motions };
+            repeat_at = repeat_at + REPEAT_PER_BYTE * encode(&petition).len() as u32;
+            turn.send(leader, Message::Petition(petition));
         }
-        self.sent = Some(Sent { to, read, repeat_at: turn.now + REPEAT });
-        turn.wake(turn.now + REPEAT);
+        self.sent = Some(Sent { to, read, repeat_at });
+        turn.wake(repeat_at);
     }
 
     /// The reason for restoring the council, once a motion to do so has waited in vain for any sign of life.

@@ -17,9 +17,12 @@ pub struct Claim {
     pub by: PeerId,
     /// Lets the claimant know its own claim from one that it made before a restart.
     pub nonce: u64,
+    #[serde(with = "super::packed")]
     pub ids: Version,
     /// Those of `ids` that lost their neighbour, and those that delete what is already gone.
+    #[serde(with = "super::packed")]
     pub moved: Version,
+    #[serde(with = "super::packed")]
     pub gone: Version,
 }
 

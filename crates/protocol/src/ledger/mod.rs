@@ -9,6 +9,7 @@ mod entry;
 mod history;
 mod journal;
 mod motion;
+mod packed;
 mod policy;
 mod roster;
 mod table;
@@ -40,6 +41,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use table::Table;
 
+const MAX_ROW_LEAD: u64 = 8;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub index: Index,
@@ -52,6 +55,7 @@ pub struct Row {
     pub member: PeerId,
     pub acknowledged: Index,
     /// Its own and non-members' ids that it holds beyond the cut. The row counts only once a cut covers them.
+    #[serde(with = "packed")]
     pub owed: Version,
 }
 
@@ -280,8 +284,12 @@ impl Ledger {
 
     /// Whether the table would be any better for this row.
     pub(crate) fn lacks(&self, row: &Row) -> bool {
-        let may_be_news = row.acknowledged > self.newest.index;
-        self.roster.is_member(row.member) && (may_be_news || self.row(row.member) < row.acknowledged.min(self.news()))
+        // A row can overtake the ledger on its way. One that is far ahead is garbage, and would hide the real ones.
+        let is_wanted = match row.acknowledged > self.newest.index {
+            true => row.acknowledged.0 <= self.index().0 + MAX_ROW_LEAD,
+            false => self.row(row.member) < row.acknowledged.min(self.news()),
+        };
+        is_wanted && self.roster.is_member(row.member)
     }
 
     /// How far a voter must have read for its vote to count.

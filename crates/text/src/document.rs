@@ -1,5 +1,6 @@
 //! A document, and the ways to read it.
 
+use crate::fingerprint::Fingerprint;
 use crate::sequence::{self, Sequence, run};
 use crate::{Error, Id, Span, StreamId};
 use std::fmt;
@@ -23,6 +24,8 @@ pub struct Document {
     pub(crate) clock: u64,
     /// The highest key that a purge has forgotten. Whoever may still write has seen it.
     pub(crate) floor: u64,
+    /// The characters that it has purged, so that a delta can tell those from characters that it never had.
+    pub(crate) purged: Fingerprint,
     /// The last key given to a local insert.
     pub(crate) last_local_key: u64,
     /// Whether it lacks markers that are not stable yet.

@@ -24,6 +24,7 @@ mod delta;
 mod document;
 mod edit;
 mod error;
+mod fingerprint;
 mod id;
 mod local;
 mod outline;

@@ -4,10 +4,12 @@
 
 use crate::atlas::Atlas;
 use crate::document::Echo;
+use crate::fingerprint::Fingerprint;
 use crate::sequence::run::{self, LIVE, LOWEST, Run};
 use crate::sequence::{Sequence, Streams};
 use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
+use std::ops::Range;
 
 /// A run, with all of its deletes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +55,7 @@ pub struct Outline {
     pub frontier: Vec<Id>,
     pub clock: u64,
     pub floor: u64,
+    pub purged: Fingerprint,
     pub thin: bool,
 }
 
@@ -78,6 +81,18 @@ impl Outline {
         self.push(piece);
     }
 
+    /// Every character of `version` that it has ever had. That is the same on all replicas which hold `version`,
+    /// however much of it each has purged.
+    pub fn fingerprint(&self, version: &Version) -> Fingerprint {
+        let inside = |&Piece { span, .. }: &Piece| {
+            let Range { start, end } = span.counters();
+            let parts =
+                version.ranges(span.start.stream).iter().map(move |range| range.start.max(start)..range.end.min(end));
+            parts.filter(|part| !part.is_empty()).map(move |part| Span::new(span.start.stream, part).into())
+        };
+        self.purged + self.pieces.iter().flat_map(inside).sum()
+    }
+
     /// Checks everything, since an outline may come from bytes.
     pub fn into_document(self) -> Result<Document, Error> {
         let streams = Streams::up_to(&self.frontier)?;
@@ -89,9 +104,9 @@ impl Outline {
             echoes.extend(deletes.iter().skip(1).map(|&delete| Echo { target: span, delete }));
         }
         echoes.shrink_to_fit();
-        let Outline { clock, floor, thin, .. } = self;
+        let Outline { clock, floor, purged, thin, .. } = self;
         let sequence = Sequence::build(streams, runs, &self.text, clock)?;
-        Document { sequence, echoes, clock, floor, last_local_key: LOWEST, thin }.checked()
+        Document { sequence, echoes, clock, floor, purged, last_local_key: LOWEST, thin }.checked()
     }
 }
 
@@ -100,8 +115,8 @@ impl Document {
     pub(crate) fn outline(&self) -> Outline {
         let streams = &self.sequence.streams;
         let frontier = streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next }).collect();
-        let (clock, floor, thin) = (self.clock, self.floor, self.thin);
-        let mut outline = Outline { pieces: Vec::new(), text: self.text(), frontier, clock, floor, thin };
+        let Document { clock, floor, purged, thin, .. } = *self;
+        let mut outline = Outline { pieces: Vec::new(), text: self.text(), frontier, clock, floor, purged, thin };
         self.sequence.for_each_run(|run| {
             let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
             outline.push(Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes });

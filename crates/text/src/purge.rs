@@ -50,7 +50,8 @@ impl Document {
         let mut left = cursor.leaf.filter(resumable).map(|(leaf, _)| leaf);
         while let Some(leaf) = left.map_or(Some(0), |left| self.sequence.next_leaf(left)) {
             spent += 1 + self.sequence.run_count(leaf);
-            self.floor = self.floor.max(self.sequence.sweep(leaf, |name| stability.from(name)));
+            let (key, purged) = self.sequence.sweep(leaf, |name| stability.from(name));
+            (self.floor, self.purged) = (self.floor.max(key), self.purged + purged);
             if !left.is_some_and(|left| self.sequence.join(left, leaf)) {
                 left = Some(leaf);
             }

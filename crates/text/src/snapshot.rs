@@ -2,6 +2,7 @@
 
 use crate::bytes::{Reader, TRUNCATED, put_varint};
 use crate::document::Echo;
+use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
 use crate::wire::{put_id, read_id};
@@ -27,7 +28,7 @@ impl Document {
     pub fn snapshot_fast(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.heap_bytes());
         bytes.extend([IMAGE, self.thin.into()]);
-        [self.clock, self.floor, self.echoes.len() as u64]
+        [self.clock, self.floor, self.purged.0.into(), self.echoes.len() as u64]
             .into_iter()
             .for_each(|number| put_varint(&mut bytes, number));
         for Echo { target, delete } in &self.echoes {
@@ -74,6 +75,7 @@ fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
 
 fn read_image(mut reader: Reader) -> Result<Document, Error> {
     let (thin, clock, floor) = (reader.byte()? != 0, reader.varint()?, reader.varint()?);
+    let purged = Fingerprint(reader.varint()? as u32);
     let count = reader.count(usize::MAX)?;
     let mut echoes = Vec::with_capacity(count);
     for _ in 0..count {
@@ -82,7 +84,7 @@ fn read_image(mut reader: Reader) -> Result<Document, Error> {
     }
     let sequence = Sequence::read_image(&mut reader)?;
     reader.finish()?;
-    Document { sequence, echoes, clock, floor, last_local_key: 0, thin }.checked()
+    Document { sequence, echoes, clock, floor, purged, last_local_key: 0, thin }.checked()
 }
 
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {

@@ -57,12 +57,12 @@ impl Document {
     ///
     /// None of them may be stable. With an edit, `dead` must have its stream's later ones, and all that name it.
     pub fn withdraw(&mut self, dead: &Version, undo: &Undo) -> Result<(), Error> {
-        let Outline { pieces, text, mut frontier, clock, floor, thin } = self.outline();
+        let Outline { pieces, text, mut frontier, clock, floor, purged, thin } = self.outline();
         for next in &mut frontier {
             next.counter = dead.ranges(next.stream).first().map_or(next.counter, |dead| dead.start.min(next.counter));
         }
         frontier.retain(|next| next.counter > 0);
-        let mut kept = Outline { frontier, clock, floor, thin, ..Outline::default() };
+        let mut kept = Outline { frontier, clock, floor, purged, thin, ..Outline::default() };
         let (mut text, mut barrier) = (text.as_str(), false);
         for mut piece in pieces {
             let first_dead = dead.ranges(piece.span.start.stream).first().map_or(u64::MAX, |dead| dead.start);

@@ -10,6 +10,7 @@ mod script;
 mod text;
 
 use crate::bytes::TRUNCATED;
+use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::run::{COUNTER_LIMIT, KEY_LIMIT, LOWEST};
 use crate::{Document, Error, Id, Version, utf8};
@@ -33,7 +34,10 @@ impl Document {
         let outline = self.outline();
         let (script, mut writer) = (Script::between(since, &outline), Writer::new());
         let header = Header::of(&outline, &script).code(&mut writer);
-        let mut model = header.model(since, cut);
+        let (mut model, history) = (header.model(since, cut), outline.fingerprint(since));
+        if since.is_empty() {
+            writer.uniform(1 << 32, history.0.into());
+        }
         for step in &script.steps {
             model.step(&mut writer, step).expect("the header allows for every delete");
         }
@@ -41,7 +45,7 @@ impl Document {
         let mut body = writer.finish();
         body.resize(body.len().max((header.weight().saturating_sub(FREE_BYTES) / MAX_RATIO + 1) as usize), 0);
         body.extend(packed);
-        let checksum = checksum(&outline, &script.steps, &body);
+        let checksum = checksum(history, &outline, &script.steps, &body);
         body.extend(checksum.to_le_bytes());
         body
     }
@@ -72,6 +76,8 @@ impl Outline {
         if header.weight() > FREE_BYTES + MAX_RATIO * body.len() as u64 {
             return Err(BLOATED);
         }
+        let history =
+            if since.is_empty() { Fingerprint(reader.uniform(1 << 32, 0) as u32) } else { self.fingerprint(since) };
         let (mut model, unknown) =
             (header.model(since, cut), Step { skip: 0, action: Action::Restate { barrier: false } });
         let steps = (0..header.steps).map(|_| model.step(&mut reader, &unknown).and_then(bounded));
@@ -82,13 +88,14 @@ impl Outline {
         let added = text::read(&mut reader, &kept, header.added_bytes as usize, body)?;
         let mut sources = [added.as_str(), kept.as_str()];
         new.text.extend(live.into_iter().map(|(len, shared)| utf8::take(&mut sources[usize::from(shared)], len)));
-        if checksum(&new, &steps, body) != u32::from_le_bytes(*expected) {
+        if checksum(history, &new, &steps, body) != u32::from_le_bytes(*expected) {
             return Err(Error::Mismatch);
         }
         Ok(Outline {
             frontier: frontier(self.frontier, &steps, cut),
             clock: header.clock,
             floor: header.floor.max(self.floor),
+            purged: history - new.fingerprint(since),
             thin: header.thin || self.thin,
             ..new
         })
@@ -176,12 +183,11 @@ fn frontier(mut frontier: Vec<Id>, steps: &[Step], cut: &Version) -> Vec<Id> {
     frontier
 }
 
-/// Covers the bytes, the ids that they were read as, and the text and ids that the receiver supplied.
-fn checksum(new: &Outline, steps: &[Step], body: &[u8]) -> u32 {
+/// Covers the bytes, the ids that they were read as, and the history, text and ids that the receiver supplied.
+fn checksum(history: Fingerprint, new: &Outline, steps: &[Step], body: &[u8]) -> u32 {
     let mix = |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     let mix_id = |sum, id: &Id| mix(mix(sum, id.stream.0), id.counter);
-    let (mut sum, mut end) = (0, None);
-    let mut position = 0u64;
+    let (mut sum, mut end, mut position) = (u64::from(history.0), None, 0u64);
     for piece in new.pieces.iter().filter(|piece| piece.is_live()) {
         if end.replace(piece.span.end()) != Some(piece.span.start) {
             sum = mix_id(mix(sum, position), &piece.span.start);

@@ -5,6 +5,8 @@ use super::index::Move;
 use super::leaf::{FULL_BYTES, FULL_RUNS, MAX_RUNS};
 use super::run::{self, LOWEST, Name, Run};
 use super::tree::{Summary, Tree};
+use crate::Span;
+use crate::fingerprint::Fingerprint;
 use driftline_rules::Rule;
 use std::mem;
 
@@ -14,16 +16,17 @@ impl Sequence {
     }
 
     /// Drops the markers in `leaf` whose delete is stable, and lowers the keys of stable inserts. `stable` says how
-    /// many names from the given one on are. Returns the highest key that was forgotten.
-    pub fn sweep(&mut self, leaf: usize, mut stable: impl FnMut(Name) -> u64) -> u64 {
+    /// many names from the given one on are. Returns the highest key and the characters that were forgotten.
+    pub fn sweep(&mut self, leaf: usize, mut stable: impl FnMut(Name) -> u64) -> (u64, Fingerprint) {
         let changes =
             |run: &Run| (run.key != LOWEST && stable(run.name) > 0) || (!run.is_live() && stable(run.deleted_by) > 0);
         if !self.leaves[leaf].any_unsettled(changes) {
-            return LOWEST;
+            return (LOWEST, Fingerprint::default());
         }
         let runs = mem::replace(self.open(leaf), Vec::with_capacity(MAX_RUNS + 2));
         let (kept, markers) = (self.leaves[leaf].open_runs(), self.markers);
         let (mut moves, mut forgotten, mut barrier) = (Vec::with_capacity(runs.len()), LOWEST, false);
+        let mut purged = Fingerprint::default();
         for mut run in runs {
             let goes = !run.is_live() && stable(run.deleted_by) > 0;
             moves.push(Move::new(run.name, (!goes).then_some(leaf)));
@@ -31,6 +34,7 @@ impl Sequence {
                 forgotten = forgotten.max(run::key_at(run.key, run.len - 1));
                 self.streams[run::slot(run.deleted_by)].markers -= run.len;
                 self.markers -= run.len;
+                purged = purged + Span { start: self.streams.id(run.name), len: run.len }.into();
                 barrier = Rule::Barrier.holds();
                 continue;
             }
@@ -56,7 +60,7 @@ impl Sequence {
             self.raise_barrier(next);
         }
         self.sum_up(leaf);
-        forgotten
+        (forgotten, purged)
     }
 
     fn raise_barrier(&mut self, leaf: usize) {

@@ -151,6 +151,21 @@ fn a_gap_in_a_thin_copy_stops_scans_but_is_no_anchor() {
 }
 
 #[test]
+fn a_delta_is_refused_by_a_base_that_lacks_only_a_marker() {
+    let mut sender = Document::new();
+    let edits = [sender.insert(id(1, 0), 0, "ice"), sender.insert(id(1, 3), 3, "!"), sender.delete(id(1, 4), 3, 1)];
+    let [start, typo, backspace] = &edits.map(Result::unwrap);
+    let since = version(&[start, typo, backspace]);
+    let cut = version(&[start, typo, backspace, &sender.insert(id(1, 5), 0, "thin ").unwrap()]);
+    let delta = sender.delta(&since, &cut);
+
+    let mut purged = holding(&[start, typo, backspace]);
+    purged.purge(&since);
+    assert_eq!(purged.with_delta(&since, &cut, &since, &delta).unwrap().text(), "thin ice");
+    assert_eq!(holding(&[start]).with_delta(&since, &cut, &since, &delta).err(), Some(Error::Mismatch));
+}
+
+#[test]
 fn long_and_repetitive_texts_survive_a_snapshot() {
     let words = (0..40_000u64).map(|n| format!("{} ", n * n % 9973)).collect();
     for text in [words, "é".repeat(3_000_000), (1..5000).filter_map(char::from_u32).collect()] {

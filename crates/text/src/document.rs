@@ -93,6 +93,26 @@ impl Document {
         (!self.is_gap(&run)).then_some(position)
     }
 
+    /// Where the live characters among `ids` stand, in the order of their ids.
+    pub fn stretches_of(&self, ids: Span) -> Vec<std::ops::Range<usize>> {
+        let (mut stretches, mut done) = (Vec::new(), 0);
+        while done < ids.len {
+            let id = ids.start.plus(done);
+            let Some((position, run)) = self.sequence.streams.name(id).and_then(|it| self.sequence.position_of(it))
+            else {
+                done += 1;
+                continue;
+            };
+            let run_end = self.sequence.streams.id(run.name).counter + run.len;
+            let len = (run_end - id.counter).min(ids.len - done);
+            if run.is_live() {
+                stretches.push(position..position + len as usize);
+            }
+            done += len;
+        }
+        stretches
+    }
+
     /// Who wrote the text: the length of each stretch of it, from left to right, and its stream.
     pub fn authors(&self) -> Vec<(StreamId, usize)> {
         let mut stretches: Vec<(StreamId, usize)> = Vec::new();

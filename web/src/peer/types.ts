@@ -51,6 +51,7 @@ export interface Report {
   outcome: "exact" | "moved" | "already-gone" | "refused";
   text: string;
   position: number | null;
+  stretches: [start: number, end: number][];
 }
 
 export interface Status {

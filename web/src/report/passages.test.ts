@@ -11,6 +11,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     outcome: index === 0 ? first : rest,
     text,
     position: position + index,
+    stretches: [[position + index, position + index + 1]],
   }));
 }
 
@@ -37,8 +38,23 @@ test("refused text is given back whole, and its document comes first", () => {
 test("edits with no place to show are still counted", () => {
   const [report] = typed(0, "x", "exact");
   const [summary] = summarise([
-    { ...report, position: null },
+    { ...report, stretches: [] },
     { ...report, outcome: "already-gone" },
   ]);
   expect(summary).toMatchObject({ kept: [], placeless: 1, alreadyGone: 1 });
+});
+
+test("only the text that is still there is marked, wherever its parts are", () => {
+  const [report] = typed(0, "x", "exact");
+  const [{ kept }] = summarise([
+    {
+      ...report,
+      text: "north south",
+      stretches: [
+        [900, 905],
+        [3, 6],
+      ],
+    },
+  ]);
+  expect(kept.map(({ stretches }) => stretches)).toEqual([[[3, 6]], [[900, 905]]]);
 });

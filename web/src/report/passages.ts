@@ -41,7 +41,7 @@ export const end = (passage: Passage) => passage.stretches.at(-1)![1];
 export function summarise(reports: Report[]): Summary[] {
   const summaries = [...groupByDoc(reports)].map(([doc, reports]): Summary => {
     const taken = reports.filter(({ outcome }) => outcome === "exact" || outcome === "moved");
-    const placed = taken.filter(({ position }) => position !== null).sort((a, b) => a.position! - b.position!);
+    const placed = taken.filter((report) => stretchesOf(report).length > 0);
     const { kept, moved } = runs(placed);
     return {
       doc,
@@ -61,16 +61,22 @@ function groupByDoc(reports: Report[]): Map<string, Report[]> {
   return groups;
 }
 
+/** Text that moved and was then deleted keeps a place too: what was written after it has moved with it. */
+function stretchesOf({ stretches, position, outcome, text }: Report): Stretch[] {
+  if (stretches.length > 0) return stretches;
+  return position !== null && (text === "" || outcome === "moved") ? [[position, position]] : [];
+}
+
 /** When the first letter of a sentence moves, the rest follow it "exactly". To its writer, all of it moved. */
 function runs(placed: Report[]): { kept: Passage[]; moved: Passage[] } {
   const kept: Passage[] = [];
   const moved: Passage[] = [];
   let movedUntil = -1;
-  for (const { outcome, position, text } of placed) {
-    const stretch: Stretch = [position!, position! + countCodePoints(text)];
-    const hasMoved = outcome === "moved" || stretch[0] <= movedUntil;
+  const parts = placed.flatMap((report) => stretchesOf(report).map((stretch, index) => ({ report, stretch, index })));
+  for (const { report, stretch, index } of parts.sort((a, b) => a.stretch[0] - b.stretch[0])) {
+    const hasMoved = report.outcome === "moved" || stretch[0] <= movedUntil;
     if (hasMoved) movedUntil = Math.max(movedUntil, stretch[1]);
-    (hasMoved ? moved : kept).push({ edits: 1, stretches: [stretch] });
+    (hasMoved ? moved : kept).push({ edits: index === 0 ? 1 : 0, stretches: [stretch] });
   }
   return { kept, moved };
 }

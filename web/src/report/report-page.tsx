@@ -101,7 +101,7 @@ function DocumentReport({ summary }: { summary: Summary }) {
             <div class="about">
               <span class="tag">{label}</span>
               <span class="faint">
-                {count(passage.edits, "edit")}
+                {passage.edits > 0 ? count(passage.edits, "edit") : "Part of a larger edit"}
                 {why}
               </span>
               <a href={docLink(doc, start(passage), end(passage) - start(passage))}>Go there</a>

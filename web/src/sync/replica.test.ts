@@ -120,3 +120,12 @@ test("a draft deletes only the text that its user saw", () => {
   expect(handIn("note: the ice is thin today")).toBe("note: the ice is thick today");
   expect(handIn("the ice is gone today")).toBe("the ice is thickgone today");
 });
+
+test("typing in two places goes as two edits", () => {
+  const tab = new Tab("a b");
+  tab.type(3, "2");
+  tab.type(1, "1");
+  expect(tab.replica.next()?.patches).toEqual([[1, 0, "1"]]);
+  tab.hear("v1", [1, 0, "1"], "tab-0");
+  expect(tab.replica.next()?.patches).toEqual([[4, 0, "2"]]);
+});

@@ -14,6 +14,9 @@ import { SAVED, SENT, SHOWN, Weave } from "./weave";
 
 const TRAIL_LENGTH = 512;
 
+/** More places than this were not typed one by one, but replaced all at once. */
+const MOST_PLACES_APART = 64;
+
 interface Sent {
   /** As it went out. Absent once the peer has said that it did not take it. */
   request?: Edit;
@@ -62,7 +65,7 @@ export class Replica {
   next(): Edit | undefined {
     if (this.sent ? this.sent.request : this.unsent.empty) return undefined;
     // Woven anew from just what the peer will be told.
-    this.weave = this.sent ? new Weave(this.sentChanges, this.unsent) : new Weave(this.unsent);
+    this.weave = this.sent ? new Weave(this.sentChanges, this.unsent) : new Weave(...splitOffFirst(this.unsent));
     const request = { id: this.id(0), base: this.version, patches: toPatches(this.saved, this.sentChanges) };
     this.sent = { request, at: this.sent?.at ?? this.clock(), landed: false };
     return request;
@@ -166,4 +169,12 @@ export class Replica {
     this.saved = text;
     this.version = version;
   }
+}
+
+/** After a removal, the peer says of each edit whether it moved. That means most if each edit has one place. */
+function splitOffFirst(changes: ChangeSet): [first: ChangeSet, rest: ChangeSet] {
+  const places: { from: number; to: number; insert: Text }[] = [];
+  changes.iterChanges((from, to, _fromAfter, _toAfter, insert) => places.push({ from, to, insert }));
+  const first = ChangeSet.of(places.splice(0, places.length > MOST_PLACES_APART ? places.length : 1), changes.length);
+  return [first, ChangeSet.of(places, changes.length).map(first)];
 }

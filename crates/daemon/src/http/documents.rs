@@ -181,6 +181,8 @@ pub struct Report {
     pub text: String,
     /// Where that stands now, or else where it stood.
     pub position: Option<usize>,
+    /// The start and end of each part of it that is still in the text.
+    pub stretches: Vec<[usize; 2]>,
 }
 
 /// What became of this peer's edits after a removal or a restore
@@ -191,7 +193,8 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
             // An edit that replaced text starts with its delete, which stands nowhere.
             let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
             let position = first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)).or(it.position);
-            Report { id: it.id, ids: Ids(it.ids), doc: it.doc, outcome: it.outcome, text: it.text, position }
+            let stretches = scene.peer.stretches_of(&it.doc, it.ids).iter().map(|it| [it.start, it.end]).collect();
+            Report { id: it.id, ids: Ids(it.ids), doc: it.doc, outcome: it.outcome, text: it.text, position, stretches }
         });
         Ok(reports.collect())
     });

@@ -24,6 +24,10 @@ impl Library {
         self.view(doc).ok()?.document.position_of(id)
     }
 
+    pub fn stretches_of(&mut self, doc: DocId, ids: Span) -> Option<Vec<std::ops::Range<usize>>> {
+        Some(self.view(doc).ok()?.document.stretches_of(ids))
+    }
+
     pub fn authors(&mut self, doc: DocId) -> Result<Vec<(PeerId, usize)>, Rejection> {
         let by_stream = self.look_at(doc, Document::authors)?;
         let same_peer = by_stream.chunk_by(|a, b| PeerId::author_of(a.0) == PeerId::author_of(b.0));

@@ -110,6 +110,11 @@ impl Inspector<'_> {
         self.0.library.position_of(self.0.library.existing(doc).ok()?, id)
     }
 
+    /// Where the text that an edit inserted stands now, as far as it is still there.
+    pub fn stretches_of(&mut self, doc: &str, ids: Span) -> Vec<std::ops::Range<usize>> {
+        self.0.library.existing(doc).ok().and_then(|doc| self.0.library.stretches_of(doc, ids)).unwrap_or_default()
+    }
+
     /// Whether a read would now include this edit.
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
         self.0.library.find(doc).is_some_and(|doc| self.0.library.shows(doc, ids))

@@ -259,6 +259,12 @@ impl Fleet {
         others.for_each(|other| self.sync(0, other, usize::MAX));
         let text = self.replicas[0].naive.text();
         for Replica { document, naive, have, .. } in &mut self.replicas {
+            for ids in have.spans().map(|span| driftline_text::Span { len: span.len.div_ceil(2), ..span }) {
+                let is_asked = |id: Id| id.stream == ids.start.stream && ids.counters().contains(&id.counter);
+                let mut found: Vec<_> = document.stretches_of(ids).into_iter().flatten().collect();
+                found.sort();
+                assert!(naive.live().enumerate().filter(|(_, item)| is_asked(item.id)).map(|it| it.0).eq(found));
+            }
             document.purge(have);
             document.check_invariants();
             assert_eq!((document.text(), document.markers()), (text.clone(), 0));

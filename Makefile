@@ -1,12 +1,27 @@
-.PHONY: test page toolchain
+.PHONY: test test-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 test: toolchain page
-	cd web && npm run --silent check && npm test --silent
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
+	$(MAKE) --no-print-directory test-page
+
+test-page: toolchain page chromium
+	cargo build --workspace --locked
+	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser
+
+bench-page: toolchain page chromium
+	cargo build --release --locked -p driftline
+	cd web && DRIFTLINE=../target/release/driftline npm run --silent bench
+
+screenshots: toolchain page chromium
+	cargo build --workspace --locked
+	cd web && npm run --silent screenshots
+
+chromium:
+	@web/find-chromium --install >/dev/null
 
 # The binary embeds web/dist, so the page is built first.
 page: web/dist/index.html

@@ -5,6 +5,32 @@ import type { Fleet } from "../peer/types";
 /** Who holds up cleanup, since when, and at what cost. */
 export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: string[]) => void }) {
   const { blockers, cost } = fleet;
+  const voters = fleet.members.filter(({ voter }) => voter);
+  const absent = voters.filter(({ in_contact }) => !in_contact);
+  const price = (
+    <>
+      this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text, about <b>{bytes(cost.bytes)}</b>.
+      Editing is not affected.
+    </>
+  );
+  if (absent.length > 0 && 2 * absent.length >= voters.length) {
+    return (
+      <section class="card cleanup waiting">
+        <h2>
+          <span class="dot waiting" /> Cleanup is waiting for the council
+        </h2>
+        <p>
+          Cleanup, invitations and removals need most of its {voters.length} voters, and this laptop is out of contact
+          with{" "}
+          {names(
+            absent.map(({ name, site }) => `${name} at ${site}`),
+            5,
+          )}
+          . Meanwhile {price}
+        </p>
+      </section>
+    );
+  }
   if (blockers.length === 0) {
     return (
       <section class="card cleanup">
@@ -23,10 +49,7 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: 
         <span class="dot waiting" /> Cleanup is waiting for {count(blockers.length, "member")} at{" "}
         {sites.length === 1 ? sites[0][0] : count(sites.length, "site")}
       </h2>
-      <p>
-        Until they catch up or are removed, this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text,
-        about <b>{bytes(cost.bytes)}</b>. Editing is not affected.
-      </p>
+      <p>Until they catch up or are removed, {price}</p>
       <Some of={sites} first={3}>
         {(shown) => (
           <ul>

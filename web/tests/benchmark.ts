@@ -1,0 +1,145 @@
+// `make bench-page`: opening a large document, typing in it while edits arrive, and searching a full library.
+
+import { mkdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { docLink } from "../src/route";
+import { becomesSaved, newProfile, visit } from "./support/browser";
+import { Chance } from "./support/chance";
+import { lonePeer, scratchFolder, stationAndShip } from "./support/fleet";
+
+const FRAME_MS = 1000 / 60;
+const DOC = "season.md";
+
+const chance = new Chance(Date.now());
+const syllables = ["ka", "ri", "lo", "sn", "ow", "ice", "flo", "e", "dri", "ft", "pe", "tre", "gal", "mo", "ur", "se"];
+const vocabulary = Array.from({ length: 5000 }, () => [1, 2, 3].map(() => chance.pick(syllables)).join(""));
+const word = () => vocabulary[chance.below(1 + chance.below(vocabulary.length))];
+
+function logbook(length: number): string {
+  let text = "";
+  while (text.length < length) {
+    const prose = Array.from({ length: 10 + chance.below(60) }, word).join(" ");
+    text += `## Day ${chance.below(365)}, ${word()}\n\n${prose} **${word()}** 🐧\n\n- ${word()} −12 °C\n- ${word()}\n\n`;
+  }
+  return text;
+}
+
+/** Prints the spread, and returns its 99th percentile: the worst, where there are fewer than a hundred. */
+function show(what: string, milliseconds: number[]): number {
+  const sorted = milliseconds.toSorted((a, b) => a - b);
+  const [median, p99, worst] = [0.5, 0.99, 1].map((share) => sorted[Math.ceil(share * sorted.length) - 1]);
+  const figures = `median ${median.toFixed(1)}, p99 ${p99.toFixed(1)}, worst ${worst.toFixed(1)} ms`;
+  process.stdout.write(`${what}: ${figures} (${sorted.length} samples)\n`);
+  return p99;
+}
+
+/** Runs in the page. A key's work is its wait for the main thread, its handling, and the frame that draws it. */
+function timeKeys() {
+  const keys = { work: [] as number[], toPaint: [] as number[] };
+  let pressed: number | undefined;
+  let handled: { pressed: number; at: number }[] = [];
+  addEventListener("keydown", (event) => (pressed = event.timeStamp), true);
+  // CodeMirror's own observer is older, so it has done its work by the time that this one is called.
+  new MutationObserver(() => {
+    if (pressed !== undefined) handled.push({ pressed, at: performance.now() });
+    pressed = undefined;
+  }).observe(document.querySelector(".cm-content")!, { subtree: true, childList: true, characterData: true });
+  requestAnimationFrame(function frame() {
+    requestAnimationFrame(frame);
+    const [start, drawn, afterPaint] = [performance.now(), handled, new MessageChannel()];
+    handled = [];
+    afterPaint.port1.onmessage = () => {
+      for (const key of drawn) {
+        keys.work.push(key.at - key.pressed + performance.now() - start);
+        keys.toPaint.push(performance.now() - key.pressed);
+      }
+    };
+    afterPaint.port2.postMessage(null);
+  });
+  return keys;
+}
+
+/** Milliseconds since the page began to load, at the frame after `selector` first matches. */
+async function drawnAt(page: Page, selector: string): Promise<number> {
+  const isDrawn = (selector: string) => document.querySelector(selector) && new Promise(requestAnimationFrame);
+  await page.waitForFunction(isDrawn, selector);
+  return page.evaluate(() => performance.now());
+}
+
+test("a 1 MB document opens in under a second, and takes typing within a frame", async () => {
+  const { station, ship } = await stationAndShip();
+  const text = logbook(1_000_000);
+  await station.create(DOC, text);
+  await expect.poll(async () => (await ship.text(DOC)).length).toBe(text.length);
+
+  const opens = [];
+  for (let round = 0; round < 10; round++) {
+    await ship.kill();
+    await ship.start();
+    const page = await visit(ship, docLink(DOC));
+    opens.push(await drawnAt(page, ".cm-line"));
+    await page.close();
+  }
+  expect.soft(show("open, with a new browser profile and a restarted peer", opens)).toBeLessThan(1000);
+
+  const length = [...text].length;
+  for (const [where, position, withAuthors] of [
+    ["in the middle", length >> 1, false],
+    ["at the end", length, false],
+    ["in the middle, coloured by author", length >> 1, true],
+  ] as const) {
+    const page = await visit(ship, docLink(DOC, position));
+    if (withAuthors) await page.getByRole("button", { name: "Authors" }).click();
+    await page.locator(".cm-content").focus();
+    const keys = await page.evaluateHandle(timeKeys);
+    let isTyping = true;
+    const edits: Promise<void>[] = [];
+    async function editFromAfar() {
+      for (const start = performance.now(); isTyping;) {
+        // Half of them land on the screen.
+        const at = edits.length % 2 ? chance.below(length - 9) : position - 10 - chance.below(600);
+        edits.push(station.edit(DOC, [at, chance.below(3), word().slice(0, 3)]));
+        await sleep(start + edits.length * 25 - performance.now());
+      }
+    }
+    const typed = Array.from({ length: 60 }, word).join(" ");
+    await Promise.all([editFromAfar(), page.keyboard.type(typed, { delay: 50 }).then(() => (isTyping = false))]);
+    await Promise.all([...edits, becomesSaved(page)]);
+    await expect.poll(async () => (await ship.text(DOC)) === (await station.text(DOC))).toBe(true);
+
+    const { work, toPaint } = await keys.jsonValue();
+    expect.soft(show(`work for a key ${where}, among ${edits.length} remote edits`, work)).toBeLessThan(FRAME_MS);
+    show("  from key to paint, with the wait for the next frame", toPaint);
+    await page.close();
+  }
+});
+
+test("a search of 2,000 documents answers in under 300 ms", async () => {
+  const peer = await lonePeer();
+  const library = scratchFolder();
+  let total = 0;
+  for (let index = 0; index < 2000; index++) {
+    const text = logbook(index < 10 ? 1_000_000 : 500 + chance.below(1 + chance.below(60_000)));
+    mkdirSync(join(library, `site-${index % 40}`), { recursive: true });
+    writeFileSync(join(library, `site-${index % 40}`, `${word()}-${index}.md`), text);
+    total += text.length;
+  }
+  await peer.command("import", library);
+  await peer.kill();
+  await peer.start();
+
+  const page = await visit(peer, "#/", await newProfile());
+  await page.getByPlaceholder("Search 2,000 documents").waitFor();
+  const searches = [];
+  for (let round = 0; round < 30; round++) {
+    const words = [word(), `${word()} ${word()}`, `${chance.pick(syllables)} ${word().toUpperCase()}`][round % 3];
+    const start = await page.evaluate(() => performance.now());
+    await page.locator("#search").fill(words);
+    searches.push((await drawnAt(page, `[data-words="${words}"]`)) - start);
+  }
+  show("the first search after a start", searches.slice(0, 1));
+  expect(show(`search of ${Math.round(total / 1e6)} MB, from input to results drawn`, searches)).toBeLessThan(300);
+});

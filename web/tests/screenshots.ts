@@ -1,0 +1,142 @@
+// `make screenshots`: every state of the page, on real peers, in light, in dark and on a small screen.
+
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { docLink } from "../src/route";
+import { comesToSay, newProfile, openDoc, visit } from "./support/browser";
+import { openTour, takeStep } from "./support/demo";
+import { stationAndShip } from "./support/fleet";
+
+const LOOKS = [
+  { name: "dark", colorScheme: "dark", width: 1280, height: 760 },
+  { name: "small", colorScheme: "light", width: 1024, height: 560 },
+  { name: "light", colorScheme: "light", width: 1280, height: 760 },
+] as const;
+
+async function shoot(page: Page, state: string) {
+  for (const { name, colorScheme, width, height } of LOOKS) {
+    await page.emulateMedia({ colorScheme });
+    await page.setViewportSize({ width, height });
+    await page.screenshot({ path: `screenshots/${state}-${name}.png` });
+  }
+}
+
+const DOC = "logs/sea-ice.md";
+const RUNWAY = "The ski-way is closed until the drift is cleared.\n";
+const LOG = `# Sea ice log
+
+## 2027-01-02 06:10 UTC, ada
+
+Fast ice holds across the cove. Thickness at the stakes:
+
+- Stake 1: **1.42 m**, with 20 cm of snow
+- Stake 2: **1.18 m**, flooded at the base
+- Stake 3: lost to a tide crack
+
+${RUNWAY}
+`;
+
+test("a station and a ship", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const stranger = await (await newProfile()).newPage();
+  await stranger.goto(station.url);
+  await comesToSay(stranger, "driftline open");
+  await shoot(stranger, "signed-out");
+  const operator = await visit(station);
+  await comesToSay(operator, "No documents yet");
+  await shoot(operator, "no-documents");
+
+  for (const name of ["plans/resupply.md", "science/krill.md", "science/cores.md", "logs/radio.md", "welcome.md"]) {
+    await station.create(name, `# ${name}\n\nThe ice permitting, we go on Thursday.\n`);
+  }
+  await station.create(DOC, LOG);
+  await comesToSay(operator, "sea-ice.md");
+  await shoot(operator, "documents");
+  await operator.locator("#search").fill("ice");
+  await operator.locator(".hit").first().waitFor();
+  await shoot(operator, "search");
+  await operator.getByRole("button", { name: "New document" }).click();
+  await shoot(operator, "new-document");
+  await operator.goto(`${station.url}/${docLink("nowhere.md")}`);
+  await comesToSay(operator, "No such document");
+  await shoot(operator, "no-such-document");
+
+  await ship.comesToShow(DOC, LOG);
+  const page = await openDoc(ship, DOC);
+  await page.keyboard.press("F2");
+  await page.keyboard.type("Pack is *seven tenths* at 67°S, with a lead opening to the south-east.");
+  await comesToSay(page, "Held by everyone");
+  await shoot(page, "editor");
+  await page.getByRole("button", { name: "Authors" }).click();
+  await page.locator(".legend li").first().waitFor();
+  await page.keyboard.press("Shift+Tab");
+  await shoot(page, "authors");
+  await page.getByRole("button", { name: "Authors" }).click();
+  await page.getByRole("button", { name: "Preview" }).click();
+  await page.locator(".preview h1").waitFor();
+  await shoot(page, "preview");
+  await page.getByRole("button", { name: "Preview" }).click();
+
+  link.isCut = true;
+  await page.keyboard.type(" Beset since noon; engines stopped to save fuel.");
+  await ship.edit(DOC, [LOG.indexOf(RUNWAY) + RUNWAY.length - 1, 0, " We can lend a snow blower."]);
+  await ship.edit(DOC, [LOG.indexOf("- Stake 3"), "- Stake 3: lost to a tide crack\n".length, ""]);
+  await station.edit(DOC, [LOG.indexOf("- Stake 3"), LOG.length - LOG.indexOf("- Stake 3") - 1, ""]);
+  await comesToSay(page, "Offline");
+  await shoot(page, "offline");
+  await ship.kill();
+  await page.keyboard.type(" All well.");
+  await comesToSay(page, "not running");
+  await page.keyboard.press("ControlOrMeta+f");
+  await shoot(page, "peer-down");
+  await page.keyboard.press("Escape");
+  await ship.start();
+
+  await operator.getByRole("link", { name: "Fleet" }).click();
+  await comesToSay(operator, "Cleanup is waiting");
+  await shoot(operator, "fleet");
+  await operator.locator("button.site").first().click();
+  await shoot(operator, "site");
+  await operator.keyboard.press("Escape");
+  await operator.getByRole("button", { name: "Invite" }).click();
+  await operator.getByRole("button", { name: "Make a ticket" }).click();
+  await comesToSay(operator, "The ticket is ready");
+  await shoot(operator, "ticket");
+  await operator.keyboard.press("Escape");
+  await operator.getByRole("button", { name: "Remove aurora" }).click();
+  await comesToSay(operator, "This frees");
+  await operator.getByLabel("Reason").fill("beset until spring");
+  await shoot(operator, "remove");
+  await operator.keyboard.press("Enter");
+  await comesToSay(operator, "ada removed bo");
+  await expect.poll(async () => (await station.status()).markers).toBe(0);
+
+  // Enough to catch up on that the return can be seen.
+  await station.create("science/raw.csv", Array.from({ length: 300_000 }, Math.random).join("\n"));
+  link.isCut = false;
+  await comesToSay(page, "Catching up");
+  await shoot(page, "returning");
+  await comesToSay(page, "You are back");
+  await shoot(page, "back");
+  await page.getByRole("link", { name: "See what became" }).click();
+  await page.locator(".excerpt").first().waitFor();
+  await shoot(page, "report");
+  await page.getByRole("button", { name: "Mark as read" }).click();
+
+  link.isCut = true;
+  await ship.edit(DOC, [0, 0, "A note that never left the ship.\n"]);
+  await station.command("revoke", "bo");
+  link.isCut = false;
+  await comesToSay(page, "This text is not in the document");
+  await shoot(page, "revoked");
+});
+
+test("the demo's tour", async () => {
+  const page = await openTour(await newProfile());
+  await page.frameLocator('[title="The ship"]').getByText("Launch the glider").waitFor();
+  for (let step = 1; step <= 6; step++) {
+    await page.waitForTimeout(4000);
+    await shoot(page, `tour-${step}`);
+    await takeStep(page, (await page.locator(".next button").textContent())!);
+  }
+});

@@ -1,0 +1,65 @@
+// Real Chromium, found on the PATH or named by $CHROMIUM.
+
+import { execSync } from "node:child_process";
+import { type Browser, type BrowserContext, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
+import { docLink } from "../../src/route";
+import type { Peer } from "./fleet";
+
+let browser: Browser;
+
+beforeAll(async () => {
+  const executablePath = execSync("./find-chromium", { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+});
+
+afterAll(() => browser.close());
+
+/** One person's browser. An uncaught error in any of its tabs fails the test. */
+export async function newProfile(options: BrowserContextOptions = {}): Promise<BrowserContext> {
+  const profile = await browser.newContext({ viewport: { width: 1280, height: 720 }, ...options });
+  const errors: Error[] = [];
+  profile.setDefaultTimeout(180_000);
+  profile.on("weberror", (event) => errors.push(event.error()));
+  profile.on(
+    "console",
+    (line) => /Content Security Policy|CodeMirror/.test(line.text()) && errors.push(Error(line.text())),
+  );
+  onTestFinished(async () => {
+    await profile.close();
+    expect(errors).toEqual([]);
+  });
+  return profile;
+}
+
+/** Signs in the way that `driftline open` does. */
+export async function visit(peer: Peer, link = "#/", profile?: BrowserContext): Promise<Page> {
+  const page = await (profile ?? (await newProfile())).newPage();
+  const { code } = await peer.ask<{ code: string }>("POST", "/sign-in-codes");
+  await page.goto(`${peer.url}/#${new URLSearchParams({ code, to: link.slice(1) })}`);
+  return page;
+}
+
+/** Opens a document, with the cursor at its end. */
+export async function openDoc(peer: Peer, doc: string, profile?: BrowserContext): Promise<Page> {
+  const page = await visit(peer, docLink(doc), profile);
+  await page.locator(".cm-content").press("ControlOrMeta+End");
+  return page;
+}
+
+/** What the user sees of a short document. */
+export async function shown(page: Page): Promise<string> {
+  return (await page.locator(".cm-line").allTextContents()).join("\n");
+}
+
+export async function comesToShow(page: Page, text: string): Promise<void> {
+  await expect.poll(() => shown(page)).toBe(text);
+}
+
+export async function comesToSay(page: Page, words: string | RegExp): Promise<void> {
+  await page.getByText(words).first().waitFor();
+}
+
+export async function becomesSaved(page: Page): Promise<void> {
+  await page.locator('.save-state[data-pending="false"]').waitFor();
+}

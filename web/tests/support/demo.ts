@@ -1,0 +1,24 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import type { BrowserContext, Page } from "playwright-core";
+import { onTestFinished } from "vitest";
+import { DRIFTLINE, stop } from "./fleet";
+
+/** Starts `driftline demo`, and opens its guided page. */
+export async function openTour(profile: BrowserContext): Promise<Page> {
+  const demo = spawn(DRIFTLINE, ["demo", "--json", "--port", "0"], { stdio: ["ignore", "pipe", "inherit"] });
+  onTestFinished(() => stop(demo, "SIGINT"));
+  const [line] = await once(createInterface(demo.stdout), "line");
+  const { url, token } = JSON.parse(line);
+  const page = await profile.newPage();
+  await page.goto(`${new URL(url).origin}/#token=${token}`);
+  return page;
+}
+
+/** Presses a step's button, once the tour has stopped asking for patience. */
+export async function takeStep(page: Page, button: string): Promise<void> {
+  await page.getByRole("button", { name: button }).waitFor();
+  await page.locator(".next small:empty").waitFor({ state: "attached" });
+  await page.getByRole("button", { name: button }).click();
+}

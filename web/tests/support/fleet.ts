@@ -1,0 +1,153 @@
+// Real peers on loopback, made with the commands that a user would type.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { promisify } from "node:util";
+import { expect, onTestFinished } from "vitest";
+import { askAt, docPath, freshId } from "../../src/peer/api";
+import type { Fleet, Patch, Snapshot, Status } from "../../src/peer/types";
+
+export const DRIFTLINE = resolve(process.env.DRIFTLINE ?? "../target/debug/driftline");
+
+/** Checkpoints come every few seconds instead of every half minute. */
+const CLOCK_SCALE = "10";
+
+export function scratchFolder(): string {
+  const folder = mkdtempSync(join(tmpdir(), "driftline-page-"));
+  onTestFinished(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
+  return folder;
+}
+
+export async function stop(child: ChildProcess | undefined, signal: NodeJS.Signals): Promise<void> {
+  if (child?.exitCode !== null || child.signalCode !== null) return;
+  child.kill(signal);
+  await once(child, "exit");
+}
+
+/** Below the range that the system hands out, so that it is still free after a restart. */
+async function freePort(): Promise<number> {
+  const server = createServer();
+  const port = randomInt(12_000, 32_000);
+  try {
+    await once(server.listen(port, "127.0.0.1"), "listening");
+  } catch {
+    return freePort();
+  }
+  await once(server.close(), "close");
+  return port;
+}
+
+export class Peer {
+  readonly dir = scratchFolder();
+  url = "";
+  token = "";
+  private process?: ChildProcess;
+
+  constructor(
+    readonly name: string,
+    readonly site: string,
+  ) {
+    onTestFinished(() => this.kill());
+  }
+
+  async command(...words: string[]): Promise<string> {
+    return (await promisify(execFile)(DRIFTLINE, [...words, "--dir", this.dir])).stdout.trim();
+  }
+
+  /** `words` begin with `init` or `join`. */
+  async setUp(...words: string[]): Promise<this> {
+    const http = `127.0.0.1:${await freePort()}`;
+    await this.command(...words, "--name", this.name, "--site", this.site, "--http", http);
+    this.url = `http://${http}`;
+    this.token = readFileSync(join(this.dir, "api-token"), "utf8").trim();
+    await this.start();
+    return this;
+  }
+
+  async start(): Promise<void> {
+    this.process = spawn(DRIFTLINE, ["run", "--dir", this.dir, "--clock-scale", CLOCK_SCALE], {
+      stdio: ["ignore", "ignore", "inherit"],
+      env: { DRIFTLINE_LOG: "error", ...process.env },
+    });
+    await expect.poll(async () => (await this.status()).state).not.toBe("joining");
+  }
+
+  kill(): Promise<void> {
+    return stop(this.process, "SIGKILL");
+  }
+
+  /** It takes requests, and answers none. */
+  freeze(): void {
+    this.process!.kill("SIGSTOP");
+  }
+
+  thaw(): void {
+    this.process!.kill("SIGCONT");
+  }
+
+  ask<T>(method: string, path: string, body?: unknown): Promise<T> {
+    return askAt(this, method, path, body);
+  }
+
+  status(): Promise<Status> {
+    return this.ask("GET", "/status");
+  }
+
+  async text(doc: string): Promise<string> {
+    return (await this.ask<Snapshot>("GET", docPath(doc))).text;
+  }
+
+  async create(doc: string, text: string): Promise<void> {
+    await this.ask("PUT", docPath(doc));
+    if (text) await this.edit(doc, [0, 0, text]);
+  }
+
+  async edit(doc: string, ...patches: Patch[]): Promise<void> {
+    await this.ask("POST", `${docPath(doc)}/edits`, { id: freshId(), patches });
+  }
+
+  async comesToShow(doc: string, text: string): Promise<void> {
+    await expect.poll(() => this.text(doc)).toBe(text);
+  }
+}
+
+/** Relays one ship's packets to the station and back, unless it is cut. */
+class Link {
+  isCut = false;
+
+  async open(stationPort: number): Promise<number> {
+    const socket = createSocket("udp4");
+    let shipPort = 0;
+    socket.on("message", (packet, { port }) => {
+      if (port !== stationPort) shipPort = port;
+      if (!this.isCut && shipPort) socket.send(packet, port === stationPort ? shipPort : stationPort, "127.0.0.1");
+    });
+    await once(socket.bind(0, "127.0.0.1"), "listening");
+    onTestFinished(() => void socket.close());
+    return socket.address().port;
+  }
+}
+
+export function lonePeer(): Promise<Peer> {
+  return new Peer("ada", "rothera").setUp("init", "--listen", "127.0.0.1:0");
+}
+
+/** An operator at a station, and a ship that only dials out. With both on the council, neither could decide alone. */
+export async function stationAndShip(voters = ["ada"]): Promise<{ station: Peer; ship: Peer; link: Link }> {
+  const link = new Link();
+  const port = await freePort();
+  const addresses = ["--listen", `127.0.0.1:${port}`, "--advertise", `127.0.0.1:${await link.open(port)}`];
+  const station = await new Peer("ada", "rothera").setUp("init", ...addresses);
+  const ticket = await station.command("invite");
+  const ship = await new Peer("bo", "aurora").setUp("join", ticket, "--listen", "127.0.0.1:0", "--advertise", "none");
+  await station.ask("PUT", "/fleet/voters", { names: voters });
+  const council = async () => (await station.ask<Fleet>("GET", "/fleet")).council.voters.sort();
+  await expect.poll(council).toEqual(voters);
+  return { station, ship, link };
+}

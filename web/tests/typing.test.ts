@@ -1,0 +1,124 @@
+import { expect, test } from "vitest";
+import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown } from "./support/browser";
+import { lonePeer, stationAndShip } from "./support/fleet";
+
+const DOC = "logs/ice 🧊.md";
+
+test("two people type at the same place at once, and each sentence stays whole", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create(DOC, "🐧 Log\n");
+  await ship.comesToShow(DOC, "🐧 Log\n");
+  const pages = [await openDoc(station, DOC), await openDoc(ship, DOC)];
+  const sentences = ["Wind NW 40 kn and rising, drift 🌬 to the east. ", "Leads open to the south; café is served. "];
+  await Promise.all(pages.map((page, index) => page.keyboard.type(sentences[index], { delay: 25 })));
+
+  const orders = [sentences.join(""), sentences.toReversed().join("")].map((text) => `🐧 Log\n${text}`);
+  await expect.poll(() => station.text(DOC)).toBeOneOf(orders);
+  const text = await station.text(DOC);
+  await ship.comesToShow(DOC, text);
+  for (const page of pages) await comesToShow(page, text);
+
+  await pages[0].getByRole("button", { name: "Authors" }).click();
+  const writtenBy = async (name: string) =>
+    (await pages[0].locator(`.cm-line [title=${name}]`).allTextContents()).join("");
+  await expect.poll(() => writtenBy("bo")).toBe(sentences[1]);
+  await pages[1].keyboard.type("More.");
+  await expect.poll(() => writtenBy("bo")).toBe(`${sentences[1]}More.`);
+  expect(await writtenBy("ada")).toBe(`🐧 Log${sentences[0]}`);
+});
+
+test("two tabs type at once, among a script's edits", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "|");
+  const profile = await newProfile();
+  const [first, second] = [await openDoc(peer, DOC, profile), await openDoc(peer, DOC, profile)];
+  const script = async () => {
+    for (let count = 0; count < 60; count++) await peer.edit(DOC, [0, 0, "🐳"]);
+  };
+  const [letters, digits] = ["abcdefghijklmnopqrstuvwxyz".repeat(3), "0123456789".repeat(8)];
+  await Promise.all([first.keyboard.type(letters), second.keyboard.type(digits), script()]);
+
+  const orders = [letters + digits, digits + letters].map((text) => `${"🐳".repeat(60)}|${text}`);
+  await expect.poll(() => peer.text(DOC)).toBeOneOf(orders);
+  for (const page of [first, second]) await comesToShow(page, await peer.text(DOC));
+});
+
+test("a ship writes offline, is told so calmly, and merges when its link is back", async () => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "Morning.\n");
+  await ship.comesToShow(DOC, "Morning.\n");
+  const page = await openDoc(ship, DOC);
+  link.isCut = true;
+  await page.keyboard.type("Fog at noon.");
+  await station.edit(DOC, [0, 0, "Dawn.\n"]);
+  await ship.comesToShow(DOC, "Morning.\nFog at noon.");
+  await comesToSay(page, "Offline");
+  await comesToSay(page, "May be out of date");
+  expect(await page.locator(".save-state").textContent()).toBe("Saved on this laptop");
+  expect(await page.locator("dialog").count()).toBe(0);
+
+  link.isCut = false;
+  await comesToShow(page, "Dawn.\nMorning.\nFog at noon.");
+  await page.keyboard.type(" Clear.");
+  await station.comesToShow(DOC, "Dawn.\nMorning.\nFog at noon. Clear.");
+  await comesToSay(page, "Held by everyone");
+  await page.getByText("May be out of date").waitFor({ state: "detached" });
+});
+
+test("undo takes back only one's own edits, also after cleanup", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create(DOC, "Ice 2 m thick");
+  await ship.comesToShow(DOC, "Ice 2 m thick");
+  const page = await openDoc(ship, DOC);
+  await page.keyboard.insertText(" and old");
+  await page.keyboard.press("Home");
+  for (const _ of "Ice ") await page.keyboard.press("Shift+ArrowRight");
+  await page.keyboard.press("Delete");
+  await station.comesToShow(DOC, "2 m thick and old");
+  await station.edit(DOC, [14, 0, "VERY "]);
+  await comesToShow(page, "2 m thick and VERY old");
+  for (const peer of [station, ship]) await expect.poll(async () => (await peer.status()).markers).toBe(0);
+
+  await page.keyboard.press("ControlOrMeta+z");
+  await station.comesToShow(DOC, "Ice 2 m thick and VERY old");
+  await page.keyboard.press("ControlOrMeta+z");
+  await station.comesToShow(DOC, "Ice 2 m thickVERY ");
+  await page.keyboard.press("ControlOrMeta+z");
+  await page.keyboard.press("ControlOrMeta+Shift+Z");
+  await station.comesToShow(DOC, "Ice 2 m thick and VERY old");
+});
+
+test("emoji, combining marks and CRLF survive editing", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "one 👩‍🔬\r\ntwo e\u0301\r\nthree\r\nfour");
+  const page = await openDoc(peer, DOC);
+  const keys = async (...keys: string[]) => {
+    for (const key of keys) await page.keyboard.press(key);
+  };
+  await keys("Home", "Backspace", "ControlOrMeta+Home", "End", "End", "!", "Enter", "x", "ArrowRight", ">");
+  await peer.comesToShow(DOC, "one 👩‍🔬!\r\nx\r\n>two e\u0301\r\nthreefour");
+  await keys("End", "Delete", "Home", "ArrowLeft", "y");
+  const text = "one 👩‍🔬!\r\nxy\r\n>two e\u0301threefour";
+  await peer.comesToShow(DOC, text);
+
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download" }).click();
+  expect(Buffer.concat(await (await (await download).createReadStream()).toArray()).toString()).toBe(text);
+});
+
+test("an input method's composition survives edits to the same line", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "ice: ");
+  const page = await openDoc(peer, DOC);
+  const inputMethod = await page.context().newCDPSession(page);
+  for (const [index, text] of ["k", "こ", "こお", "こおり"].entries()) {
+    await inputMethod.send("Input.imeSetComposition", { text, selectionStart: text.length, selectionEnd: text.length });
+    await peer.edit(DOC, [0, 0, `${index}`]);
+    await expect.poll(() => shown(page)).toMatch(new RegExp(`^${index}`));
+  }
+  await inputMethod.send("Input.insertText", { text: "氷" });
+  await page.keyboard.type("!");
+  await becomesSaved(page);
+  await peer.comesToShow(DOC, "3210ice: 氷!");
+  await comesToShow(page, "3210ice: 氷!");
+});

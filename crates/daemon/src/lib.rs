@@ -5,6 +5,7 @@
 
 pub mod cli;
 pub mod client;
+mod demo;
 pub mod disk;
 mod engine;
 pub mod folder;
@@ -12,11 +13,14 @@ pub mod heap;
 pub mod http;
 pub mod ids;
 pub mod live;
+pub mod local;
 pub mod problem;
+pub mod testimony;
 mod ticket;
 pub mod transport;
 
 pub use client::Client;
+pub use engine::since_1970;
 pub use folder::{Folder, Settings, found_fleet};
 
 /// From the operating system, and fit for secrets.

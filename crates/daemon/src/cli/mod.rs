@@ -8,6 +8,7 @@ mod status;
 mod transfer;
 mod words;
 
+use crate::demo::Demo;
 use crate::http::sign_in::SignInCode;
 use crate::{Client, Folder};
 use anyhow::{Context, Result};
@@ -81,6 +82,8 @@ enum Command {
     Policy(fleet::Policy),
     /// Begin a new council on this peer, when the majority of the old one is lost for good
     RestoreCouncil(fleet::Restore),
+    /// Run a small fleet on this machine, with satellite links that can be cut
+    Demo(Demo),
 }
 
 #[derive(Args, Clone, Copy)]
@@ -134,6 +137,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Voters(voters) => fleet::voters(&peer.await?, voters).await,
         Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,
         Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,
+        Command::Demo(demo) => demo.run(run::stop_signal()?).await,
     }
 }
 

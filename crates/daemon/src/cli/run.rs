@@ -3,10 +3,13 @@
 use crate::engine::Engine;
 use crate::folder::{Folder, Running};
 use crate::http::{self, Guard};
+use crate::testimony::Writer;
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
 use clap::{Args, ValueEnum};
+use rustix::process::{Signal, getpid, kill_process};
 use std::io::IsTerminal;
+use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -24,6 +27,12 @@ pub struct Run {
     /// Let PUT /v1/clock set the wall clock wrong. For tests
     #[arg(long)]
     adjustable_clock: bool,
+    /// Write down what the peer issues, acknowledges and discards, for a checker. For tests
+    #[arg(long, value_name = "FILE")]
+    witness: Option<PathBuf>,
+    /// Stop when standard input closes, so as not to outlive a parent process
+    #[arg(long)]
+    until_stdin_closes: bool,
     /// How to write the log, which goes to standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
@@ -42,6 +51,12 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     ensure!((1e-3..=1e6).contains(&run.clock_scale), "--clock-scale is between 0.001 and 1000000");
     start_log(run.log_format, run.log);
     let stop = stop_signal()?;
+    if run.until_stdin_closes {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            kill_process(getpid(), Signal::TERM)
+        });
+    }
     let _lock = folder.lock()?;
     folder.withdraw_announcement();
     folder.ensure_token()?;
@@ -51,7 +66,8 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     let listener = TcpListener::bind(settings.http).await;
     let listener =
         listener.with_context(|| format!("cannot serve on {}; change `http` in config.toml", settings.http))?;
-    let (engine, handle) = Engine::open(folder, &settings, run.clock_scale)?;
+    let witness = run.witness.as_deref().map(Writer::open).transpose().context("cannot write the witness file")?;
+    let (engine, handle) = Engine::open(folder, &settings, run.clock_scale, witness)?;
 
     let running = Running { pid: std::process::id(), http: listener.local_addr()?, listen: engine.address()? };
     tracing::info!(name = settings.name, listen = %running.listen, http = %running.http, "running; `driftline open` shows the page");
@@ -73,7 +89,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     Ok(())
 }
 
-fn stop_signal() -> Result<impl Future<Output = ()> + use<>> {
+pub fn stop_signal() -> Result<impl Future<Output = ()> + use<>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler for this, a limit on file size is a full disk and not sudden death.
     let _ = signal(SignalKind::from_raw(libc::SIGXFSZ))?;

@@ -8,6 +8,7 @@ use crate::disk::{self, FileDisk, ScratchDisk};
 use crate::folder::Folder;
 use crate::problem::Problem;
 use crate::random;
+use crate::testimony::Writer;
 use anyhow::{Context, Result, bail};
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::Config;
@@ -22,6 +23,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(30);
 pub struct Host {
     folder: Folder,
     pub config: Config,
+    witness: Option<Writer>,
     mode: Mode,
     backoff: Duration,
     opened: Instant,
@@ -41,11 +43,11 @@ enum Mode {
 }
 
 impl Host {
-    pub fn open(folder: Folder, config: Config, clock: &Clock) -> Result<Host> {
+    pub fn open(folder: Folder, config: Config, witness: Option<Writer>, clock: &Clock) -> Result<Host> {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
-        let mut host = Host { folder, config, mode, backoff, opened, failures: 0, notice: None };
+        let mut host = Host { folder, config, witness, mode, backoff, opened, failures: 0, notice: None };
         match host.open_for_real(clock) {
             Ok(peer) => host.mode = Mode::Working(peer),
             Err(error) => host.fail(error, clock)?,
@@ -175,7 +177,11 @@ impl Host {
     }
 
     fn open_for_real(&self, clock: &Clock) -> Result<Peer, DiskError> {
-        self.open_on(FileDisk::open(&self.folder.data())?, clock)
+        let mut peer = self.open_on(FileDisk::open(&self.folder.data())?, clock)?;
+        if let Some(writer) = self.witness.clone() {
+            peer.witness_with(Box::new(move |witness| writer.witness(witness)));
+        }
+        Ok(peer)
     }
 
     fn open_on(&self, disk: impl Disk + 'static, clock: &Clock) -> Result<Peer, DiskError> {

@@ -13,7 +13,7 @@ mod history;
 mod host;
 mod wire;
 
-pub use clock::system_wall;
+pub use clock::{since_1970, system_wall};
 pub use followers::{FollowerId, Inbox, Outbox};
 pub use handle::Handle;
 pub use history::Sample;
@@ -23,6 +23,7 @@ use crate::heap;
 use crate::ids::{Ids, Version};
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
+use crate::testimony::{Testimony, Writer};
 use crate::transport::{Event, Transport, WIRE_FORMAT};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
@@ -60,6 +61,7 @@ pub struct Engine {
     logged: Option<(State, u64)>,
     /// Who was last found to have another wire format, and when.
     mismatch: Option<(SocketAddr, Instant)>,
+    witness: Option<Writer>,
 }
 
 /// All that an inspection can see.
@@ -89,7 +91,12 @@ impl Scene<'_> {
 }
 
 impl Engine {
-    pub fn open(folder: &Folder, settings: &Settings, clock_scale: f64) -> Result<(Engine, Handle)> {
+    pub fn open(
+        folder: &Folder,
+        settings: &Settings,
+        clock_scale: f64,
+        witness: Option<Writer>,
+    ) -> Result<(Engine, Handle)> {
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
         let socket = wire::bind(settings.listen)?;
         let mut transport = Transport::new(&secret, WIRE_FORMAT, settings.listen.is_ipv6(), clock_scale)?;
@@ -101,13 +108,14 @@ impl Engine {
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
+            witness: witness.is_some(),
             ..Config::new(settings.profile(secret.key(), socket.local_addr()?))
         };
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
             folder: folder.clone(),
             profile: config.profile.clone(),
-            host: Host::open(folder.clone(), config, &clock)?,
+            host: Host::open(folder.clone(), config, witness.clone(), &clock)?,
             wire: Wire { socket, transport, traffic: Traffic::default() },
             history: History::new(clock.started, clock_scale),
             clock,
@@ -117,6 +125,7 @@ impl Engine {
             inspections: Vec::new(),
             logged: None,
             mismatch: None,
+            witness,
         };
         Ok((engine, Handle(sender)))
     }
@@ -221,6 +230,7 @@ impl Engine {
         let seen = (peer.state(), peer.ledger().map_or(0, |ledger| ledger.epoch()));
         if self.logged.replace(seen) != self.logged {
             tracing::info!(state = ?seen.0, epoch = seen.1, "this peer's standing");
+            self.witness.iter().for_each(|witness| witness.write(&Testimony::standing(seen.0, peer.ledger())));
         }
         if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
             self.wire.transport.set_book(self.directory.book());

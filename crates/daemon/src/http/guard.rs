@@ -15,6 +15,8 @@ use subtle::ConstantTimeEq;
 /// Only a signed-in client may send more.
 const MAX_ANONYMOUS_BYTES: usize = 1024;
 
+const LOOPBACK: &str = "http://127.0.0.1:* http://localhost:*";
+
 pub struct Guard {
     pub(super) token: String,
     pub(super) codes: Codes,
@@ -29,7 +31,6 @@ impl Guard {
             "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; base-uri 'none'; \
              form-action 'self'; frame-src {LOOPBACK}; frame-ancestors 'self' {LOOPBACK} {}",
             settings.allowed_origins.join(" "),
-            LOOPBACK = "http://127.0.0.1:* http://localhost:*",
         );
         Ok(Guard {
             token,
@@ -38,6 +39,12 @@ impl Guard {
             allowed_origins: settings.allowed_origins.clone(),
             page_policy: page_policy.trim_end().try_into()?,
         })
+    }
+
+    /// For a page that calls other peers on this machine, as the demo's does.
+    pub fn calling_peers(self) -> anyhow::Result<Guard> {
+        let page_policy = format!("{}; connect-src 'self' {LOOPBACK}", self.page_policy.to_str()?).try_into()?;
+        Ok(Guard { page_policy, ..self })
     }
 
     /// A name that an attacker controls can be made to point here. An address cannot.

@@ -12,7 +12,7 @@ pub mod sign_in;
 mod socket;
 pub mod status;
 
-pub use guard::Guard;
+pub use guard::{Guard, admit};
 
 use crate::engine::Handle;
 use crate::problem::{Code, Problem};
@@ -75,6 +75,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(socket::follow_any))
         .routes(routes!(status::status))
         .routes(routes!(status::memory))
+        .routes(routes!(status::holdings))
         .routes(routes!(status::history))
         .routes(routes!(metrics::metrics))
         .routes(routes!(fleet::fleet))

@@ -2,6 +2,7 @@
 
 use super::{Answer, App, Body, cleanup};
 use crate::engine::{Sample, Scene};
+use crate::ids::Ids;
 use crate::{heap, hex};
 use axum::Json;
 use axum::extract::{self, Query};
@@ -167,6 +168,24 @@ pub(super) async fn memory(extract::State(app): extract::State<App>) -> Answer<M
     let documents =
         views.map(|(name, heap_bytes, live_bytes)| DocumentMemory { name: name.to_string(), heap_bytes, live_bytes });
     Ok(Json(Memory { heap_bytes: heap::bytes(), peak_heap_bytes: heap::peak_bytes(), documents: documents.collect() }))
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Holdings {
+    /// In runs, which may span edits and documents.
+    pub ids: Vec<Ids>,
+    /// How far it has read the ledger.
+    pub ledger: u64,
+}
+
+/// Exactly which edits this peer holds
+#[utoipa::path(get, path = "/v1/holdings", responses((status = OK, body = Holdings)))]
+pub(super) async fn holdings(extract::State(app): extract::State<App>) -> Answer<Holdings> {
+    let holdings = app.engine.inspect(|scene| {
+        let ledger = scene.peer.ledger().map_or(0, |ledger| ledger.index().0);
+        Ok(Holdings { ids: scene.peer.have().spans().map(Ids).collect(), ledger })
+    });
+    holdings.await.map(Json)
 }
 
 /// Markers, memory and traffic since the start, oldest first

@@ -1,0 +1,62 @@
+//! `driftline demo`: a small [`fleet`] of real processes behind emulated satellite links, worked from the [`terminal`]
+//! or from the guided page, through the [`control`] API.
+
+mod control;
+mod fleet;
+mod samples;
+mod terminal;
+
+use anyhow::{Context, Result};
+use fleet::Fleet;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+const USUAL_PORT: u16 = 7600;
+
+#[derive(clap::Args)]
+pub struct Demo {
+    /// The guided page's port, or 0 for any [default: 7600 if it is free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// How many times faster than life the clocks and links run, so that cleanup takes seconds
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=100))]
+    clock_scale: u32,
+    /// Prints only `{url, token}`, once the fleet is up, and reads no commands
+    #[arg(long)]
+    json: bool,
+}
+
+impl Demo {
+    /// Runs until `stop`, or until the user quits.
+    pub async fn run(self, stop: impl Future<Output = ()>) -> Result<()> {
+        tokio::select! {
+            result = self.show() => result,
+            () = stop => Ok(()),
+        }
+    }
+
+    async fn show(self) -> Result<()> {
+        let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let listener = match (listen(self.port.unwrap_or(USUAL_PORT)).await, self.port) {
+            (Err(_), None) => listen(0).await?,
+            (bound, _) => bound.context("cannot serve the guided page; choose another --port")?,
+        };
+        let (url, token) = (format!("http://{}", listener.local_addr()?), crate::hex(&crate::random::<16>()));
+        let (fleet, _processes) = Fleet::start(self.clock_scale.into(), &url).await?;
+        let fleet = Arc::new(fleet);
+        let serve = axum::serve(listener, control::router(fleet.clone(), &token)?).into_future();
+        let talk = async {
+            if self.json {
+                println!("{}", serde_json::json!({"url": url, "token": token}));
+                std::future::pending().await
+            }
+            terminal::talk(&fleet, &format!("{url}/#token={token}")).await
+        };
+        tokio::select! {
+            served = serve => Ok(served?),
+            () = samples::report_weather(fleet.weather_mast()) => Ok(()),
+            () = talk => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What the demo's documents say. The voyage and the people are made up.
+
+use crate::Client;
+use crate::client::document_path;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+const WEATHER: &str = "weather/cape-petrel.md";
+const WEATHER_HEADING: &str = "# Weather at Cape Petrel\n\nThe mast adds a reading every few seconds.\n\n";
+const WEATHER_PERIOD: Duration = Duration::from_secs(4);
+/// After this many the mast rests, so that a demo that is left running does not fill the disk.
+const READINGS: u32 = 5000;
+
+pub fn documents() -> Vec<(String, String)> {
+    let documents = [
+        ("welcome.md", include_str!("logs/welcome.md")),
+        ("logs/ice-watch.md", include_str!("logs/ice-watch.md")),
+        ("logs/cape-petrel.md", include_str!("logs/cape-petrel.md")),
+        ("science/ice-core.md", include_str!("logs/ice-core.md")),
+        ("plans/cargo.md", include_str!("logs/cargo.md")),
+        (WEATHER, WEATHER_HEADING),
+    ];
+    documents.map(|(name, text)| (name.into(), text.into())).into()
+}
+
+/// A script that uses the API, as a station's would. It never returns.
+pub async fn report_weather(mast: &Client) {
+    for number in 0..READINGS {
+        let swing = |period: f64| (f64::from(number) / period).sin();
+        let (wind, celsius, pressure) =
+            (18.0 + 7.0 * swing(9.0) + 3.0 * swing(1.3), -4.0 + 3.0 * swing(40.0), 985.0 + 9.0 * swing(70.0));
+        let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+        let text = format!("- {time}  wind {wind:.0} kn, {celsius:.1} °C, {pressure:.1} hPa\n");
+        let reading = json!({"id": format!("reading-{number}"), "text": text});
+        let _ = mast.post::<Value>(&format!("{}/append", document_path(WEATHER)), &reading).await;
+        tokio::time::sleep(WEATHER_PERIOD).await;
+    }
+    std::future::pending().await
+}

@@ -1,0 +1,106 @@
+//! One `driftline run`.
+
+use crate::{Client, Folder};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+/// For starting and for stopping, on a machine that may be very busy.
+const PATIENCE: Duration = Duration::from_secs(60);
+const GLANCE: Duration = Duration::from_millis(5);
+
+/// It is killed when this is dropped.
+pub struct Process {
+    child: Child,
+    folder: Folder,
+    log: PathBuf,
+}
+
+impl Process {
+    /// Runs the peer in `folder`, adding to `log`. `adjust` may add arguments and variables.
+    pub fn start(
+        program: &Path,
+        folder: &Path,
+        clock_scale: f64,
+        log: &Path,
+        adjust: impl FnOnce(&mut Command),
+    ) -> Result<Process> {
+        let mut command = Command::new(program);
+        command.args(["run", "--until-stdin-closes", "--clock-scale", &clock_scale.to_string(), "--dir"]).arg(folder);
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(log)?);
+        // In a group of its own, Ctrl-C does not reach it, and the kernel ends it if it is orphaned while frozen.
+        adjust(command.process_group(0));
+        let folder = Folder::new(folder);
+        folder.withdraw_announcement();
+        let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
+        Ok(Process { child, folder, log: log.into() })
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Waits until it answers.
+    pub async fn ready(&mut self) -> Result<Client> {
+        let began = Instant::now();
+        while self.folder.running().is_none() {
+            let is_starting = self.child.try_wait()?.is_none() && began.elapsed() < PATIENCE;
+            ensure!(is_starting, "the peer in {} did not start: {}", self.folder.path().display(), self.last_words());
+            tokio::time::sleep(GLANCE).await;
+        }
+        Client::of(&self.folder)
+    }
+
+    /// Returns once it stands still.
+    pub fn freeze(&self) -> Result<()> {
+        let pid = Pid::from_child(&self.child);
+        kill_process(pid, Signal::STOP)?;
+        waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        Ok(())
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
+    }
+
+    /// Asks it to stop, and fails unless it does so cleanly.
+    pub fn stop(&mut self) -> Result<()> {
+        kill_process(Pid::from_child(&self.child), Signal::TERM)?;
+        self.thaw()?;
+        let began = Instant::now();
+        while self.child.try_wait()?.is_none() && began.elapsed() < PATIENCE {
+            std::thread::sleep(GLANCE);
+        }
+        ensure!(
+            self.child.try_wait()?.as_ref().is_some_and(ExitStatus::success),
+            "did not stop cleanly: {}",
+            self.last_words()
+        );
+        Ok(())
+    }
+
+    pub fn kill(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+
+    /// The end of its log.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(4)..].join(" / ")
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,85 @@
+//! What `run --witness FILE` writes down, so that a checker can judge a peer from outside.
+//!
+//! Each entry is its length as a little-endian `u32`, then Unix microseconds and a [`Testimony`] in postcard. The format
+//! is only good between programs of one build. An entry is in the file before anything that follows from it leaves the
+//! peer. A witness is there even before its commit, because a peer may be killed between the two.
+
+use crate::engine::since_1970;
+use driftline_protocol::api::{State, Witness};
+use driftline_protocol::change::Index;
+use driftline_protocol::ledger::{Ledger, Member};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Testimony {
+    Witness(Witness),
+    /// Whenever its state changes, or it reads a newer epoch. Each member comes with when it was last admitted.
+    Standing {
+        state: State,
+        epoch: Option<(u64, Vec<(String, Index)>)>,
+    },
+}
+
+impl Testimony {
+    pub(crate) fn standing(state: State, ledger: Option<&Ledger>) -> Testimony {
+        let admission = |member: &Member| (member.profile.name.clone(), member.admitted);
+        let epoch = ledger.map(|ledger| (ledger.epoch(), ledger.roster().members().map(admission).collect()));
+        Testimony::Standing { state, epoch }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Writer(Arc<File>);
+
+impl Writer {
+    pub fn open(path: &Path) -> io::Result<Writer> {
+        Ok(Writer(File::options().create(true).append(true).open(path)?.into()))
+    }
+
+    pub fn witness(&self, witness: &Witness) {
+        // There is one of these for nearly every change that arrives, and an `await` tells the same.
+        if !matches!(witness, Witness::Grew { .. }) {
+            self.write(&Testimony::Witness(witness.clone()));
+        }
+    }
+
+    /// A gap would mislead the checker, so a peer that cannot write stops.
+    pub fn write(&self, testimony: &Testimony) {
+        let entry = postcard::to_allocvec(&(since_1970().as_micros() as u64, testimony)).expect("it is plain data");
+        let framed = [&(entry.len() as u32).to_le_bytes()[..], &entry].concat();
+        (&*self.0).write_all(&framed).expect("the witness file can be written");
+    }
+}
+
+/// Follows a witness file as it grows.
+pub struct Reader {
+    file: File,
+    /// The start of an entry that is not all there yet.
+    unread: Vec<u8>,
+}
+
+impl Reader {
+    /// Empties the file.
+    pub fn create(path: &Path) -> io::Result<Reader> {
+        File::create(path)?;
+        Ok(Reader { file: File::open(path)?, unread: Vec::new() })
+    }
+
+    /// The entries since the last call.
+    pub fn read(&mut self) -> anyhow::Result<Vec<(u64, Testimony)>> {
+        self.file.read_to_end(&mut self.unread)?;
+        let (mut entries, mut rest) = (Vec::new(), &self.unread[..]);
+        while let Some((len, after)) = rest.split_first_chunk()
+            && let Some((entry, after)) = after.split_at_checked(u32::from_le_bytes(*len) as usize)
+        {
+            entries.push(postcard::from_bytes(entry)?);
+            rest = after;
+        }
+        self.unread = rest.to_vec();
+        Ok(entries)
+    }
+}

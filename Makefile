@@ -1,11 +1,17 @@
-.PHONY: test test-page bench-page screenshots chromium page toolchain
+.PHONY: demo test test-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+
+demo: toolchain page
+	cargo build --release --locked --bin driftline
+	@$(TARGET)/release/driftline demo
 
 test: toolchain page
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
+	$(MAKE) --no-print-directory --jobs=2 real-smoke real-every-fault
 	$(MAKE) --no-print-directory test-page
 
 test-page: toolchain page chromium
@@ -22,6 +28,10 @@ screenshots: toolchain page chromium
 
 chromium:
 	@web/find-chromium --install >/dev/null
+
+# A scenario on real processes, with the programs that `cargo test` built. It spends its minute mostly waiting.
+real-%:
+	$(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
 
 # The binary embeds web/dist, so the page is built first.
 page: web/dist/index.html

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use driftline_lab::scenario::{Scenario, parse_duration, show_seconds};
-use driftline_lab::{fuzz, sim};
+use driftline_lab::{fuzz, real, sim};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 enum Mode {
     /// Real peers on virtual time.
     Sim,
+    /// `driftline` processes behind emulated links.
+    Real,
 }
 
 #[derive(Args)]
@@ -36,6 +38,8 @@ pub struct Run {
     /// Overrides the scenario's.
     #[arg(long)]
     seed: Option<u64>,
+    #[command(flatten)]
+    real: real::Options,
 }
 
 #[derive(Args)]
@@ -71,6 +75,7 @@ impl Run {
         };
         let report = match self.mode {
             Mode::Sim => with_progress(total, describe, |done| sim::run(&scenario, threads_or_all(self.threads), done)),
+            Mode::Real => real::run(&scenario, &self.real)?,
         };
         println!("{}\n{report}", self.file.display());
         self.report.map_or(Ok(()), |path| report.write(&path))?;

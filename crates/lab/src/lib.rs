@@ -14,6 +14,7 @@ pub mod host;
 pub mod link;
 pub mod load;
 pub mod paths;
+pub mod real;
 pub mod report;
 pub mod scenario;
 pub mod sim;

@@ -104,6 +104,20 @@ impl Typist {
         Some(Keystroke::Patch(splice))
     }
 
+    /// Like [`Typist::next`], but the text stays as it is until a patch comes back to [`Typist::follow_own`], or an
+    /// append to [`Typist::follow`].
+    pub fn propose(&mut self, load: &Load) -> Option<Keystroke> {
+        let before = (self.cursor, self.length);
+        let keystroke = self.next(load);
+        (self.cursor, self.length) = before;
+        keystroke
+    }
+
+    pub fn follow_own(&mut self, splice: &Splice) {
+        self.follow(splice);
+        self.cursor = splice.position + splice.inserted.chars().count();
+    }
+
     fn intention(&mut self, load: &Load) -> (Kind, usize) {
         (KINDS[load.kinds.draw(&mut self.intentions)], self.intentions.random_range(1..=load.traffic.span))
     }

@@ -1,0 +1,42 @@
+//! Scenario time, which runs `clock_scale` times as fast as the machine's.
+
+use driftline_protocol::time::Time;
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    start: Instant,
+    start_unix_micros: u64,
+    scale: f64,
+}
+
+impl Clock {
+    pub fn starting_in(wait: Duration, scale: f64) -> Clock {
+        let start_unix_micros = (driftline::since_1970() + wait).as_micros() as u64;
+        Clock { start: Instant::now() + wait, start_unix_micros, scale }
+    }
+
+    pub fn now(&self) -> Time {
+        self.scaled(self.start.elapsed().as_micros() as u64)
+    }
+
+    /// The moment that a peer on this machine wrote down.
+    pub fn at_unix_micros(&self, micros: u64) -> Time {
+        self.scaled(micros.saturating_sub(self.start_unix_micros))
+    }
+
+    pub fn instant(&self, at: Time) -> Instant {
+        self.start + Duration::from_micros((at.micros as f64 / self.scale).ceil() as u64)
+    }
+
+    /// Returns how much too long it slept, in real time.
+    pub async fn sleep_until(&self, at: Time) -> Duration {
+        let due = self.instant(at).max(Instant::now());
+        tokio::time::sleep_until(due.into()).await;
+        due.elapsed()
+    }
+
+    fn scaled(&self, real_micros: u64) -> Time {
+        Time { micros: (real_micros as f64 * self.scale) as u64 }
+    }
+}

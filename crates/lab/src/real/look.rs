@@ -1,0 +1,100 @@
+//! What the lab reads from a peer over HTTP.
+
+use crate::check::{Digest, LastLook, Record, Shown};
+use crate::report::{document_multiple, peer_multiple};
+use anyhow::Result;
+use driftline::Client;
+use driftline::client::document_path;
+use driftline::http::documents::{self, Document, Listed, Progress};
+use driftline::http::fleet::Fleet;
+use driftline::http::status::{Holdings, Memory, Status};
+use driftline::ids::Ids;
+use driftline_protocol::api::{Report, State};
+use driftline_protocol::change::Index;
+use driftline_protocol::ledger::Event;
+use driftline_text::Version;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// For a last look, the wait for a turn included.
+pub const PATIENCE: Duration = Duration::from_secs(15 * 60);
+
+pub async fn status(client: &Client) -> Result<Status> {
+    client.get("/v1/status?members=false").await
+}
+
+/// The ids that it holds, and how far it has read the ledger.
+pub async fn holdings(client: &Client) -> Result<(Version, Index)> {
+    let Holdings { ids, ledger } = client.get("/v1/holdings").await?;
+    Ok((ids.into_iter().map(|ids| ids.0).collect(), Index(ledger)))
+}
+
+/// The worst of the peer's own and those of its documents.
+pub async fn memory_multiple(client: Client) -> Result<f64> {
+    let Memory { heap_bytes, documents, .. } = client.get("/v1/memory").await?;
+    let mut whole = 0.0;
+    // Listing loads documents, so it is left out while the heap is within the allowance.
+    if peer_multiple(heap_bytes, || 1) > 0.0 {
+        let listed: Vec<Listed> = client.get("/v1/docs").await?;
+        whole = peer_multiple(heap_bytes, || listed.iter().map(|doc| doc.live_bytes).sum());
+    }
+    Ok(documents.iter().map(|view| document_multiple(view.heap_bytes, view.live_bytes)).fold(whole, f64::max))
+}
+
+/// `status` is from the very end of the run: a peer may go on cleaning up while it is read.
+pub async fn last_look(client: &Client, status: Status, island: Option<u32>, record: &Record) -> Result<LastLook> {
+    let (mut have, read) = holdings(client).await?;
+    let mut documents = BTreeMap::new();
+    if island.is_none() {
+        have = still_shown(client, record).await?;
+    } else if status.state != State::Joining {
+        documents = read_documents(client).await?;
+    }
+    let Status { state, markers, stranded, .. } = status;
+    let (reports, removals) = match state {
+        State::Joining => Default::default(),
+        _ => (reports(client).await?, removals(client).await?),
+    };
+    Ok(LastLook { island, state, have, read, documents, markers, stranded, reports, removals })
+}
+
+async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>, Shown>> {
+    let mut documents = BTreeMap::new();
+    for Listed { name, .. } in client.get::<Vec<Listed>>("/v1/docs").await? {
+        let Document { text, markers, .. } = client.get(&document_path(&name)).await?;
+        documents.insert(name.into(), Shown { text: Digest::of(&text), markers });
+    }
+    Ok(documents)
+}
+
+/// Those of its own saved edits that its reads include.
+async fn still_shown(client: &Client, record: &Record) -> Result<Version> {
+    let mut shown = Version::default();
+    for (doc, ids) in record.saved_edits() {
+        let path = format!("{}/reach?ids={}", document_path(doc), String::from(Ids(ids)));
+        if client.get::<Progress>(&path).await.is_ok_and(|reach| reach.shown) {
+            shown.insert(ids);
+        }
+    }
+    Ok(shown)
+}
+
+async fn reports(client: &Client) -> Result<Vec<Report>> {
+    let report = |documents::Report { id, ids, doc, outcome, text, position, .. }| Report {
+        id,
+        ids: ids.0,
+        doc,
+        outcome,
+        text,
+        position,
+    };
+    Ok(client.get::<Vec<documents::Report>>("/v1/reports").await?.into_iter().map(report).collect())
+}
+
+async fn removals(client: &Client) -> Result<Vec<String>> {
+    let history = client.get::<Fleet>("/v1/fleet").await?.history.into_iter();
+    Ok(history
+        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Revoked))
+        .flat_map(|epoch| epoch.names)
+        .collect())
+}

@@ -1,0 +1,162 @@
+//! One peer's process and disk, and all that a scenario can do to them.
+
+use super::gauge::Gauge;
+use super::stage::Stage;
+use crate::timeline::{Action, Ending};
+use anyhow::{Context, Result, ensure};
+use driftline::local::Process;
+use driftline::testimony::Reader;
+use driftline::{Client, Folder};
+use driftline_powercut::Watch;
+use serde_json::{Value, json};
+use std::fs;
+use std::path::PathBuf;
+
+pub struct Running {
+    pub process: Process,
+    pub client: Client,
+    pub testimony: Reader,
+}
+
+pub struct Machine<'a> {
+    stage: &'a Stage<'a>,
+    peer: usize,
+    folder: Folder,
+    /// Only where the scenario needs to know what is synced, because it slows each write.
+    watch: Option<Watch>,
+    pub running: Option<Running>,
+    pub is_paused: bool,
+    clock_off_by_seconds: i64,
+    pub gauge: Gauge,
+    pub writes_lost: usize,
+}
+
+impl<'a> Machine<'a> {
+    pub fn new(stage: &'a Stage<'a>, peer: usize) -> Machine<'a> {
+        let folder = Folder::new(&stage.folder(peer));
+        let gauge = Gauge::new(folder.data());
+        let (watch, running) = (None, None);
+        Machine {
+            stage,
+            peer,
+            folder,
+            watch,
+            running,
+            is_paused: false,
+            clock_off_by_seconds: 0,
+            gauge,
+            writes_lost: 0,
+        }
+    }
+
+    /// The peer's API, if it can answer now.
+    pub fn client(&self) -> Option<&Client> {
+        self.running.as_ref().filter(|_| !self.is_paused).map(|running| &running.client)
+    }
+
+    /// Prepares the folder of a new peer, as its user would.
+    pub fn join(&self, ticket: &str) -> Result<()> {
+        let settings = &self.stage.settings[self.peer];
+        let mut command = std::process::Command::new(&self.stage.program);
+        command.args(["join", ticket, "--name", &settings.name, "--site", &settings.site]);
+        command.args(["--listen", &settings.listen.to_string(), "--http", &settings.http.to_string()]);
+        command.args(["--advertise", &self.stage.fronts[self.peer].to_string()]);
+        command.args(["--up-kbit", &settings.up_kbit.to_string(), "--down-kbit", &settings.down_kbit.to_string()]);
+        let output = command.arg("--dir").arg(self.stage.folder(self.peer)).output()?;
+        ensure!(output.status.success(), "cannot join: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    pub async fn start(&mut self) -> Result<()> {
+        let (stage, witness_file) = (self.stage, self.beside("witness"));
+        let needs_watch = |action: &Action| match *action {
+            Action::Stop { peer, how: Ending::PowerLoss } | Action::Backup { peer, .. } => peer == self.peer,
+            _ => false,
+        };
+        if self.watch.is_none() && stage.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
+            self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
+        }
+        let testimony = Reader::create(&witness_file)?;
+        let log = stage.logs.join(format!("{}.log", stage.name(self.peer)));
+        let mut process =
+            Process::start(&stage.program, &stage.folder(self.peer), stage.scenario.clock_scale, &log, |command| {
+                command.arg("--adjustable-clock").arg("--witness").arg(&witness_file);
+                self.watch.iter().for_each(|watch| watch.prepare(command));
+            })?;
+        let client = process.ready().await?;
+        self.running = Some(Running { process, client, testimony });
+        let was_paused = std::mem::take(&mut self.is_paused);
+        self.show_clock().await?;
+        if was_paused { self.pause() } else { Ok(()) }
+    }
+
+    /// Returns what was running, whose testimony may not all have been read.
+    pub fn stop(&mut self, how: Ending) -> Result<Option<Running>> {
+        self.measure();
+        let Some(mut running) = self.running.take() else { return Ok(None) };
+        match how {
+            Ending::Clean => running.process.stop()?,
+            Ending::Kill | Ending::PowerLoss => running.process.kill(),
+        }
+        if how == Ending::PowerLoss {
+            self.writes_lost += self.watch().lose_unsynced()?;
+        }
+        Ok(Some(running))
+    }
+
+    pub fn pause(&mut self) -> Result<()> {
+        self.is_paused = true;
+        self.running.iter().try_for_each(|running| running.process.freeze())
+    }
+
+    pub async fn resume(&mut self) -> Result<()> {
+        self.is_paused = false;
+        self.running.iter().try_for_each(|running| running.process.thaw())?;
+        self.show_clock().await
+    }
+
+    pub async fn set_clock(&mut self, off_by_seconds: i64) -> Result<()> {
+        self.clock_off_by_seconds = off_by_seconds;
+        self.show_clock().await
+    }
+
+    async fn show_clock(&self) -> Result<()> {
+        let Some(client) = self.client() else { return Ok(()) };
+        client.put::<Value>("/v1/clock", &json!({"offset_seconds": self.clock_off_by_seconds})).await.map(drop)
+    }
+
+    pub fn back_up(&self, number: usize) -> Result<()> {
+        // A peer that has yet to join has an empty disk.
+        let Some(watch) = &self.watch else { return Ok(fs::create_dir(self.backup(number))?) };
+        let busy = self.running.iter().filter(|_| !self.is_paused);
+        busy.clone().try_for_each(|running| running.process.freeze())?;
+        watch.copy_synced(&self.backup(number))?;
+        busy.clone().try_for_each(|running| running.process.thaw())
+    }
+
+    /// Puts in that backup, or else an empty disk.
+    pub fn swap_disk(&self, backup: Option<usize>) -> Result<()> {
+        let data = self.folder.data();
+        if data.exists() {
+            fs::remove_dir_all(&data)?;
+        }
+        backup.iter().try_for_each(|&number| fs::rename(self.backup(number), &data)).context("no such backup")?;
+        Ok(self.watch.iter().try_for_each(Watch::forget)?)
+    }
+
+    pub fn measure(&mut self) {
+        self.gauge.read(self.running.as_ref().map(|running| running.process.id()));
+    }
+
+    fn watch(&self) -> &Watch {
+        self.watch.as_ref().expect("a peer that loses power was started under watch")
+    }
+
+    fn backup(&self, number: usize) -> PathBuf {
+        self.beside(&format!("backup-{number}"))
+    }
+
+    fn beside(&self, what: &str) -> PathBuf {
+        self.stage.scratch.path().join(format!("{}.{what}", self.stage.name(self.peer)))
+    }
+}

@@ -1,0 +1,259 @@
+//! The user at one peer: keeps documents open and types in them, over one live socket. It does no I/O itself.
+//!
+//! It knows a text only from what the socket has said, so each edit names the version that it was made in.
+
+use crate::check::{Ask, Mirror, Record, edit_id};
+use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
+use crate::scenario::START;
+use driftline::ids::Version;
+use driftline::live::{FromClient, Wish};
+use driftline::problem::Code;
+use driftline_protocol::api::Rejection;
+use driftline_protocol::time::Time;
+use driftline_text::Splice;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+struct Text {
+    mirror: Mirror,
+    length: usize,
+    version: Version,
+}
+
+/// A document that is open, or being typed in.
+#[derive(Default)]
+struct Window {
+    is_open: bool,
+    text: Option<Text>,
+    /// Each `watch` is answered with the whole text.
+    texts_due: usize,
+}
+
+struct Typing {
+    run: Run,
+    name: Arc<str>,
+    /// None until the text has come.
+    typist: Option<Typist>,
+    due: Time,
+    /// The number of its newest patch, which the cursor follows.
+    newest: Option<u64>,
+}
+
+pub struct Unanswered {
+    pub number: u64,
+    pub doc: usize,
+    pub submitted: Time,
+    message: FromClient,
+}
+
+pub struct User<'a> {
+    load: &'a Load,
+    load_ends: Time,
+    runs: VecDeque<Run>,
+    reopens: VecDeque<Reopen>,
+    windows: BTreeMap<Arc<str>, Window>,
+    typing: Vec<Typing>,
+    /// By the edit's id.
+    unanswered: BTreeMap<String, Unanswered>,
+    pub outbox: Vec<FromClient>,
+}
+
+impl<'a> User<'a> {
+    pub fn new(load: &'a Load, peer: usize, load_ends: Time) -> User<'a> {
+        let open = |doc| (document_name(doc).into(), Window { is_open: true, ..Window::default() });
+        User {
+            load,
+            load_ends,
+            runs: load.runs.iter().filter(|run| run.author == peer).copied().collect(),
+            reopens: load.opens.changes(peer).into(),
+            windows: load.opens.at(peer, START).map(open).collect(),
+            typing: Vec::new(),
+            unanswered: BTreeMap::new(),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// On a new socket. Edits that were not answered go again, under the same ids.
+    pub fn begin(&mut self) {
+        self.end_runs();
+        self.windows.retain(|_, window| window.is_open);
+        self.windows.values_mut().for_each(|window| (window.text, window.texts_due) = (None, 0));
+        self.outbox = self.unanswered.values().map(|edit| edit.message.clone()).collect();
+        self.ask_for_texts(false);
+    }
+
+    pub fn end_runs(&mut self) {
+        self.typing.clear();
+    }
+
+    /// The disk that would have known a retry from a new edit is gone.
+    pub fn give_up_edits(&mut self) {
+        self.unanswered.clear();
+    }
+
+    /// Asks for the texts that it lacks, as while the peer is joining. Or for them `all`, to check its mirrors.
+    pub fn ask_for_texts(&mut self, all: bool) {
+        for (name, window) in &mut self.windows {
+            if all || window.text.is_none() && window.texts_due == 0 {
+                self.outbox.push(window.watch(name));
+            }
+        }
+    }
+
+    pub fn is_due_texts(&self) -> bool {
+        self.windows.values().any(|window| window.texts_due > 0)
+    }
+
+    pub fn deadline(&self) -> Time {
+        let keystrokes = self.typing.iter().filter(|typing| typing.typist.is_some()).map(|typing| typing.due);
+        let others = [self.runs.front().map(|run| run.at), self.reopens.front().map(|reopen| reopen.at)];
+        keystrokes.chain(others.into_iter().flatten()).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Does what is due. Runs are turned away unless the peer `is_there`.
+    pub fn advance(&mut self, now: Time, is_there: bool, record: &mut Record) {
+        while let Some(Reopen { closes, opens, .. }) = self.reopens.pop_front_if(|reopen| reopen.at <= now) {
+            for (doc, is_open) in [(closes, false), (opens, true)] {
+                let name: Arc<str> = document_name(doc).into();
+                let window = self.windows.entry(name.clone()).or_default();
+                window.is_open = is_open;
+                self.outbox.push(window.watch(&name));
+            }
+        }
+        while let Some(run) = self.runs.pop_front_if(|run| run.at <= now) {
+            if !is_there {
+                record.turned_away(run.edits);
+                continue;
+            }
+            let name: Arc<str> = document_name(run.doc).into();
+            let window = self.windows.entry(name.clone()).or_default();
+            let typist = window.text.as_ref().map(|text| Typist::new(self.load, &run, text.length));
+            self.typing.push(Typing { run, name, typist, due: run.at, newest: None });
+            self.ask_for_texts(false);
+        }
+        for at in 0..self.typing.len() {
+            if self.typing[at].due <= now.min(self.load_ends) {
+                self.strike_key(at, now, record);
+            }
+        }
+        self.typing
+            .retain(|typing| typing.due <= self.load_ends && !typing.typist.as_ref().is_some_and(Typist::is_done));
+        self.close_unused();
+    }
+
+    fn strike_key(&mut self, at: usize, now: Time, record: &mut Record) {
+        let typing = &mut self.typing[at];
+        let Some(keystroke) = typing.typist.as_mut().and_then(|typist| typist.propose(self.load)) else { return };
+        typing.due = typing.due + KEYSTROKE_GAP;
+        let doc = typing.name.clone();
+        let (number, wish);
+        match keystroke {
+            Keystroke::Patch(splice) => {
+                let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
+                number = record.ask(Ask { doc: doc.clone(), inserted, deleted, has_base: true });
+                let base = self.windows[&doc].text.as_ref().map(|text| text.version);
+                wish = Wish::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
+                typing.newest = Some(number);
+            }
+            Keystroke::Append(text) => {
+                number = record.ask(Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
+                wish = Wish::Append { id: edit_id(number), text };
+            }
+        }
+        let message = FromClient { doc: Some(doc), wish };
+        self.outbox.push(message.clone());
+        self.unanswered.insert(edit_id(number), Unanswered { number, doc: typing.run.doc, submitted: now, message });
+    }
+
+    fn close_unused(&mut self) {
+        let is_unused = |name: &Arc<str>, window: &mut Window| {
+            !window.is_open
+                && window.texts_due == 0
+                && self.typing.iter().all(|typing| typing.name != *name)
+                && self.unanswered.values().all(|edit| edit.message.doc.as_ref() != Some(name))
+        };
+        let closed = self.windows.extract_if(.., is_unused);
+        self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), wish: Wish::Unwatch }));
+    }
+
+    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, record: &mut Record) {
+        let Some(window) = self.windows.get_mut(doc) else { return };
+        window.texts_due = window.texts_due.saturating_sub(1);
+        let (mirror, length) = (Mirror::new(text), text.chars().count());
+        if window.text.replace(Text { mirror: mirror.clone(), length, version }).is_some_and(|old| old.mirror != mirror)
+        {
+            record.fail(now, format!("sent changes to {doc} that do not add up to its text"));
+        }
+        for typing in self.typing.iter_mut().filter(|typing| *typing.name == *doc && typing.typist.is_none()) {
+            (typing.typist, typing.due) = (Some(Typist::new(self.load, &typing.run, length)), now);
+        }
+    }
+
+    /// Fails if this user's own edit landed in another place than it named, though nothing came in between.
+    pub fn hear_change(
+        &mut self,
+        doc: &str,
+        version: Version,
+        splices: &[Splice],
+        id: Option<&str>,
+    ) -> Result<(), String> {
+        let Some(text) = self.windows.get_mut(doc).and_then(|window| window.text.as_mut()) else { return Ok(()) };
+        let own = id.and_then(|id| self.unanswered.get(id));
+        let meant = own.and_then(|edit| match &edit.message.wish {
+            Wish::Edit { base, patches, .. } => (*base == Some(text.version)).then_some(patches[0].0),
+            _ => Some(text.length),
+        });
+        text.version = version;
+        for splice in splices {
+            text.mirror.apply(splice);
+            text.length = (text.length + splice.inserted.chars().count()).saturating_sub(splice.deleted);
+            for typing in self.typing.iter_mut().filter(|typing| *typing.name == *doc) {
+                match &mut typing.typist {
+                    Some(typist) if own.is_some_and(|edit| Some(edit.number) == typing.newest) => {
+                        typist.follow_own(splice)
+                    }
+                    Some(typist) => typist.follow(splice),
+                    None => {}
+                }
+            }
+        }
+        match meant {
+            Some(meant) if splices.iter().map(|splice| splice.position).min() != Some(meant) => {
+                Err(format!("was asked to edit {doc} at {meant}, and made {splices:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn take_answered(&mut self, id: &str) -> Option<Unanswered> {
+        self.unanswered.remove(id)
+    }
+
+    /// Returns false if the error has no excuse.
+    pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, record: &mut Record) -> bool {
+        let why = match code {
+            // The socket is about to close, and edits will be sent again.
+            Code::Stopping => return true,
+            Code::Joining => Rejection::Joining,
+            Code::NoSuchDocument => Rejection::NoSuchDocument,
+            Code::BaseTooOld => Rejection::BaseTooOld,
+            Code::Damaged => Rejection::Damaged,
+            _ => return false,
+        };
+        if let Some(id) = id {
+            self.unanswered.remove(id).inspect(|edit| record.rejected(now, edit.number, &why));
+        } else if let Some(window) = self.windows.get_mut(doc) {
+            window.texts_due = window.texts_due.saturating_sub(1);
+            let waiting = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_none());
+            record.turned_away(waiting.map(|typing| typing.run.edits).sum());
+        }
+        true
+    }
+}
+
+impl Window {
+    fn watch(&mut self, name: &Arc<str>) -> FromClient {
+        self.texts_due += 1;
+        FromClient { doc: Some(name.clone()), wish: Wish::Watch { open: Some(self.is_open) } }
+    }
+}

@@ -122,10 +122,12 @@ impl Case<'_> {
             }
         }
         for original @ &Original { author, ids, ref entry } in &history.originals {
-            let (Some(author), Origin::Saved { number, while_removed }) = (author, entry.origin) else { continue };
+            let (Some(author), Origin::Saved { number }) = (author, entry.origin) else { continue };
             let Some(look) = &evidence.looks[author] else { continue };
             let is_back = look.island.is_some() && evidence.all_in_contact;
-            let was_lacked = is_back && (while_removed || history.was_reissued(original)) && held.covers(ids);
+            let was_lacked = is_back
+                && (evidence.records[author].lacked.covers(ids) || history.was_reissued(original))
+                && held.covers(ids);
             let was_dropped = look.state == State::Revoked && evidence.all_in_contact && !held.covers(ids);
             let remembers = || evidence.records[author].remembered.covers(ids) && !fates.destroyed.covers(ids);
             if (was_lacked || was_dropped) && remembers() && !reported.contains_key(&ids.start) {
@@ -143,7 +145,7 @@ impl Case<'_> {
         let text = |edit: &Edit| if let Edit::Insert { text, .. } = edit { text.to_string() } else { String::new() };
         let record = &self.evidence.records[original.author?];
         let is_named = match original.entry.origin {
-            Origin::Saved { number, .. } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
+            Origin::Saved { number } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
             _ => true,
         };
         let as_made = &original.entry.edits[..];

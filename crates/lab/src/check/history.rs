@@ -13,7 +13,6 @@ pub enum Origin {
     /// A client heard "saved" for the edit of this number.
     Saved {
         number: u64,
-        while_removed: bool,
     },
     /// No client did: it creates the document, or the peer stopped too soon.
     Unanswered,

@@ -68,6 +68,7 @@ pub struct Record {
     /// Those of them that it saved itself on that disk, so that it knows what its clients called them.
     pub(super) remembered: Version,
     pub(super) lost_a_disk: bool,
+    on_lost_disks: Version,
     /// Removals that it was asked for and confirmed, and the names in all that it was asked for.
     pub(super) removals_agreed: Vec<String>,
     pub(super) removals_asked: Vec<String>,
@@ -75,6 +76,8 @@ pub struct Record {
     pub(super) acknowledged: Vec<(Time, Index)>,
     may_discard: Index,
     pub(super) audits: Vec<Audit>,
+    /// Its own edits that the fleet lacked when it was removed, each of which is owed a report.
+    pub(super) lacked: Version,
     /// Whether it says that it is removed.
     pub is_removed: bool,
 }
@@ -95,11 +98,13 @@ impl Record {
             entrusted: Version::default(),
             remembered: Version::default(),
             lost_a_disk: false,
+            on_lost_disks: Version::default(),
             removals_agreed: Vec::new(),
             removals_asked: Vec::new(),
             acknowledged: Vec::new(),
             may_discard: Index(0),
             audits: Vec::new(),
+            lacked: Version::default(),
             is_removed: false,
         }
     }
@@ -134,7 +139,7 @@ impl Record {
         self.saved.insert(ids);
         self.entrusted.insert(ids);
         self.remembered.insert(ids);
-        let origin = Origin::Saved { number, while_removed: self.is_removed };
+        let origin = Origin::Saved { number };
         self.write(&ask.doc, at, origin, &change);
     }
 
@@ -163,6 +168,7 @@ impl Record {
         match witness {
             Witness::Issued { doc, change, .. } => {
                 let ids = change.span();
+                self.lacked.extend(self.is_removed.then_some(ids));
                 let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, change.clone()));
                 if twin.is_some() || self.saved.touches(ids) {
                     self.fail(at, format!("used the ids {} twice", show(ids)));
@@ -205,7 +211,18 @@ impl Record {
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
     pub fn lose_disk(&mut self, Backup { entrusted, remembered }: Backup) {
+        self.on_lost_disks.merge(&self.entrusted);
         (self.entrusted, self.remembered, self.lost_a_disk) = (entrusted, remembered, true);
+    }
+
+    /// It is admitted again after a removal, and the other peers have never had more than `elsewhere`.
+    pub fn readmitted(&mut self, elsewhere: &Version) {
+        self.lacked.merge(&self.saved.without(elsewhere));
+    }
+
+    /// All that it is known to have had on its present disk, and on earlier ones.
+    pub fn ever_held(&self) -> impl Iterator<Item = Span> {
+        self.entrusted.spans().chain(self.on_lost_disks.spans())
     }
 
     pub fn audit(&mut self, audit: Audit) {

@@ -99,6 +99,8 @@ pub struct Fleet {
     cut: Vec<Vec<bool>>,
     under_way: Agenda<Packet>,
     packets_sent: u64,
+    /// The most that any peer has read.
+    epochs_read: usize,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
 }
@@ -148,6 +150,7 @@ impl Fleet {
             cut: vec![vec![false; count]; count],
             under_way: Agenda::default(),
             packets_sent: 0,
+            epochs_read: 0,
             changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
             charter,
             plan,

@@ -1,13 +1,33 @@
 //! What is checked or noted after every poll.
 
 use super::Fleet;
+use crate::host::Charter;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, State, Witness};
+use driftline_protocol::ledger::Event;
 use driftline_text::Version;
 use rand::Rng;
 use std::collections::BTreeSet;
 
 impl Fleet {
+    /// When anyone first reads that a peer is back, that peer owes a report for each edit that only it has.
+    fn note_returns(&mut self, reader: usize) {
+        let known = self.epochs_read;
+        let news = self.machines[reader].host.inspect(|inspector| {
+            let ledger = inspector.ledger().filter(|ledger| ledger.history().len() > known)?;
+            let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == Event::Returned);
+            let members = returns.flat_map(|epoch| &epoch.peers).filter_map(|&id| ledger.roster().get(id));
+            Some((ledger.history().len(), Vec::from_iter(members.map(|member| Charter::peer_of(&member.profile.key)))))
+        });
+        let Some(Some((epochs, returned))) = news else { return };
+        self.epochs_read = epochs;
+        for peer in returned {
+            let others = self.machines.iter().filter(|machine| machine.host.number != peer);
+            let elsewhere = others.flat_map(|machine| machine.host.record.ever_held()).collect();
+            self.machines[peer].host.record.readmitted(&elsewhere);
+        }
+    }
+
     pub(super) fn scrutinise(&mut self, peer: usize, outputs: &[Output]) {
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
@@ -21,8 +41,9 @@ impl Fleet {
                 Witness::Reissued { .. } | Witness::MayDiscard { .. } => {}
             }
         }
+        self.machines[peer].host.note_epoch();
+        self.note_returns(peer);
         let host = &mut self.machines[peer].host;
-        host.note_epoch();
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;
         }

@@ -9,7 +9,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-const FAILURES_SHOWN: usize = 20;
+const FAILURES_SHOWN: usize = 40;
 
 /// What some seeds came to.
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use driftline_protocol::{Inspector, Peer};
 use operator::Errand;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub struct Host {
     pub disk_error: Option<DiskError>,
     pub peak_disk_bytes: u64,
     charter: Arc<Charter>,
+    /// Everyone that its roster has ever had. Like the daemon's contacts, this outlives its disk.
+    met: BTreeSet<usize>,
     peer: Option<Peer>,
     rng: SmallRng,
     starts: u64,
@@ -86,6 +88,7 @@ impl Host {
             disk_error: None,
             peak_disk_bytes: 0,
             charter: charter.clone(),
+            met: (0..charter.founders).filter(|_| number < charter.founders).collect(),
             peer: None,
             rng: generator(charter.seed, "host", number),
             starts: 0,
@@ -128,7 +131,9 @@ impl Host {
         (self.syncs, self.disk_error) = (self.disk.syncs(), None);
         let (seed, local, wall) = (self.rng.random(), self.local(now), self.wall(now));
         let disk = disk::Apart(self.disk.clone());
-        match self.heap.charge(|| Peer::open(self.config.clone(), Box::new(disk), seed, local, wall)) {
+        let mut config = self.config.clone();
+        config.contacts.retain(|key| self.met.is_empty() || self.met.contains(&Charter::peer_of(key)));
+        match self.heap.charge(|| Peer::open(config.clone(), Box::new(disk), seed, local, wall)) {
             Ok(peer) => self.peer = Some(peer),
             Err(error) => self.fail(error),
         }
@@ -219,6 +224,7 @@ impl Host {
         if syncs > self.syncs {
             self.disk_busy_until = self.disk_busy_until.max(now) + SYNC_TIME * (syncs - self.syncs) as u32;
             (self.syncs, self.peak_disk_bytes) = (syncs, self.peak_disk_bytes.max(self.disk.used_bytes()));
+            self.meet_newcomers();
         }
         self.release(now, listener);
         let waiting = self.errands.iter().filter(|errand| errand.request.is_none()).map(|errand| errand.due);
@@ -259,6 +265,17 @@ impl Host {
         self.disk_busy_until.micros = self.disk_busy_until.micros.saturating_sub(micros);
         if self.is_running() {
             self.deadline.micros = self.deadline.micros.saturating_sub(micros);
+        }
+    }
+
+    fn meet_newcomers(&mut self) {
+        let met = self.met.len();
+        if met < self.charter.profiles.len() {
+            let roster = self.inspect(|inspector| {
+                let roster = inspector.ledger().map(|ledger| ledger.roster()).filter(|roster| roster.len() > met)?;
+                Some(roster.iter().map(|peer| Charter::peer_of(&peer.profile.key)).collect::<Vec<_>>())
+            });
+            self.met.extend(roster.flatten().unwrap_or_default());
         }
     }
 

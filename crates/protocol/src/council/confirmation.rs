@@ -117,20 +117,33 @@ impl Confirmation {
     }
 
     fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
+        let others = turn.other_voters();
+        if others.is_empty() {
+            return self.has_enough_alone(turn, witnesses);
+        }
         if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
             return true;
         }
-        let others = turn.other_voters();
         let answers = others.iter().filter_map(|voter| self.answers.get(voter));
         let at_least = |memory| answers.clone().filter(|answer| answer.memory >= memory).count();
         // A majority that included this voter left out at most `others - (majority - 1)` of the others.
         let overlap = others.len() + 2 - turn.majority();
-        if at_least(Memory::Sure) >= overlap {
-            return true;
-        }
-        if at_least(Memory::Doubtful) < overlap && !others.is_empty() {
+        at_least(Memory::Sure) >= overlap || (at_least(Memory::Doubtful) >= overlap && self.has_waited(turn))
+    }
+
+    /// A council of one is usually on its way to more, so its disk may well be from before the others took their seats.
+    fn has_enough_alone(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
+        let roster = turn.ledger.roster();
+        if turn.known.iter().any(|key| roster.by_key(key).is_none()) {
             return false;
         }
+        let mut silent = witnesses.iter().filter(|witness| !self.answers.contains_key(witness));
+        let is_meant_to_be_alone = turn.ledger.pinned_voters() == [turn.me];
+        silent.clone().next().is_none()
+            || ((is_meant_to_be_alone || silent.all(|&peer| !roster.is_member(peer))) && self.has_waited(turn))
+    }
+
+    fn has_waited(&mut self, turn: &mut Turn) -> bool {
         let out_of_patience = turn.is_due(*self.hopeful_since.get_or_insert(turn.now) + PATIENCE);
         if out_of_patience {
             turn.counts.bump("voter-confirmed-on-patience");

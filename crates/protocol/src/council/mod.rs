@@ -25,6 +25,7 @@ mod waiting;
 pub use crate::ledger::{Denial, Motion};
 
 use crate::change::Index;
+use crate::config::Config;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
 use crate::ledger::{Age, BadUpdate, Journal, Ledger, Row, Update};
@@ -79,6 +80,7 @@ pub struct CouncilStatus {
 /// must not leave before the store's next commit.
 pub struct Council {
     key: Key,
+    contacts: Vec<Key>,
     ledger: Option<Ledger>,
     journal: Journal,
     seat: Option<Box<Seat>>,
@@ -104,10 +106,11 @@ impl Council {
         Seat::install(store, ledger);
     }
 
-    pub fn open(store: &mut Store, key: Key, seed: u64, now: Time) -> Council {
+    pub fn open(store: &mut Store, config: &Config, seed: u64, now: Time) -> Council {
         let (journal, ledger) = Journal::open(store);
         Council {
-            key,
+            key: config.profile.key,
+            contacts: config.contacts.clone(),
             age: (ledger.as_ref().map_or(Age::default(), Ledger::age), now),
             ledger,
             journal,
@@ -233,8 +236,9 @@ impl Council {
             self.age = (ledger.age(), now);
         }
         let (age, read_before) = (self.age.0.after(now - self.age.1), ledger.index());
-        let (mail, rng, counts) = (&mut self.mail, &mut self.rng, &mut self.counts);
-        let mut turn = Turn { now, age, me, cx, contact_changed, ledger, mail, rng, counts, deadline: Time::NEVER };
+        let (known, mail, rng, counts) = (&self.contacts[..], &mut self.mail, &mut self.rng, &mut self.counts);
+        let mut turn =
+            Turn { now, age, me, cx, contact_changed, known, ledger, mail, rng, counts, deadline: Time::NEVER };
 
         // What a peer sends to itself is handled at once, so a council of one decides within a single turn.
         loop {

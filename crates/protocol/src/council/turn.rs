@@ -3,7 +3,7 @@
 use super::message::{Mail, Message};
 use super::{Context, majority};
 use crate::counts::Counts;
-use crate::identity::PeerId;
+use crate::identity::{Key, PeerId};
 use crate::ledger::{Age, Ledger};
 use crate::time::Time;
 use rand::rngs::SmallRng;
@@ -14,6 +14,8 @@ pub(super) struct Turn<'a, 'cx> {
     pub me: PeerId,
     pub cx: Context<'cx>,
     pub contact_changed: bool,
+    /// Peers that the configuration names. It outlives the disk.
+    pub known: &'a [Key],
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mail,
     pub rng: &'a mut SmallRng,

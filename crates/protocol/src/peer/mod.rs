@@ -60,7 +60,7 @@ impl Peer {
     pub fn open(config: Config, disk: Box<dyn Disk>, seed: u64, now: Time, wall: Wall) -> Result<Peer, DiskError> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut store = Store::open(disk, rng.random())?;
-        let council = Council::open(&mut store, config.profile.key, rng.random(), now);
+        let council = Council::open(&mut store, &config, rng.random(), now);
         let mut peer = Peer {
             library: Library::open(store, &config, rng.random(), now, wall),
             network: Network::new(&config, rng.random(), now),

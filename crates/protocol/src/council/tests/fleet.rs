@@ -3,6 +3,7 @@
 use super::oracle::Oracle;
 use super::peer::{Issue, Library, Peer, Running, profile};
 use crate::change::Index;
+use crate::config::Config;
 use crate::council::{Context, Council, MotionId};
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{BadUpdate, Denial, Ledger, Motion, Policy, Row};
@@ -100,9 +101,10 @@ impl Fleet {
 
     pub fn start(&mut self, peer: usize) {
         self.stop(peer);
-        let (seed, Peer { profile, disk, running, .. }) = (self.rng.random(), &mut self.peers[peer]);
+        let (seed, Peer { profile, contacts, disk, running, .. }) = (self.rng.random(), &mut self.peers[peer]);
         let mut store = Store::open(Box::new(disk.clone()), seed).unwrap();
-        let council = Council::open(&mut store, profile.key, seed, self.now);
+        let config = Config { contacts: contacts.clone(), ..Config::new(profile.clone()) };
+        let council = Council::open(&mut store, &config, seed, self.now);
         let next_id = Id { stream: id(peer).stream(seed), counter: 0 };
         *running = Some(Running { council, store, next_id, acknowledged: None });
     }

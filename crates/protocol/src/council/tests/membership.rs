@@ -29,6 +29,29 @@ fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
 }
 
 #[test]
+fn a_founder_restored_to_when_it_voted_alone_decides_nothing_until_it_has_caught_up() {
+    let mut fleet = Fleet::found(8, &[1]);
+    assert_eq!(fleet.ask(0, Motion::Invite { invitation: TICKET, uses: 1, expires: HOUR, operator: false }), Ok(()));
+    let before_joining = fleet.back_up(0);
+    assert_eq!(fleet.ask(0, Motion::Join { profile: profile(1, 1), invitation: TICKET }), Ok(()));
+    let before_seating = fleet.back_up(0);
+    fleet.peers.push(Peer::new(profile(1, 1), MemoryDisk::new()));
+    fleet.start(1);
+    fleet.run(MINUTE);
+    fleet.peers[0].contacts.push(profile(1, 1).key);
+    for backup in [before_joining, before_seating] {
+        fleet.cut_off(&[0]);
+        fleet.restore(0, &backup);
+        let edit = fleet.edit(0).unwrap();
+        fleet.run(HOUR);
+        assert!(fleet.peers[0].ledger().is_some_and(|ledger| !ledger.newest().cut.contains(edit)));
+        fleet.cut_off(&[]);
+        fleet.edit(1);
+        fleet.within(MINUTE * 2, Fleet::is_clean);
+    }
+}
+
+#[test]
 fn removing_every_voter_at_once_moves_the_council_first() {
     let mut fleet = Fleet::led(2, &[1; 8]);
     assert_eq!(fleet.ask(7, remove(&[0, 1, 2, 3, 4])), Ok(()));

@@ -49,6 +49,7 @@ impl Library {
 
 pub struct Peer {
     pub profile: Profile,
+    pub contacts: Vec<Key>,
     pub disk: MemoryDisk,
     pub library: Library,
     pub running: Option<Running>,
@@ -69,7 +70,7 @@ pub struct Running {
 impl Peer {
     pub fn new(profile: Profile, disk: MemoryDisk) -> Peer {
         let (library, busy_until) = (Library::default(), Time::default());
-        Peer { profile, disk, library, running: None, side: 0, busy_until, sent_bytes: 0 }
+        Peer { profile, contacts: Vec::new(), disk, library, running: None, side: 0, busy_until, sent_bytes: 0 }
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {

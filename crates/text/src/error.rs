@@ -8,7 +8,7 @@ pub enum Error {
     OutOfRange { position: usize, len: usize },
     #[error("UTF-16 offset {0} falls inside a character")]
     InsideCharacter(usize),
-    #[error("an insert needs some text, and a key above its anchor's")]
+    #[error("an insert needs some text, and a key above the lowest")]
     InvalidInsert,
     #[error("the anchor {0:?} is not in the document")]
     UnknownAnchor(Id),

@@ -4,6 +4,7 @@ use crate::outline::Outline;
 use crate::sequence::run::LOWEST;
 use crate::{Document, Edit, Error, Id, Span, Version, utf8};
 use std::collections::BTreeMap;
+use std::mem;
 use std::ops::Range;
 
 /// The text that recent deletes removed. A document drops it at once, so whoever may have to withdraw them keeps this.
@@ -55,31 +56,47 @@ impl Undo {
 impl Document {
     /// Withdraws the edits in `dead`, in one pass over the document. Their ids can then be used again.
     ///
-    /// None of them may be stable. With an edit, `dead` must have its stream's later ones, and all that name it.
+    /// None of them may be stable. With an edit, `dead` must have all that name it, and its stream's later edits to
+    /// this document.
     pub fn withdraw(&mut self, dead: &Version, undo: &Undo) -> Result<(), Error> {
-        let Outline { pieces, text, mut frontier, clock, floor, purged, thin } = self.outline();
-        for next in &mut frontier {
-            next.counter = dead.ranges(next.stream).first().map_or(next.counter, |dead| dead.start.min(next.counter));
-        }
-        frontier.retain(|next| next.counter > 0);
-        let mut kept = Outline { frontier, clock, floor, purged, thin, ..Outline::default() };
+        let mut outline = self.outline();
+        let (pieces, text) = (mem::take(&mut outline.pieces), mem::take(&mut outline.text));
         let (mut text, mut barrier) = (text.as_str(), false);
-        for mut piece in pieces {
-            let first_dead = dead.ranges(piece.span.start.stream).first().map_or(u64::MAX, |dead| dead.start);
-            let mut front = piece.take(first_dead.saturating_sub(piece.span.start.counter).min(piece.span.len));
-            kept.text.push_str(utf8::take(&mut text, front.live()));
-            utf8::take(&mut text, piece.live());
-            if front.span.len > 0 {
-                let was_live = front.is_live();
-                front.deletes.retain(|delete| !dead.contains(*delete));
-                if front.is_live() && !was_live {
-                    undo.restore(front.span, &mut kept.text)?;
+        for mut rest in pieces {
+            while rest.span.len > 0 {
+                let (mut piece, is_dead) = rest.take_alike(dead);
+                let part = utf8::take(&mut text, piece.live());
+                if is_dead {
+                    barrier |= piece.key == LOWEST;
+                    continue;
                 }
-                if std::mem::take(&mut barrier) { kept.push_as_barrier(front) } else { kept.push(front) }
+                outline.text.push_str(part);
+                piece.deletes.retain(|delete| !dead.contains(*delete));
+                if piece.is_live() && !rest.is_live() {
+                    undo.restore(piece.span, &mut outline.text)?;
+                }
+                if mem::take(&mut barrier) { outline.push_as_barrier(piece) } else { outline.push(piece) }
             }
-            barrier |= piece.span.len > 0 && piece.key == LOWEST;
         }
-        *self = kept.into_document()?;
+        rewind(&mut outline, dead);
+        *self = outline.into_document()?;
         Ok(())
     }
+}
+
+/// Moves each stream back to its first dead id after those that are left. Earlier ones were for other documents.
+fn rewind(outline: &mut Outline, dead: &Version) {
+    let mut left = BTreeMap::new();
+    for piece in &outline.pieces {
+        for next in piece.deletes.iter().map(|delete| delete.plus(1)).chain([piece.span.end()]) {
+            let highest = left.entry(next.stream).or_insert(0);
+            *highest = next.counter.max(*highest);
+        }
+    }
+    outline.frontier.retain_mut(|next| {
+        let left = left.get(&next.stream).copied().unwrap_or(0);
+        let first = dead.ranges(next.stream).iter().find(|range| range.start >= left);
+        next.counter = first.map_or(next.counter, |range| range.start.min(next.counter));
+        next.counter > 0
+    });
 }

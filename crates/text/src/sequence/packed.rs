@@ -6,6 +6,7 @@
 use super::run::{self, LIVE, LOWEST, Run};
 use crate::Error;
 use crate::bytes::{Reader, put_varint};
+use std::hint::select_unpredictable;
 
 const COLUMNS: usize = 6;
 const KEY: usize = 3;
@@ -18,7 +19,7 @@ type Row = [u64; COLUMNS];
 
 #[inline]
 fn row(run: &Run) -> Row {
-    let delete = if run.is_live() { 0 } else { run.deleted_by + run::name(1, 1) };
+    let delete = select_unpredictable(run.is_live(), 0, run.deleted_by.wrapping_add(run::name(1, 1)));
     let [slot, delete_slot] = [run.name, delete].map(|name| run::slot(name) as u64);
     [slot, run::counter(run.name), run.len, run.key, delete_slot, run::counter(delete)]
 }
@@ -105,26 +106,30 @@ impl Packed {
 
     #[inline]
     pub fn runs(&self) -> impl ExactSizeIterator<Item = Run> + '_ {
-        let mut reader = Reader(self.bytes());
+        let (bytes, mut reader) = (self.bytes(), Reader(self.bytes()));
         let (rows, widths, bases) = read_header(&mut reader).expect("checked when it was made");
-        let (body, mut bit) = (reader.0, 0);
-        let mut tail = [0; 16];
-        let tail_start = body.len().saturating_sub(8);
-        tail[..body.len() - tail_start].copy_from_slice(&body[tail_start..]);
+        let (masks, settled) = (widths.map(|width| (1u64 << width) - 1), self.is_settled());
+        let (mut bit, last_word) =
+            ((bytes.len() - reader.0.len()) * 8, bytes.len().checked_sub(8).expect("a header is longer"));
         (0..rows).map(move |_| {
             let mut next = |column: usize| {
-                let from = if bit / 8 < tail_start { &body[bit / 8..] } else { &tail[bit / 8 - tail_start..] };
-                let word = u64::from_le_bytes(*from.first_chunk().expect("eight bytes follow"));
-                let value = word >> (bit % 8) & ((1 << widths[column]) - 1);
+                let at = (bit / 8).min(last_word);
+                let word = u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"));
+                let value = word.wrapping_shr((bit - at * 8) as u32) & masks[column];
                 bit += usize::from(widths[column]);
-                if column >= KEY && value == 0 { 0 } else { value.wrapping_add(bases[column]) }
+                select_unpredictable(column >= KEY && value == 0, 0, value.wrapping_add(bases[column]))
             };
             let (name, len) = (run::name(next(0) as usize, next(1)), next(2));
-            if widths[KEY] == 0 && widths[DELETE_SLOT] == 0 {
+            if settled {
                 return Run { name, len, key: LOWEST, deleted_by: LIVE };
             }
             let (key, delete) = (next(3), run::name(next(4) as usize, next(5)));
-            Run { name, len, key, deleted_by: if delete == 0 { LIVE } else { delete.wrapping_sub(run::name(1, 1)) } }
+            Run {
+                name,
+                len,
+                key,
+                deleted_by: select_unpredictable(delete == 0, LIVE, delete.wrapping_sub(run::name(1, 1))),
+            }
         })
     }
 }

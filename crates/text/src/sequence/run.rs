@@ -51,7 +51,7 @@ impl Run {
     /// How much of the visible text it is.
     #[inline]
     pub fn live(&self) -> usize {
-        if self.is_live() { self.len as usize } else { 0 }
+        std::hint::select_unpredictable(self.is_live(), self.len as usize, 0)
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use crate::{id, spliced};
 use driftline_rules::Rule;
-use driftline_text::{Document, Edit, Error, Outcome, Span, Version};
+use driftline_text::{Document, Edit, Error, Outcome, Span, Undo, Version};
 
 fn holding(edits: &[&Edit]) -> Document {
     let mut document = Document::new();
@@ -87,6 +87,19 @@ fn duplicates_change_nothing_even_once_their_stream_is_forgotten() {
         [Err(Error::Stale(id(1, 0))), Err(Error::UnknownTarget(id(1, 0)))]
     );
     assert!(document.is_empty());
+}
+
+#[test]
+fn withdrawing_ignores_ids_that_went_to_other_documents() {
+    let mut document = Document::new();
+    document.insert(id(1, 10), 0, "kept").unwrap();
+    let edit = document.insert(id(1, 20), 4, " dead").unwrap();
+    document
+        .withdraw(&[Span { start: id(1, 0), len: 5 }, edit.span()].into_iter().collect(), &Undo::default())
+        .unwrap();
+    assert_eq!(document.text(), "kept");
+    document.apply(&edit).unwrap();
+    assert_eq!(document.text(), "kept dead");
 }
 
 #[test]

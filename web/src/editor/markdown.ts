@@ -1,19 +1,53 @@
-import { defineLanguageFacet, HighlightStyle, Language, syntaxHighlighting } from "@codemirror/language";
-import { tags } from "@lezer/highlight";
-import { GFM, parser } from "@lezer/markdown";
+// Markdown highlighting, of only the lines that are drawn. Its cost does not grow with the document. The price is that
+// a code fence which opens far above the screen is not noticed, so its lines may be coloured as prose.
 
-export const markdown = [
-  new Language(defineLanguageFacet(), parser.configure(GFM)),
-  syntaxHighlighting(
-    HighlightStyle.define([
-      { tag: tags.heading1, class: "md-title" },
-      { tag: tags.heading, class: "md-heading" },
-      { tag: tags.strong, class: "md-strong" },
-      { tag: tags.emphasis, class: "md-emphasis" },
-      { tag: tags.monospace, class: "md-code" },
-      { tag: [tags.link, tags.url], class: "md-link" },
-      { tag: tags.quote, class: "md-quote" },
-      { tag: tags.processingInstruction, class: "md-mark" },
-    ]),
-  ),
-];
+import { RangeSetBuilder } from "@codemirror/state";
+import { Decoration, type DecorationSet, type EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import { highlightTree, tagHighlighter, tags } from "@lezer/highlight";
+import { parser } from "@lezer/markdown";
+
+const highlighter = tagHighlighter([
+  { tag: tags.heading1, class: "md-title" },
+  { tag: tags.heading, class: "md-heading" },
+  { tag: tags.strong, class: "md-strong" },
+  { tag: tags.emphasis, class: "md-emphasis" },
+  { tag: tags.monospace, class: "md-code" },
+  { tag: [tags.link, tags.url], class: "md-link" },
+  { tag: tags.quote, class: "md-quote" },
+  { tag: tags.processingInstruction, class: "md-mark" },
+]);
+
+/** How far above the screen to look for the start of a code block. */
+const LOOK_BACK = 8000;
+
+/** A fence that names a language opens a block, and a bare one is taken to do the opposite of the one before it. */
+function blockStart({ state: { doc } }: EditorView, offset: number): number {
+  const from = doc.lineAt(Math.max(0, offset - LOOK_BACK)).from;
+  let opened: number | undefined;
+  for (const fence of doc.sliceString(from, offset).matchAll(/^ {0,3}(?:`{3,}|~{3,})(\S?)/gm)) {
+    opened = fence[1] || opened === undefined ? from + fence.index : undefined;
+  }
+  return opened ?? offset;
+}
+
+function highlight(view: EditorView): DecorationSet {
+  const marks = new RangeSetBuilder<Decoration>();
+  for (const { from, to } of view.visibleRanges) {
+    const start = blockStart(view, from);
+    const tree = parser.parse(view.state.sliceDoc(start, to));
+    const add = (first: number, last: number, classes: string) =>
+      marks.add(start + first, start + last, Decoration.mark({ class: classes }));
+    highlightTree(tree, highlighter, add, from - start);
+  }
+  return marks.finish();
+}
+
+export const markdown = ViewPlugin.define(
+  (view) => ({
+    marks: highlight(view),
+    update(update: ViewUpdate) {
+      if (update.docChanged || update.viewportChanged) this.marks = highlight(view);
+    },
+  }),
+  { decorations: (plugin) => plugin.marks },
+);

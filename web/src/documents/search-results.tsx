@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { ask, explain } from "../peer/api";
@@ -7,24 +7,24 @@ import { docLink } from "../route";
 import { countCodePoints } from "../sync/positions";
 
 const LIMIT = 50;
-const TYPING_PAUSE_MS = 60;
 
 export function SearchResults({ words }: { words: string }) {
   const [answer, setAnswer] = useState<{ words: string; found: Found[]; error?: string }>();
-  useEffect(() => {
-    let isWanted = true;
-    const timer = setTimeout(async () => {
-      const reply = await ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}`).then(
+  // One search at a time: whatever is typed meanwhile is asked for when the answer comes.
+  const isAsking = useRef(false);
+  useLayoutEffect(() => {
+    if (isAsking.current || answer?.words === words) return;
+    isAsking.current = true;
+    void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}`)
+      .then(
         (found) => ({ words, found }),
         (error) => ({ words, found: [], error: explain(error) }),
-      );
-      if (isWanted) setAnswer(reply);
-    }, TYPING_PAUSE_MS);
-    return () => {
-      isWanted = false;
-      clearTimeout(timer);
-    };
-  }, [words]);
+      )
+      .then((answer) => {
+        isAsking.current = false;
+        setAnswer(answer);
+      });
+  }, [words, answer]);
 
   if (!answer) return null;
   const { found, error } = answer;

@@ -1,12 +1,13 @@
 // Colours the text by who wrote it. The peer is asked once; after that, each change brings its author's name.
 
-import { Annotation, type ChangeSet, type Range, StateEffect, StateField } from "@codemirror/state";
+import { Annotation, type Range, StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import { ask, docPath } from "../peer/api";
 import { repeat } from "../peer/polling";
 import { status } from "../peer/status";
 import type { Authors } from "../peer/types";
 import { toOffset } from "../sync/positions";
+import type { Step } from "../sync/replica";
 import type { Session } from "../sync/session";
 
 /** On changes from the peer. Null if it cannot say. */
@@ -32,22 +33,28 @@ function markFor(name: string, names: string[]): Decoration {
   return Decoration.mark({ class: "author", attributes: { title: name, style: `--hue: ${hue(names.indexOf(name))}` } });
 }
 
-/** Text that is put inside a mark splits it. */
-function colourInserted(old: Colouring, changes: ChangeSet, author: string | null): Colouring {
+/** New text splits another author's mark, and joins its own author's: the fewer marks, the less there is to draw. */
+function colourInserted(old: Colouring, { changes, author }: Step): Colouring {
   const names = [...old.names];
   let marks = old.marks.map(changes);
   let isIncomplete = old.isIncomplete;
   changes.iterChangedRanges((_fromBefore, _toBefore, from, to) => {
     if (from === to) return;
     isIncomplete ||= author === null;
-    const add: Range<Decoration>[] = author === null ? [] : [markFor(author, names).range(from, to)];
+    const own = author === null ? undefined : markFor(author, names);
+    const add: Range<Decoration>[] = [];
+    let [ownFrom, ownTo] = [from, to];
     const filter = (start: number, end: number, mark: Decoration) => {
-      if (end <= from || start >= to) return true;
-      if (start < from) add.push(mark.range(start, from));
-      if (end > to) add.push(mark.range(to, end));
+      if (own?.eq(mark)) {
+        [ownFrom, ownTo] = [Math.min(ownFrom, start), Math.max(ownTo, end)];
+      } else {
+        if (start < from) add.push(mark.range(start, Math.min(end, from)));
+        if (end > to) add.push(mark.range(Math.max(start, to), end));
+      }
       return false;
     };
-    marks = marks.update({ filter, filterFrom: from, filterTo: to }).update({ add, sort: true });
+    marks = marks.update({ filter, filterFrom: from, filterTo: to });
+    marks = marks.update({ add: own ? [...add, own.range(ownFrom, ownTo)] : add, sort: true });
   });
   return { marks, names, isIncomplete };
 }
@@ -58,7 +65,10 @@ export const authorColours = StateField.define<Colouring | null>({
     for (const effect of transaction.effects) if (effect.is(setColouring)) return effect.value;
     if (!old || !transaction.docChanged) return old;
     const author = transaction.annotation(writtenBy);
-    return colourInserted(old, transaction.changes, author === undefined ? status.peek()!.name : author);
+    return colourInserted(old, {
+      changes: transaction.changes,
+      author: author === undefined ? status.peek()!.name : author,
+    });
   },
   provide: (field) => EditorView.decorations.from(field, (value) => value?.marks ?? Decoration.none),
 });
@@ -70,7 +80,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
     if (view.state.field(authorColours)?.isIncomplete ?? true) {
       const authors = await ask<Authors>("GET", `${docPath(session.doc)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
-      const since = authors && session.replica.peek()?.since(authors.version);
+      const since = authors && session.replica.peek()?.since(authors.version, status.peek()!.name);
       if (!since || !isShown) return;
       const names = [...(view.state.field(authorColours)?.names ?? [])];
       let position = 0;
@@ -81,7 +91,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
           return markFor(name, names).range(from, toOffset(since.text, (position += length)));
         });
       const known = { marks: Decoration.set(ranges), names, isIncomplete: false };
-      view.dispatch({ effects: setColouring.of(colourInserted(known, since.changes, null)) });
+      view.dispatch({ effects: setColouring.of(since.steps.reduce(colourInserted, known)) });
     }
     onNames(view.state.field(authorColours)?.names ?? []);
   }, 500);

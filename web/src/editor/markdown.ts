@@ -46,7 +46,12 @@ export const markdown = ViewPlugin.define(
   (view) => ({
     marks: highlight(view),
     update(update: ViewUpdate) {
-      if (update.docChanged || update.viewportChanged) this.marks = highlight(view);
+      const { from, to } = update.view.viewport;
+      let isStale = update.viewportMoved;
+      update.changes.iterChangedRanges(
+        (_from, _to, start, end) => (isStale ||= end >= from - LOOK_BACK && start <= to),
+      );
+      this.marks = isStale ? highlight(view) : this.marks.map(update.changes);
     },
   }),
   { decorations: (plugin) => plugin.marks },

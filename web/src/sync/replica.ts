@@ -17,6 +17,12 @@ const TRAIL_LENGTH = 512;
 /** More places than this were not typed one by one, but replaced all at once. */
 const MOST_PLACES_APART = 64;
 
+export interface Step {
+  changes: ChangeSet;
+  /** Null where the peer cannot say. */
+  author: string | null;
+}
+
 interface Sent {
   /** As it went out. Absent once the peer has said that it did not take it. */
   request?: Edit;
@@ -32,7 +38,7 @@ export class Replica {
   private weave: Weave;
   private editsSaved = 0;
   /** Recent versions, and what changed after each. */
-  private trail: { version: string; text: Text; changes: ChangeSet }[] = [];
+  private trail: { version: string; text: Text; step: Step }[] = [];
 
   constructor(
     snapshot: Snapshot,
@@ -77,7 +83,7 @@ export class Replica {
     const text = changes.apply(this.saved);
     const isOwn = this.sent && id === this.id(0);
     const effect = isOwn ? this.settle(text) : this.carry(steps, changes);
-    this.moveTo(text, version, changes);
+    this.moveTo(text, version, { changes, author });
     return effect;
   }
 
@@ -87,7 +93,7 @@ export class Replica {
     const changes = difference(this.saved, text);
     const hasSent = this.sent && (this.sent.landed || this.landedLongAgo(this.sent, snapshot.text));
     const effect = hasSent ? this.settle(text) : this.carry([changes], changes);
-    this.moveTo(text, snapshot.version, changes);
+    this.moveTo(text, snapshot.version, { changes, author: null });
     return effect;
   }
 
@@ -117,13 +123,14 @@ export class Replica {
     return edits.filter((edit) => edit.pieces.length > 0);
   }
 
-  /** A recent version's text, and the changes from there to what the editor shows. */
-  since(version: string): { text: Text; changes: ChangeSet } | undefined {
-    if (version === this.version) return { text: this.saved, changes: this.pending };
-    const start = this.trail.findIndex((step) => step.version === version);
-    if (start < 0) return undefined;
-    const steps = this.trail.slice(start);
-    return { text: steps[0].text, changes: composeAll([...steps.map((step) => step.changes), this.pending]) };
+  /** A recent version's text, and the steps from there to what the editor shows, of which the last is by `me`. */
+  since(version: string, me: string): { text: Text; steps: Step[] } | undefined {
+    const trail = [
+      ...this.trail,
+      { version: this.version, text: this.saved, step: { changes: this.pending, author: me } },
+    ];
+    const start = trail.findLastIndex((entry) => entry.version === version);
+    return start < 0 ? undefined : { text: trail[start].text, steps: trail.slice(start).map(({ step }) => step) };
   }
 
   private get pending(): ChangeSet {
@@ -163,8 +170,8 @@ export class Replica {
     return this.weave.receive(difference(guess, text));
   }
 
-  private moveTo(text: Text, version: string, changes: ChangeSet): void {
-    this.trail.push({ version: this.version, text: this.saved, changes });
+  private moveTo(text: Text, version: string, step: Step): void {
+    this.trail.push({ version: this.version, text: this.saved, step });
     if (this.trail.length > TRAIL_LENGTH) this.trail.shift();
     this.saved = text;
     this.version = version;

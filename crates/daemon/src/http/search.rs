@@ -10,9 +10,13 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
 use utoipa::{IntoParams, ToSchema};
 
 const SLICE: Duration = Duration::from_millis(10);
+/// Texts are matched on other threads while the peer reads the next. These two bound the memory that takes.
+const BATCH_BYTES: usize = 1 << 20;
+const MAX_BATCHES: usize = 4;
 const MAX_QUERY_BYTES: usize = 256;
 const MAX_COUNTED_MATCHES: usize = 100;
 const HITS: usize = 3;
@@ -42,24 +46,30 @@ pub struct Hit {
     pub after: String,
 }
 
-struct Search {
-    words: Vec<Regex>,
-    unread: Vec<Arc<str>>,
-    found: Vec<Found>,
-}
-
 /// Find documents by their words, ignoring case
 #[utoipa::path(get, path = "/v1/search", params(Question), responses((status = OK, body = [Found])))]
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
-    let words = words(&question.q)?;
+    let words = Arc::new(words(&question.q)?);
     let names = app.engine.inspect(|scene| Ok(scene.peer.names())).await?;
-    let mut search = Search { words, unread: names.into_iter().map(|(name, _)| name).collect(), found: Vec::new() };
-    while !search.unread.is_empty() && !search.words.is_empty() {
-        search = app.engine.inspect(move |scene| Ok(search.read_some(scene))).await?;
+    let mut unread: Vec<_> = names.into_iter().map(|(name, _)| name).filter(|_| !words.is_empty()).collect();
+    let (mut matching, mut found) = (JoinSet::new(), Vec::new());
+    while !unread.is_empty() {
+        let texts;
+        (texts, unread) = app.engine.inspect(move |scene| Ok((read_some(scene, &mut unread), unread))).await?;
+        let words = words.clone();
+        matching.spawn_blocking(move || {
+            texts.iter().filter_map(|(name, text)| find(&words, name, text)).collect::<Vec<_>>()
+        });
+        if matching.len() > MAX_BATCHES {
+            found.extend(
+                matching.join_next().await.into_iter().flat_map(|batch| batch.expect("matching does not panic")),
+            );
+        }
     }
-    search.found.sort_by(|a, b| (Reverse(a.matches), &a.name).cmp(&(Reverse(b.matches), &b.name)));
-    search.found.truncate(question.limit.unwrap_or(50));
-    Ok(Json(search.found))
+    found.extend(matching.join_all().await.into_iter().flatten());
+    found.sort_by(|a, b| (Reverse(a.matches), &a.name).cmp(&(Reverse(b.matches), &b.name)));
+    found.truncate(question.limit.unwrap_or(50));
+    Ok(Json(found))
 }
 
 fn words(query: &str) -> Result<Vec<Regex>, Problem> {
@@ -70,17 +80,19 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
     query.split_whitespace().map(|word| compile(word).map_err(|error| Code::Malformed.because(error))).collect()
 }
 
-impl Search {
-    /// A document that cannot be read yet is passed over.
-    fn read_some(mut self, scene: &mut Scene) -> Search {
-        let started = Instant::now();
-        while started.elapsed() < SLICE
-            && let Some(name) = self.unread.pop()
-        {
-            self.found.extend(scene.peer.peek(&name).ok().and_then(|text| find(&self.words, &name, &text)));
+/// A document that cannot be read yet is passed over.
+fn read_some(scene: &mut Scene, unread: &mut Vec<Arc<str>>) -> Vec<(Arc<str>, String)> {
+    let (started, mut texts, mut bytes) = (Instant::now(), Vec::new(), 0);
+    while started.elapsed() < SLICE
+        && bytes < BATCH_BYTES
+        && let Some(name) = unread.pop()
+    {
+        if let Ok(text) = scene.peer.peek(&name) {
+            bytes += text.len();
+            texts.push((name, text));
         }
-        self
     }
+    texts
 }
 
 fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {

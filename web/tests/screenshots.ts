@@ -137,6 +137,13 @@ test("the demo's tour", async () => {
   for (let step = 1; step <= 6; step++) {
     await page.waitForTimeout(4000);
     await shoot(page, `tour-${step}`);
+    if (step === 3) {
+      const operator = await page.context().newPage();
+      await operator.goto(`${new URL(page.frames()[1].url()).origin}/#/fleet`);
+      await comesToSay(operator, "Cleanup is waiting");
+      await shoot(operator, "demo-fleet");
+      await operator.close();
+    }
     await takeStep(page, (await page.locator(".next button").textContent())!);
   }
 });

@@ -4,7 +4,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { status } from "../peer/status";
+import { isCutOff, status } from "../peer/status";
 import { route } from "../route";
 import { Session } from "../sync/session";
 import { hue, showAuthors } from "./authors";
@@ -57,7 +57,7 @@ export function EditorPage({ name }: { name: string }) {
           {folder && <a href={`#/?folder=${encodeURIComponent(folder)}`}>{folder}/</a>}
           {file}
         </h1>
-        {view && !session.isFresh.value && (
+        {view && (!session.isFresh.value || isCutOff.value) && (
           <span class="tag stale" title="Others may have made changes that have not reached this laptop yet.">
             May be out of date
           </span>

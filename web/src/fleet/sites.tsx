@@ -1,7 +1,7 @@
 // A tile for each site and a dot for each member, troubled sites first, so that 600 peers fit on a screen or two.
 
 import { useState } from "preact/hooks";
-import { ago, count } from "../format";
+import { ago } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
 import { status } from "../peer/status";
@@ -102,5 +102,5 @@ function describeContact(members: Member[]): string {
 
 function describeMember(member: Member, { checkpoint }: Fleet): string {
   if (member.standing !== "member") return member.standing;
-  return `${describeContact([member])}; has acknowledged ${member.acked} of ${count(checkpoint, "checkpoint")}`;
+  return `${describeContact([member])}; ${member.acked < checkpoint ? `at checkpoint ${member.acked} of ${checkpoint}` : "up to date"}`;
 }

@@ -8,6 +8,9 @@ import type { Reach, Status } from "./types";
 export const status = signal<Status>();
 export const contact = signal<"waiting" | "answering" | "silent" | "signed-out">("waiting");
 
+/** A ship's crew are in contact with each other, and still miss most of what the fleet writes. */
+export const isCutOff = computed(() => !!status.value && 2 * status.value.in_contact <= status.value.member_count);
+
 const saves = signal(0);
 const savesInStatus = signal(0);
 

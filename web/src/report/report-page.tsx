@@ -52,7 +52,7 @@ export function ReportPage() {
   return (
     <div class="page report">
       <div class="heading">
-        <h1>What became of your {count(reports!.length, "edit")}</h1>
+        <h1>What became of your {reports!.length === 1 ? "edit" : count(reports!.length, "edit")}</h1>
         {known.reports.length > reportsRead.value.count && (
           <button onClick={() => markRead(known.reports)}>Mark as read</button>
         )}

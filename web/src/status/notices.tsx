@@ -40,7 +40,7 @@ export function Notices() {
       )}
       {isBack && unread > 0 && route.value.path !== "/report" && (
         <Notice tone="calm">
-          <b>You are back in the fleet.</b> <a href="#/report">See what became of your {count(unread, "edit")}</a>
+          <b>You are back in the fleet.</b> <a href="#/report">See what became of your edits</a>
         </Notice>
       )}
     </aside>

@@ -3,7 +3,7 @@
 import { useComputed } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { count, duration, number } from "../format";
-import { contact, reach, status } from "../peer/status";
+import { contact, isCutOff, reach, status } from "../peer/status";
 import { unsavedSessions } from "../sync/session";
 import { draftsLeft } from "../sync/shelf";
 
@@ -82,5 +82,6 @@ function Connection() {
   if (peer.state !== "member") return line("away", "Not syncing with the fleet");
   if (peer.member_count === 1) return line("well", "The only member so far");
   if (peer.in_contact <= 1) return line("away", "Offline. Keep writing: it will be sent later.");
+  if (isCutOff.value) return line("away", `Offline, with ${count(peer.in_contact - 1, "other member")} in reach`);
   return line("well", `${number(peer.in_contact)} of ${number(peer.member_count)} members in contact`);
 }

@@ -22,8 +22,7 @@ export function duration(seconds: number): string {
   return count(Math.round(seconds / 86400), "day");
 }
 
-export function ago(moment: number): string {
-  const seconds = Date.now() / 1000 - moment;
+export function ago(seconds: number): string {
   return seconds < 10 ? "just now" : `${duration(seconds)} ago`;
 }
 

@@ -143,3 +143,25 @@ test("a search of 2,000 documents answers in under 300 ms", async () => {
   show("the first search after a start", searches.slice(0, 1));
   expect(show(`search of ${Math.round(total / 1e6)} MB, from input to results drawn`, searches)).toBeLessThan(300);
 });
+
+test("a report of ten thousand edits reads as a few passages", async () => {
+  const { station, ship, link } = await stationAndShip();
+  const text = logbook(50_000).replaceAll("🐧", "");
+  await station.create(DOC, text);
+  await ship.comesToShow(DOC, text);
+  link.isCut = true;
+  await station.edit(DOC, [20_000, 5000, ""]);
+  for (let burst = 50; burst > 0; burst--) {
+    for (let key = 0; key < 200; key++) await ship.edit(DOC, [burst * 900 + key, 0, chance.pick([..."etaoin "])]);
+  }
+  await station.command("remove", "bo");
+  await expect.poll(async () => (await station.status()).markers).toBe(0);
+  link.isCut = false;
+  await expect.poll(async () => (await ship.status()).reports).toBe(10_000);
+
+  const page = await visit(ship, "#/report");
+  const opening = await drawnAt(page, ".excerpt");
+  const passages = await page.locator(".passage").count();
+  show(`open a report of 10,000 edits, as ${passages} passages`, [opening]);
+  expect(passages).toBeLessThanOrEqual(10);
+});

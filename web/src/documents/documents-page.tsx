@@ -8,6 +8,7 @@ import { MODIFIER, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
+import { secondsSince } from "../peer/status";
 import type { Listing } from "../peer/types";
 import { docLink, followRoute, route } from "../route";
 import { SearchResults } from "./search-results";
@@ -97,7 +98,7 @@ function Library({ listings, folder }: { listings: Listing[]; folder: string | n
                     <b>{splitName(name).file}</b>
                     <span class="faint">{splitName(name).folder}</span>
                     <small class="wide-only">{bytes(live_bytes)}</small>
-                    <small>{ago(changed)}</small>
+                    <small>{ago(secondsSince(changed))}</small>
                   </a>
                 </li>
               ))}

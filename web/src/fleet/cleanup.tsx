@@ -1,5 +1,6 @@
 import { bytes, count, duration, names, utc } from "../format";
 import { Some } from "../parts/some";
+import { secondsSince } from "../peer/status";
 import type { Fleet } from "../peer/types";
 
 /** Who holds up cleanup, since when, and at what cost. */
@@ -62,7 +63,7 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: 
                     <b>{site}</b> <span class="faint">{names(who)}</span>
                   </span>
                   <span>
-                    for {duration(Date.now() / 1000 - since)}{" "}
+                    for {duration(secondsSince(since))}{" "}
                     <span class="faint">
                       since {utc(since)}
                       {removal_at !== null && `; to be removed on ${utc(removal_at)}`}

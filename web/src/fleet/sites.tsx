@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { ago } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
-import { status } from "../peer/status";
+import { secondsSince, status } from "../peer/status";
 import type { Fleet, Member } from "../peer/types";
 
 /** From the most to the least in need of a look. */
@@ -97,7 +97,7 @@ function describeContact(members: Member[]): string {
   if (members.every(({ standing }) => standing !== "member")) return members[0].standing;
   if (members.some(({ in_contact }) => in_contact)) return "in contact";
   const last = Math.max(...members.map(({ last_contact }) => last_contact ?? 0));
-  return last > 0 ? `heard ${ago(last)}` : "not heard from";
+  return last > 0 ? `heard ${ago(secondsSince(last))}` : "not heard from";
 }
 
 function describeMember(member: Member, { checkpoint }: Fleet): string {

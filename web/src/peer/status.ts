@@ -19,6 +19,11 @@ export const reach = computed<Reach>(() =>
   status.value && savesInStatus.value === saves.value ? status.value.reach : "this-peer",
 );
 
+/** By the peer's clock, which may differ from the browser's. */
+export function secondsSince(moment: number): number {
+  return status.peek()!.now - moment;
+}
+
 export function noteSaved(): void {
   saves.value++;
 }

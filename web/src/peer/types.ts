@@ -58,6 +58,7 @@ export interface Status {
   name: string;
   site: string;
   key: string;
+  now: number;
   operator: boolean;
   state: "joining" | "member" | "removed" | "rejoining" | "revoked";
   confirmed: boolean;

@@ -19,6 +19,8 @@ pub struct Status {
     pub operator: bool,
     pub version: String,
     pub uptime_seconds: u64,
+    /// This peer's wall clock, which its other moments are to be compared with.
+    pub now: u64,
     /// `joining`, `member`, `removed`, `rejoining` or `revoked`.
     #[schema(value_type = String)]
     pub state: State,
@@ -113,6 +115,7 @@ impl Status {
             operator: me.is_some_and(|me| me.operator),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: scene.clock.started.elapsed().as_secs(),
+            now: scene.clock.wall().unix_seconds,
             state: health.state,
             confirmed: health.confirmed,
             epoch: ledger.epoch(),

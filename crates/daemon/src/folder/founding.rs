@@ -9,6 +9,10 @@ use driftline_protocol::ledger::Policy;
 use driftline_protocol::{Founding, found};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::thread;
+
+/// A disk takes several copies at once much faster than one after another.
+const COPIERS: usize = 16;
 
 /// Makes a founding member in each folder, an operator if its flag says so. All of them hold `documents`.
 pub fn found_fleet(
@@ -29,7 +33,12 @@ pub fn found_fleet(
     let founding = Founding { fleet, members, policy, documents, wall: system_wall() };
     found(Box::new(FileDisk::open(&first.data())?), founding)?;
     FileDisk::open(&first.data())?.compact()?;
-    others.iter().try_for_each(|other| copy(&first.data(), &other.data()))
+    thread::scope(|scope| {
+        let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));
+        let shares = others.chunks(others.len() / COPIERS + 1);
+        let copiers: Vec<_> = shares.map(|some| scope.spawn(move || copy_all(some))).collect();
+        copiers.into_iter().try_for_each(|copier| copier.join().expect("copying does not panic"))
+    })
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod api;
 mod crashes;
+mod demo;
 mod disks;
 mod fleet;
 mod hostile;

@@ -37,6 +37,8 @@ impl Shard {
     }
 
     pub fn run(mut self) {
+        // Where that is allowed, the links go ahead of the processes that they serve. On Linux it affects only this thread.
+        let _ = rustix::process::setpriority_process(None, -10);
         let shared = self.shared.clone();
         let mut events = Events::with_capacity(256);
         while !shared.stopping.load(Ordering::Acquire) {

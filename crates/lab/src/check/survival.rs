@@ -58,11 +58,11 @@ impl Fates {
             due.merge(&evidence.records[peer].entrusted.intersection(&self.saved).without(&self.outlawed));
             due.merge(&look.have);
         }
+        // Hundreds of peers can be late for one reason, which must not crowd other failures out of the report.
+        let in_contact = evidence.looks().filter(|(_, look)| look.island.is_some() && evidence.all_in_contact);
+        failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
-            if look.island.is_some() && evidence.all_in_contact {
-                failures.extend(unsettled(evidence, peer, look));
-            }
             let own = record.remembered.without(&self.refused);
             if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {
                 let author = evidence.records.iter().find(|record| record.saved.touches(ids));

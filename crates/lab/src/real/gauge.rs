@@ -4,13 +4,20 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub cpu_seconds: f64,
+    /// In whole pages, as they go to the disk.
+    pub written_bytes: f64,
+}
+
 /// One peer, over all its starts.
 #[derive(Clone, Default)]
 pub struct Gauge {
     data: PathBuf,
-    /// The process last read, and how much of its time is counted.
-    counted: (u32, f64),
-    pub cpu_seconds: f64,
+    /// The process last read, and its totals then.
+    counted: (u32, Work),
+    pub work: Work,
     pub peak_resident_bytes: u64,
     pub peak_disk_bytes: u64,
 }
@@ -22,10 +29,13 @@ impl Gauge {
 
     pub fn read(&mut self, pid: Option<u32>) {
         self.peak_disk_bytes = self.peak_disk_bytes.max(disk_bytes(&self.data));
-        let Some((pid, seconds)) = pid.and_then(|pid| Some((pid, cpu_seconds(pid)?))) else { return };
-        self.cpu_seconds += seconds - if self.counted.0 == pid { self.counted.1 } else { 0.0 };
-        self.counted = (pid, seconds);
-        self.peak_resident_bytes = self.peak_resident_bytes.max(peak_resident_bytes(pid).unwrap_or(0));
+        let Some((pid, cpu_seconds)) = pid.and_then(|pid| Some((pid, cpu_seconds(pid)?))) else { return };
+        let counted = if self.counted.0 == pid { self.counted.1 } else { Work::default() };
+        let written_bytes = field(pid, "io", "\nwrite_bytes:").map_or(counted.written_bytes, |bytes| bytes as f64);
+        self.work.cpu_seconds += cpu_seconds - counted.cpu_seconds;
+        self.work.written_bytes += written_bytes - counted.written_bytes;
+        self.counted = (pid, Work { cpu_seconds, written_bytes });
+        self.peak_resident_bytes = self.peak_resident_bytes.max(field(pid, "status", "VmHWM:").unwrap_or(0) * 1024);
     }
 }
 
@@ -45,9 +55,9 @@ pub fn idle_seconds() -> Option<f64> {
     seconds(fs::read_to_string("/proc/stat").ok()?.split_whitespace().skip(4).take(2))
 }
 
-fn peak_resident_bytes(pid: u32) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    Some(status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+fn field(pid: u32, file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+    text.split_once(label)?.1.split_whitespace().next()?.parse().ok()
 }
 
 /// The blocks that a folder's files take.

@@ -1,7 +1,7 @@
 //! One peer's part in a run: its faults, its user, and the watch kept on both. Each seat has a thread to itself.
 
 use super::clerk::{Awaited, Clerk};
-use super::gauge::Gauge;
+use super::gauge::{Gauge, Work};
 use super::machine::Machine;
 use super::socket::Socket;
 use super::stage::Stage;
@@ -27,8 +27,8 @@ pub struct Outcome {
     pub clerk: Clerk,
     pub look: Option<LastLook>,
     pub gauge: Gauge,
-    /// The processor time that the peer had used at each round, the first being at the start.
-    pub cpu_seconds: Vec<(Time, f64)>,
+    /// The work that the peer had done at each round, the first being at the start.
+    pub work: Vec<(Time, Work)>,
     pub memory_multiple: Option<f64>,
     pub writes_lost: usize,
     /// By how many real seconds each wake of this thread was late.
@@ -45,7 +45,7 @@ pub struct Seat<'a> {
     clerk: Clerk,
     backups: BTreeMap<usize, Backup>,
     memory_samples: JoinSet<Result<f64>>,
-    cpu_seconds: Vec<(Time, f64)>,
+    work: Vec<(Time, Work)>,
     late_seconds: Vec<f64>,
 }
 
@@ -61,7 +61,7 @@ impl<'a> Seat<'a> {
             clerk: Clerk::new(peer, stage.name(peer), stage.scenario.seed),
             backups: BTreeMap::new(),
             memory_samples: JoinSet::new(),
-            cpu_seconds: Vec::new(),
+            work: Vec::new(),
             late_seconds: Vec::new(),
         }
     }
@@ -71,7 +71,7 @@ impl<'a> Seat<'a> {
         let played = self.play(inbox).await;
         self.machine.measure();
         let gauge = self.machine.gauge.clone();
-        self.cpu_seconds.push((self.stage.timeline.ends, gauge.cpu_seconds));
+        self.work.push((self.stage.timeline.ends, gauge.work));
         let looked = match played {
             Ok(()) => tokio::time::timeout(look::PATIENCE, self.last_look()).await.context("hangs").flatten(),
             Err(error) => Err(error),
@@ -81,9 +81,9 @@ impl<'a> Seat<'a> {
         // A sample that a fault cut short is no sample.
         let samples = std::iter::from_fn(|| self.memory_samples.try_join_next()).flatten().flatten();
         let memory_multiple = samples.chain(look.iter().filter_map(|(_, multiple)| *multiple)).reduce(f64::max);
-        let Seat { clerk, cpu_seconds, late_seconds, machine: Machine { writes_lost, .. }, .. } = self;
+        let Seat { clerk, work, late_seconds, machine: Machine { writes_lost, .. }, .. } = self;
         let look = look.map(|(look, _)| look);
-        Outcome { clerk, look, gauge, cpu_seconds, memory_multiple, writes_lost, late_seconds }
+        Outcome { clerk, look, gauge, work, memory_multiple, writes_lost, late_seconds }
     }
 
     async fn play(&mut self, mut inbox: UnboundedReceiver<Awaited>) -> Result<()> {
@@ -226,7 +226,7 @@ impl<'a> Seat<'a> {
 
     fn do_round(&mut self, now: Time) -> Result<()> {
         self.machine.measure();
-        self.cpu_seconds.push((now, self.machine.gauge.cpu_seconds));
+        self.work.push((now, self.machine.gauge.work));
         self.user.ask_for_texts(false);
         self.read_testimony()
     }

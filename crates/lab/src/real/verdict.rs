@@ -1,5 +1,6 @@
 //! Turns what the seats saw into a report.
 
+use super::gauge::Work;
 use super::operator::Removal;
 use super::seat::Outcome;
 use super::stage::Stage;
@@ -11,6 +12,7 @@ use crate::report::{Report, percentile};
 use crate::scenario::START;
 use driftline_protocol::time::Time;
 use serde_json::{Value, json};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The lab is the bottleneck if over a hundredth of its wakes or packets come later than this, in scenario time.
@@ -67,23 +69,29 @@ fn spread(values: impl IntoIterator<Item = f64>) -> Value {
     json!({"mean": mean, "p50": p50, "p99": p99, "max": max})
 }
 
-/// The processor time that a peer had used by then, between two readings of its gauge.
-fn cpu_seconds(outcome: &Outcome, at: Time) -> f64 {
-    let (before, after) = outcome.cpu_seconds.split_at(outcome.cpu_seconds.partition_point(|&(then, _)| then <= at));
-    match (before.last(), after.first()) {
-        (Some(&(from, used)), Some(&(to, more))) => used + (more - used) * (at - from).div_duration_f64(to - from),
-        (Some(&(_, used)), None) | (None, Some(&(_, used))) => used,
-        (None, None) => 0.0,
-    }
+/// How much of one kind of work a peer did in that time, which may begin and end between readings of its gauge.
+fn work(outcome: &Outcome, during: Range<Time>, kind: fn(&Work) -> f64) -> f64 {
+    let by = |at: Time| {
+        let (before, after) = outcome.work.split_at(outcome.work.partition_point(|&(then, _)| then <= at));
+        match (before.last(), after.first()) {
+            (Some((from, done)), Some((to, more))) => {
+                kind(done) + (kind(more) - kind(done)) * (at - *from).div_duration_f64(*to - *from)
+            }
+            (Some((_, done)), None) | (None, Some((_, done))) => kind(done),
+            (None, None) => 0.0,
+        }
+    };
+    by(during.end) - by(during.start)
 }
 
 fn note_resources(stage: &Stage, outcomes: &[Outcome], usage: &Usage, report: &mut Report) {
     let load_ends = stage.scenario.load_ends();
     let loaded_seconds = (load_ends - START).as_secs_f64() / stage.scenario.clock_scale;
-    let loaded_cores = |peer| (cpu_seconds(peer, load_ends) - cpu_seconds(peer, START)) / loaded_seconds;
+    let under_load = |kind| spread(outcomes.iter().map(|peer| work(peer, START..load_ends, kind) / loaded_seconds));
     let kbit = |bytes: u64| bytes as f64 * 8e-3 / (stage.timeline.ends - START).as_secs_f64();
     let each_peer = json!({
-        "cores_under_load": spread(outcomes.iter().map(loaded_cores)),
+        "cores_under_load": under_load(|work| work.cpu_seconds),
+        "written_bytes_per_s_under_load": under_load(|work| work.written_bytes),
         "peak_resident_bytes": spread(outcomes.iter().map(|peer| peer.gauge.peak_resident_bytes as f64)),
         "peak_disk_bytes": spread(outcomes.iter().map(|peer| peer.gauge.peak_disk_bytes as f64)),
     });
@@ -93,10 +101,11 @@ fn note_resources(stage: &Stage, outcomes: &[Outcome], usage: &Usage, report: &m
     });
     let slice = |[from, to]: &[Reading; 2]| {
         let per_second = |amount: f64| (100.0 * amount / (to.real - from.real).as_secs_f64()).round() / 100.0;
-        let peers = outcomes.iter().map(|peer| cpu_seconds(peer, to.at) - cpu_seconds(peer, from.at)).sum();
+        let peers = |kind| per_second(outcomes.iter().map(|peer| work(peer, from.at..to.at, kind)).sum());
         json!({
             "until": to.at.micros / 1_000_000,
-            "peers_cores": per_second(peers),
+            "peers_cores": peers(|work| work.cpu_seconds),
+            "peers_written_mb_per_s": peers(|work| work.written_bytes / 1e6),
             "lab_cores": per_second(to.lab_cpu_seconds - from.lab_cpu_seconds),
             "idle_cores": per_second(to.idle_seconds - from.idle_seconds),
             "packets_between_sites": to.traffic.sent_packets - from.traffic.sent_packets,

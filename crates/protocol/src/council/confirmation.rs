@@ -132,15 +132,15 @@ impl Confirmation {
     }
 
     /// A council of one is usually on its way to more, so its disk may well be from before the others took their seats.
+    /// It waits for every member, unless an operator has said that it is to decide alone. Removed peers cannot answer,
+    /// but get time to bring a newer ledger.
     fn has_enough_alone(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
-        let roster = turn.ledger.roster();
-        if turn.known.iter().any(|key| roster.by_key(key).is_none()) {
-            return false;
-        }
-        let mut silent = witnesses.iter().filter(|witness| !self.answers.contains_key(witness));
-        let is_meant_to_be_alone = turn.ledger.pinned_voters() == [turn.me];
-        silent.clone().next().is_none()
-            || ((is_meant_to_be_alone || silent.all(|&peer| !roster.is_member(peer))) && self.has_waited(turn))
+        let ledger = &turn.ledger;
+        let knows_everyone = turn.known.iter().all(|key| ledger.roster().by_key(key).is_some());
+        let is_appointed = ledger.pinned_voters() == [turn.me] || ledger.voters_index() == ledger.restored();
+        let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
+        let may_go_without = is_appointed || !silent.iter().any(|&&peer| ledger.roster().is_member(peer));
+        knows_everyone && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {

@@ -105,6 +105,15 @@ fn a_restored_council_still_waits_for_every_member() {
 }
 
 #[test]
+fn a_restored_council_survives_a_restart_before_it_has_grown() {
+    let mut fleet = Fleet::led(9, &[1, 1]);
+    fleet.stop(0);
+    assert_eq!(fleet.ask(1, restore()), Ok(()));
+    fleet.start(1);
+    assert_eq!(fleet.ask(1, remove(&[0])), Ok(()));
+}
+
+#[test]
 fn a_peer_that_went_on_under_the_old_council_is_kept_out() {
     let mut fleet = Fleet::led(7, &[1; 7]);
     fleet.run(SECOND * 10);

@@ -33,5 +33,11 @@ cut, which the fuzzer tries at every write.
 ## A torn tail, or damage?
 
 Both look like a bad checksum at the end of the log. Each frame says how much had been synced before it, and a commit
-with a local edit is followed by an empty frame. A bad frame that a later one vouches for is damage, and is named;
-otherwise it was never confirmed, and is dropped.
+with a local edit is followed by a *seal*. A bad frame that a later one vouches for is damage, and is named;
+otherwise it is dropped, which at worst makes the disk one commit old.
+
+At first the seal was empty, and any damage outside a base sent the whole folder aside. That was wrong: one flipped bit
+in the ledger would have cost a ship three days of edits that had never left it. Now the seal is a second copy of the
+frame, and a peer's own uncut changes are rescued onto the new disk as stranded changes, which needed no new path.
+We considered correcting single bits from the CRC instead. On an 8 MB blob, 1.5% of all worse damage would pass for one
+flipped bit, so we did not.

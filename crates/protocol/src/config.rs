@@ -19,7 +19,7 @@ pub struct Config {
 /// Sizes at which a peer changes tack. They decide only what things cost, never what is right.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
-    /// A journal is folded once it outgrows both this and its base.
+    /// A journal is folded once it outgrows both this and a share of its base.
     pub journal_bytes: u64,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
@@ -31,7 +31,7 @@ pub struct Thresholds {
 
 impl Thresholds {
     pub const USUAL: Thresholds =
-        Thresholds { journal_bytes: 48 << 10, preview_markers: 3_000, piece_bytes: 2_500, batch_bytes: 6 << 10 };
+        Thresholds { journal_bytes: 32 << 10, preview_markers: 3_000, piece_bytes: 2_500, batch_bytes: 6 << 10 };
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
     pub const TINY: Thresholds = Thresholds { journal_bytes: 0, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };

@@ -16,4 +16,5 @@ mod replication;
 pub mod store;
 pub mod time;
 
+pub use library::rescue;
 pub use peer::{Founding, Inspector, Peer, found};

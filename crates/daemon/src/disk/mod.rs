@@ -7,6 +7,7 @@ mod scratch;
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
+use driftline_protocol::config::Config;
 use driftline_protocol::store::{Blob, Disk, DiskError};
 use log::Log;
 use std::fs::{self, File};
@@ -15,6 +16,8 @@ use std::path::{Path, PathBuf};
 
 const LOG: &str = "log";
 const BLOBS: &str = "blobs.redb";
+/// What was rescued from a damaged disk waits under this extension until that has been set aside.
+const RESCUED: &str = "rescued";
 const FORMAT_FILE: &str = "format";
 /// How the files are laid out. What the protocol writes in them has a version of its own.
 const FORMAT: u32 = 1;
@@ -28,7 +31,8 @@ impl FileDisk {
     /// Opens the disk in the folder `data`, or makes an empty one if there is none.
     pub fn open(data: &Path) -> Result<FileDisk, DiskError> {
         if fs::read_dir(data).map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut all| all.next().is_none()) {
-            create(data)?;
+            let rescued = data.with_extension(RESCUED);
+            if rescued.exists() { rename(&rescued, data).map_err(failure) } else { create(data) }?;
         }
         check(data)?;
         Ok(FileDisk { log: Log::open(&data.join(LOG))?, blobs: Blobs::open(&data.join(BLOBS))? })
@@ -69,6 +73,13 @@ fn check(data: &Path) -> Result<(), DiskError> {
         Err(_) => return Err(damaged(FORMAT_FILE)),
     }
     [LOG, BLOBS].into_iter().find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
+}
+
+/// Readies the disk that takes a damaged one's place, and says how many edits it could carry over.
+pub fn rescue(data: &Path, config: &Config) -> Result<usize, DiskError> {
+    let rescued = data.with_extension(RESCUED);
+    let _ = fs::remove_dir_all(&rescued);
+    driftline_protocol::rescue(Box::new(ScratchDisk::open_damaged(data)?), Box::new(FileDisk::open(&rescued)?), config)
 }
 
 /// Moves a damaged disk out of the way, and says where to. It may hold the only copy of an edit, so it is never deleted.

@@ -20,6 +20,11 @@ pub struct ScratchDisk {
 impl ScratchDisk {
     pub fn open(data: &Path) -> Result<ScratchDisk, DiskError> {
         check(data)?;
+        ScratchDisk::open_damaged(data)
+    }
+
+    /// Makes do without a sound format file.
+    pub fn open_damaged(data: &Path) -> Result<ScratchDisk, DiskError> {
         let path = data.join(BLOBS);
         let file = File::open(&path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();

@@ -122,13 +122,17 @@ impl Host {
                 bail!("{error}, and no other peer has a copy; restore {} from a backup", data.display())
             }
             DiskError::Damaged(_) => {
+                let rescued = disk::rescue(&data, &self.config)
+                    .inspect_err(|error| tracing::error!(%error, "cannot read anything from the damaged data"));
                 let aside = disk::set_aside(&data, clock.wall().unix_seconds);
                 let aside = aside.with_context(|| format!("{error}, and {} cannot be set aside", data.display()))?;
                 tracing::error!(%error, kept = %aside.display(), "set the data aside, to fetch it again from other peers");
-                self.notice = Some(format!(
-                    "{error}, so the data was moved to {} and is fetched again; an edit that had not left is only there",
-                    aside.display()
-                ));
+                let edits = match rescued {
+                    Ok(count) => format!("{count} recent edits of this peer were read from it, and are kept"),
+                    Err(_) => "an edit that had not left is only there".into(),
+                };
+                let aside = aside.display();
+                self.notice = Some(format!("{error}, so the data was moved to {aside} and is fetched again; {edits}"));
             }
             DiskError::Full | DiskError::Failed(_) => {
                 tracing::error!(%error, "cannot save anything for now");

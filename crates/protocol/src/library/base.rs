@@ -32,7 +32,7 @@ impl Library {
     /// The base's checkpoint, if it has come ahead of the other documents.
     pub fn ahead(&self, doc: DocId) -> Option<&Checkpoint> {
         let at = self.entry(doc).base.at;
-        (at > self.progress.held.index).then(|| &self.progress.cuts[&at])
+        (at > self.progress.held.index).then(|| self.progress.cuts.get(&at)).flatten()
     }
 
     /// Whether the journal alone cannot bring a neighbour up from `level`.
@@ -49,7 +49,8 @@ impl Library {
     /// The newest checkpoint whose markers this document may lose.
     pub(super) fn purge_level(&self, doc: DocId) -> &Checkpoint {
         let purged = self.entry(doc).base.purged;
-        if purged > self.progress.purge.index { &self.progress.cuts[&purged] } else { &self.progress.purge }
+        let own = (purged > self.progress.purge.index).then(|| self.progress.cuts.get(&purged));
+        own.flatten().unwrap_or(&self.progress.purge)
     }
 
     /// None if it is damaged.

@@ -61,7 +61,7 @@ impl Library {
     pub(super) fn load_entries(&mut self) {
         for number in self.store.numbers(Kind::Entry) {
             let Some((name, base, changed)) = self.store.load::<(String, _, _)>(Kind::Entry.slot(number)) else {
-                return;
+                continue;
             };
             // Names that never came to exist leave gaps in the numbers.
             while self.entries.len() <= number as usize {
@@ -116,6 +116,11 @@ impl Library {
 
     pub(super) fn docs_where(&self, test: impl Fn(&Entry) -> bool) -> impl Iterator<Item = DocId> {
         (0..).zip(&self.entries).filter(move |(_, entry)| test(entry)).map(|(number, _)| DocId(number))
+    }
+
+    /// False at a start if its entry is damaged.
+    pub(super) fn is_listed(&self, doc: DocId) -> bool {
+        self.entries.get(doc.0 as usize).is_some_and(|entry| entry.exists)
     }
 
     pub(super) fn entry(&self, doc: DocId) -> &Entry {

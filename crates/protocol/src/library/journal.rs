@@ -123,7 +123,7 @@ impl Library {
     }
 
     pub(super) fn index_journal(&mut self, doc: DocId) {
-        if doc.0 as usize >= self.entries.len() {
+        if !self.is_listed(doc) {
             return self.store.fail(store::damaged(Kind::Entry.slot(doc.0)));
         }
         let mut changes = Vec::new();

@@ -14,6 +14,7 @@ mod receipts;
 mod reissue;
 mod reports;
 mod requests;
+mod rescue;
 mod stranded;
 mod tidy;
 mod view;
@@ -23,6 +24,7 @@ pub use base::NetChange;
 pub use entry::is_valid_name;
 pub use journal::Arrival;
 pub use preview::Haste;
+pub use rescue::rescue;
 
 use crate::api::{Output, Witness};
 use crate::change::{Change, DocId, Index};

@@ -30,7 +30,9 @@ pub struct Preview {
 impl Library {
     pub(super) fn load_previews(&mut self) {
         for doc in self.store.numbers(Kind::Preview).into_iter().map(DocId) {
-            let Some((at, since)) = self.store.load(Kind::Preview.slot(doc.0)) else { continue };
+            let Some((at, since)) = self.store.load(Kind::Preview.slot(doc.0)).filter(|_| self.is_listed(doc)) else {
+                continue;
+            };
             self.previews.insert(doc, Preview { at, since, hidden: Version::default() });
             // Finds out which changes are hidden.
             self.fleet_copy(doc);

@@ -5,6 +5,7 @@
 
 use crate::api::Revision;
 use crate::change::DocId;
+use crate::identity::PeerId;
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
@@ -55,6 +56,11 @@ impl Receipts {
             }
         }
         receipts
+    }
+
+    /// Whose they are, for when the ledger cannot say.
+    pub fn author(&self) -> Option<PeerId> {
+        self.bundles.back()?.ids.streams().first().copied().map(PeerId::author_of)
     }
 
     pub fn find(&self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {

@@ -53,7 +53,7 @@ impl Library {
     pub(super) fn load_stranded(&mut self, doc: DocId) {
         let changes = self.stranded_changes(doc);
         let slot = Kind::OldCopy.slot(doc.0);
-        match self.store.load(slot).filter(|_| (doc.0 as usize) < self.entries.len()) {
+        match self.store.load(slot).filter(|_| self.is_listed(doc)) {
             Some(old) => self.set_stranded(doc, &changes, old),
             None => self.store.fail(store::damaged(slot)),
         }

@@ -11,6 +11,9 @@ use crate::time::Time;
 use driftline_text::PurgeCursor;
 use std::time::Duration;
 
+/// Replaying a byte of journal takes some fifty times as long as loading a byte of base. Folding at a fraction of that
+/// keeps a document quick to open, without writing a large base too often.
+const REPLAY_COST: u64 = 16;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
@@ -83,8 +86,8 @@ impl Library {
 
     fn is_worth_folding(&self, entry: &Entry, quiet: bool) -> bool {
         let (base, waited) = (&entry.base, self.now - entry.untidy_since);
-        let outgrown =
-            entry.journal.bytes > self.thresholds.journal_bytes.max(base.bytes) && base.at < self.progress.held.index;
+        let outgrown = entry.journal.bytes > self.thresholds.journal_bytes.max(base.bytes / REPLAY_COST)
+            && base.at < self.progress.held.index;
         let many = (base.markers + entry.journal.deleted) * 2 > base.live_bytes.max(4096);
         let purges = base.purged < self.progress.purge.index;
         let overdue = waited > if many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
@@ -98,6 +101,9 @@ impl Library {
         let Some(view) = &mut entry.view else { return };
         if entry.watchers == 0 && now - view.used >= VIEW_WAIT {
             return self.drop_view(doc);
+        }
+        if entry.watchers == 0 {
+            view.weight = view.heap_bytes();
         }
         let unpurged = view.purged.0 < level && !interim;
         let many = view.document.markers() * 8 > view.document.live_bytes() as u64;
@@ -133,7 +139,7 @@ impl Library {
         let stable = self.purge_level(doc).clone();
         let Some(view) = &mut self.entries[doc.0 as usize].view else { return 0 };
         let Some(cursor) = &mut view.purging else { return 0 };
-        let (markers, bytes) = (view.document.markers(), view.document.heap_bytes() as u64);
+        let (markers, bytes) = (view.document.markers(), view.document.live_bytes() as u64);
         if view.document.purge_some(&stable.cut, cursor, STEP_RUNS) {
             view.purging = None;
         } else {
@@ -142,6 +148,6 @@ impl Library {
         if view.document.markers() < markers {
             self.witness(|library| Witness::Discarded { doc: library.name(doc).clone(), checkpoint: stable.index });
         }
-        bytes
+        bytes + markers
     }
 }

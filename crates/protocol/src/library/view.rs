@@ -28,6 +28,8 @@ pub struct View {
     /// The oldest revision that `history` reaches back to.
     oldest: Revision,
     pub used: Time,
+    /// Its heap when that was last counted, which takes a walk over the document.
+    pub weight: usize,
     /// The checkpoint that it was last purged to, and when.
     pub purged: (Index, Time),
     pub purging: Option<PurgeCursor>,
@@ -61,9 +63,10 @@ impl Library {
         let now = self.now;
         if self.entry(doc).view.is_none() {
             let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
-            self.make_room_for(document.heap_bytes());
+            let weight = document.heap_bytes();
+            self.make_room_for(weight);
             let (purged, oldest) = ((self.purge_level(doc).index, now), self.entry(doc).revision);
-            let view = View { document, history: VecDeque::new(), oldest, used: now, purged, purging: None };
+            let view = View { document, history: VecDeque::new(), oldest, used: now, weight, purged, purging: None };
             self.entry_mut(doc).view = Some(Box::new(view));
             self.viewed.insert(doc);
             self.tidying.look_later(now);
@@ -172,9 +175,8 @@ impl Library {
     /// Puts away the views that nobody watches, those longest unused first, until the rest fit the budget.
     pub(super) fn make_room_for(&mut self, bytes: usize) {
         let idle = self.viewed.iter().map(|&doc| (doc, self.entry(doc))).filter(|(_, entry)| entry.watchers == 0);
-        let mut idle: Vec<_> = idle
-            .filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.heap_bytes())))
-            .collect();
+        let mut idle: Vec<_> =
+            idle.filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.weight))).collect();
         idle.sort_unstable();
         let mut total = bytes + idle.iter().map(|&(.., bytes)| bytes).sum::<usize>();
         for (_, doc, bytes) in idle {

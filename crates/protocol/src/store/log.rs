@@ -1,11 +1,14 @@
 //! The log's format. Each commit is one checksummed frame, so a crash leaves all of it or none.
 //!
 //! A frame also says how much of the log had been synced before it was written. That tells a torn tail, which never was
-//! confirmed and may be dropped, from damage to data that was.
+//! confirmed and may be dropped, from damage to data that was. A commit that holds something irreplaceable is
+//! followed by a **seal**: the same frame again, which both vouches for it and can stand in for it.
 
 use super::DiskError;
 
 const HEADER_BYTES: usize = 24;
+/// The top bit of the synced length.
+const SEAL: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
@@ -33,11 +36,11 @@ impl Frame {
         self.0.extend_from_slice(bytes);
     }
 
-    pub fn finish(&mut self, generation: u32, synced: u64) -> &[u8] {
+    pub fn finish(&mut self, generation: u32, synced: u64, is_seal: bool) -> &[u8] {
         let (header, body) = self.0.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&generation.to_le_bytes());
         header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[8..16].copy_from_slice(&synced.to_le_bytes());
+        header[8..16].copy_from_slice(&(synced | if is_seal { SEAL } else { 0 }).to_le_bytes());
         header[16..20].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
         let checksum = crc32fast::hash(&header[..20]);
         header[20..].copy_from_slice(&checksum.to_le_bytes());
@@ -50,20 +53,36 @@ impl Frame {
     }
 }
 
-/// Hands over the writes of every whole frame of this generation, and returns how many bytes those frames take.
-pub fn replay(log: &[u8], generation: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Result<u64, DiskError> {
-    let damaged = |at: usize| DiskError::Damaged(format!("the log, at byte {at},"));
-    let mut at = 0;
-    while let Some((_, mut body)) = frame(&log[at..], generation) {
-        let len = HEADER_BYTES + body.len();
-        while !body.is_empty() {
-            let (write, key, bytes) = next_write(&mut body).ok_or_else(|| damaged(at))?;
+pub struct Replayed {
+    /// Where the last sound frame before any torn tail ends.
+    pub len: u64,
+    /// Where a frame that had been confirmed was lost. Later frames were replayed all the same.
+    pub damage: Option<DiskError>,
+}
+
+/// Hands over the writes of every whole frame of this generation.
+pub fn replay(log: &[u8], generation: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Replayed {
+    let found = |at: usize| frame(&log[at..], generation);
+    let (mut at, mut damage, mut last_len) = (0, None, 0);
+    loop {
+        let Some(start) = (at..log.len()).find(|&start| found(start).is_some()) else { break };
+        let (synced, mut body) = found(start).expect("found above");
+        let (gap, len, is_seal) = (start - at, HEADER_BYTES + body.len(), synced & SEAL != 0);
+        let vouches = |later: usize| found(later).is_some_and(|(synced, _)| synced & !SEAL > at as u64);
+        if gap > 0 && !(start..log.len()).any(vouches) {
+            break;
+        }
+        // A gap is harmless if it is the twin of the frame on either side of it.
+        let twins = [(is_seal, len), (!is_seal && log[at..start].get(15).is_some_and(|top| *top >= 0x80), last_len)];
+        if gap > 0 && !twins.contains(&(true, gap)) {
+            damage.get_or_insert(DiskError::Damaged(format!("the log, at byte {at},")));
+        }
+        while let Some((write, key, bytes)) = next_write(&mut body).filter(|_| !is_seal || gap > 0) {
             apply(write, key, bytes);
         }
-        at += len;
+        (at, last_len) = (start + len, len);
     }
-    let vouches = |later: usize| frame(&log[later..], generation).is_some_and(|(synced, _)| synced > at as u64);
-    if (at..log.len()).any(vouches) { Err(damaged(at)) } else { Ok(at as u64) }
+    Replayed { len: at as u64, damage }
 }
 
 /// The frame that `bytes` start with: how much was synced before it, and its body.

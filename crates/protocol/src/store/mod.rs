@@ -7,6 +7,7 @@
 //! Calls do not return errors. The first failure is kept and fails the next commit, and since nothing leaves a peer
 //! before a commit, whatever was computed from a failed read is never seen.
 
+mod blobs;
 mod disk;
 mod log;
 mod memory;
@@ -18,6 +19,7 @@ pub use disk::{Blob, Disk, DiskError};
 pub use memory::MemoryDisk;
 pub use slot::{Kind, Slot};
 
+use blobs::{Blobs, Unflushed};
 use driftline_rules::Rule;
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
@@ -35,15 +37,9 @@ struct Head {
     generation: u32,
 }
 
-/// What a slot has been given since the last flush.
-enum Unflushed {
-    Replaced(Vec<u8>),
-    Appended(Vec<u8>),
-    Deleted,
-}
-
 pub struct Store {
     disk: Box<dyn Disk>,
+    blobs: Blobs,
     generation: u32,
     frame: Frame,
     log_bytes: u64,
@@ -59,7 +55,26 @@ pub struct Store {
 impl Store {
     /// Recovers whatever was committed, and drops a torn tail.
     pub fn open(disk: Box<dyn Disk>, seed: u64) -> Result<Store, DiskError> {
+        let (mut store, torn) = Store::recover(disk, seed)?;
+        store.check()?;
+        if torn {
+            store.disk.truncate_log(store.log_bytes)?;
+        }
+        // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
+        store.disk.sync_log()?;
+        store.synced_bytes = store.log_bytes;
+        Ok(store)
+    }
+
+    /// For reading whatever can still be read. It must not be committed.
+    pub fn open_damaged(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
+        Store::recover(disk, 0).map(|(store, _)| store)
+    }
+
+    /// Also says whether the log has a torn tail.
+    fn recover(mut disk: Box<dyn Disk>, seed: u64) -> Result<(Store, bool), DiskError> {
         let mut store = Store {
+            blobs: Blobs::open(&mut *disk)?,
             disk,
             generation: 1,
             frame: Frame::new(),
@@ -77,16 +92,10 @@ impl Store {
             Some(Head { format, .. }) => return Err(DiskError::Format { found: format, expected: FORMAT }),
             None => store.flush_wanted = true,
         }
-        store.check()?;
         let log = store.disk.read_log()?;
-        store.log_bytes = log::replay(&log, store.generation, |write, key, bytes| store.remember(write, key, bytes))?;
-        if store.log_bytes < log.len() as u64 {
-            store.disk.truncate_log(store.log_bytes)?;
-        }
-        // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
-        store.disk.sync_log()?;
-        store.synced_bytes = store.log_bytes;
-        Ok(store)
+        let replayed = log::replay(&log, store.generation, |write, key, bytes| store.remember(write, key, bytes));
+        (store.log_bytes, store.failure) = (replayed.len, store.failure.take().or(replayed.damage));
+        Ok((store, replayed.len < log.len() as u64))
     }
 
     pub fn get(&mut self, slot: Slot) -> Option<Blob> {
@@ -104,10 +113,12 @@ impl Store {
         let read = match self.unflushed.get(&key) {
             Some(Unflushed::Replaced(bytes)) => Ok(Some(bytes.clone())),
             Some(Unflushed::Deleted) => Ok(None),
-            Some(Unflushed::Appended(more)) => {
-                read_blob(&mut *self.disk, key, more).map(|bytes| bytes.or_else(|| Some(more.clone())))
-            }
-            None => read_blob(&mut *self.disk, key, &[]),
+            Some(Unflushed::Appended(more)) => self.blobs.read(&mut *self.disk, key).map(|bytes| {
+                let mut bytes = bytes.unwrap_or_default();
+                bytes.extend_from_slice(more);
+                Some(bytes)
+            }),
+            None => self.blobs.read(&mut *self.disk, key),
         };
         read.map_err(|failure| match failure {
             DiskError::Damaged(_) => damaged(slot),
@@ -133,8 +144,7 @@ impl Store {
 
     /// The slots of one kind that exist, in order.
     pub fn numbers(&mut self, kind: Kind) -> Vec<u32> {
-        let mut keys = self.disk.blob_keys().unwrap_or_else(|failure| self.fail(failure));
-        keys.extend(self.unflushed.keys());
+        let mut keys: Vec<_> = self.blobs.keys().chain(self.unflushed.keys().copied()).collect();
         keys.retain(|&key| kind.slot(key as u32).key() == key);
         keys.retain(|key| !matches!(self.unflushed.get(key), Some(Unflushed::Deleted)));
         keys.sort_unstable();
@@ -174,7 +184,7 @@ impl Store {
         self.flush_wanted |= !self.unflushed.is_empty();
     }
 
-    /// Has the next commit followed by proof that it was synced, so that damage to it cannot pass for a torn tail.
+    /// Has the next commit written twice, because it holds something that no other peer has yet.
     pub fn want_seal(&mut self) {
         self.seal_wanted = true;
     }
@@ -227,19 +237,22 @@ impl Store {
     }
 
     fn sync_frame(&mut self) -> Result<(), DiskError> {
-        self.append_frame()?;
+        self.append_frame(false)?;
         if Rule::SyncFirst.holds() {
             self.disk.sync_log()?;
             self.synced_bytes = self.log_bytes;
         }
-        if std::mem::take(&mut self.seal_wanted) { self.append_frame() } else { Ok(()) }
+        if std::mem::take(&mut self.seal_wanted) {
+            self.append_frame(true)?;
+        }
+        self.frame.clear();
+        Ok(())
     }
 
-    fn append_frame(&mut self) -> Result<(), DiskError> {
-        let bytes = self.frame.finish(self.generation, self.synced_bytes);
+    fn append_frame(&mut self, is_seal: bool) -> Result<(), DiskError> {
+        let bytes = self.frame.finish(self.generation, self.synced_bytes, is_seal);
         self.disk.append_log(bytes)?;
         self.log_bytes += bytes.len() as u64;
-        self.frame.clear();
         Ok(())
     }
 
@@ -248,16 +261,7 @@ impl Store {
         self.rearrange(Kind::Head.slot(0), encode(&Head { format: FORMAT, generation: self.generation }));
         let mut unflushed: Vec<_> = std::mem::take(&mut self.unflushed).into_iter().collect();
         unflushed.sort_unstable_by_key(|&(key, _)| key);
-        let mut blobs = Vec::with_capacity(unflushed.len());
-        for (key, slot) in unflushed {
-            let bytes = match slot {
-                Unflushed::Replaced(bytes) => Some(bytes),
-                Unflushed::Appended(more) => Some(read_blob(&mut *self.disk, key, &more)?.unwrap_or(more)),
-                Unflushed::Deleted => None,
-            };
-            blobs.push((key, bytes.map(|bytes| with_checksum(key, bytes))));
-        }
-        self.disk.write_blobs(blobs)?;
+        self.blobs.write(&mut *self.disk, unflushed)?;
         self.disk.truncate_log(0)?;
         self.frame.clear();
         (self.log_bytes, self.synced_bytes, self.unflushed_bytes) = (0, 0, 0);
@@ -272,26 +276,4 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 pub fn damaged(slot: Slot) -> DiskError {
     DiskError::Damaged(format!("{:?} {}", slot.kind, slot.number).to_lowercase())
-}
-
-/// Covers the key too, so that a blob under the wrong name is caught.
-fn checksum(key: u64, bytes: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&key.to_le_bytes());
-    hasher.update(bytes);
-    hasher.finalize().to_le_bytes()
-}
-
-fn with_checksum(key: u64, mut bytes: Vec<u8>) -> Blob {
-    bytes.extend(checksum(key, &bytes));
-    bytes.into()
-}
-
-/// A blob's contents followed by `more`.
-fn read_blob(disk: &mut dyn Disk, key: u64, more: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-    let Some(blob) = disk.read_blob(key)? else { return Ok(None) };
-    match blob.split_last_chunk() {
-        Some((bytes, sum)) if *sum == checksum(key, bytes) => Ok(Some([bytes, more].concat())),
-        _ => Err(DiskError::Damaged(format!("blob {key:#x}"))),
-    }
 }

@@ -68,20 +68,35 @@ fn confirming_before_the_sync_loses_commits() {
     assert!(!Rule::SyncFirst.dropped(|| survives_power_cuts(5000)));
 }
 
-#[test]
-fn damage_to_a_sealed_commit_is_not_taken_for_a_torn_tail() {
+/// A disk with three commits, of which only the middle one is sealed, and one bit of its log flipped.
+fn flipped(at: usize) -> Option<MemoryDisk> {
     let mut disk = MemoryDisk::new();
     let mut store = open(&disk).unwrap();
     store.commit().unwrap();
-    store.put(Kind::Journal.slot(0), b"wind 40 kn");
-    store.want_seal();
-    store.commit().unwrap();
-
+    for (text, sealed) in [("wind", false), (" 40", true), (" kn", false)] {
+        store.append(Kind::Journal.slot(0), text.as_bytes());
+        sealed.then(|| store.want_seal());
+        store.commit().unwrap();
+    }
     let mut log = disk.read_log().unwrap();
-    log[30] ^= 1;
+    *log.get_mut(at)? ^= 1;
     disk.truncate_log(0).unwrap();
     disk.append_log(&log).unwrap();
-    assert!(matches!(open(&disk), Err(DiskError::Damaged(_))));
+    disk.sync_log().unwrap();
+    Some(disk)
+}
+
+#[test]
+fn damage_to_the_log_is_named_or_mended_and_never_costs_a_sealed_commit() {
+    let mut outcomes = Vec::new();
+    for disk in (0..).map_while(flipped) {
+        let (opened, salvaged) = (open(&disk.fork()).is_ok(), Store::open_damaged(Box::new(disk)));
+        let text = salvaged.unwrap().read(Kind::Journal.slot(0)).unwrap();
+        outcomes.push((opened, String::from_utf8(text).unwrap()));
+    }
+    outcomes.dedup();
+    let expected = [(false, " 40 kn"), (true, "wind 40 kn"), (true, "wind 40")];
+    assert_eq!(outcomes, expected.map(|(opened, text)| (opened, text.to_string())));
 }
 
 #[test]

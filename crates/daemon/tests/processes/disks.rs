@@ -80,6 +80,26 @@ async fn a_damaged_store_is_named_set_aside_and_filled_again() {
 }
 
 #[tokio::test]
+async fn edits_that_never_left_a_damaged_disk_are_rescued() {
+    let [mut ada, bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
+    ada.stop();
+    ada.start_at_sea(["bo", "cy"]).await;
+    ada.append("at sea 1", " two").await.unwrap();
+    ada.append("at sea 2", " three").await.unwrap();
+    ada.kill();
+    fs::write(ada.folder.data().join("format"), "?").unwrap();
+    bo.append("meanwhile", "!").await.unwrap();
+
+    ada.start().await;
+    let has_all = |text: &String| text.len() == "one two three!".len() && text.contains(" two three");
+    let text = until("they arrive", async || bo.read("log").await.ok().map(|doc| doc.text).filter(has_all)).await;
+    ada.shows(&text).await;
+    ada.append("at sea 2", " three").await.unwrap();
+    assert_eq!(ada.read("log").await.unwrap().text, text, "a retry still takes effect once");
+    assert!(ada.status().await.problem.unwrap().contains("were read from it, and are kept"));
+}
+
+#[tokio::test]
 async fn the_only_copy_is_not_set_aside() {
     let [mut ada] = fleet(["ada"], "one").await;
     ada.stop();

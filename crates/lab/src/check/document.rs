@@ -47,19 +47,21 @@ impl Case<'_> {
     /// Holds each audit, and each member's last text, against the replica.
     fn check_texts(&self, cleanup: &Cleanup, failures: &mut Vec<String>) {
         let Case { doc, evidence, history, .. } = *self;
-        let mut seen: Vec<(Time, usize, &Version, Index, Option<&Shown>)> = Vec::new();
+        let mut seen: Vec<(Time, usize, &Version, Index, Option<&Shown>, bool)> = Vec::new();
         for (peer, record) in evidence.records.iter().enumerate() {
             let audits = record.audits.iter().filter(|audit| *audit.doc == *doc);
-            seen.extend(audits.map(|audit| (audit.at, peer, &audit.holds, audit.read, Some(&audit.shown))));
+            seen.extend(
+                audits.map(|audit| (audit.at, peer, &audit.holds, audit.read, Some(&audit.shown), audit.is_preview)),
+            );
         }
         seen.sort_by_key(|&(at, ..)| at);
         let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
         for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look)) {
-            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc)));
+            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), false));
         }
 
         let (mut case, mut due) = (None, Err(String::new()));
-        for (at, peer, holds, read, shown) in seen {
+        for (at, peer, holds, read, shown, is_preview) in seen {
             // Peers that agree share one replica.
             let discardable = cleanup.discardable_at(at);
             let this = Some((holds, history.newest_claim(read), discardable));
@@ -71,7 +73,7 @@ impl Case<'_> {
                 (Err(impossible), _) => impossible.clone(),
                 (Ok(_), None) if history.originals.iter().any(|o| holds.covers(o.ids)) => "lacks the document".into(),
                 (Ok((text, _)), Some(shown)) if shown.text != *text => format!("shows {} for {text}", shown.text),
-                (Ok((_, markers)), Some(shown)) if shown.markers < *markers => {
+                (Ok((_, markers)), Some(shown)) if shown.markers < *markers && !is_preview => {
                     format!("has {} markers, where {markers} are not acknowledged by all", shown.markers)
                 }
                 _ => continue,

@@ -46,6 +46,8 @@ pub struct Shown {
 /// A read in mid-run, of a document that is not an old copy.
 #[derive(Clone, Debug)]
 pub struct Audit {
+    /// Its markers have yet to arrive, so only its text is judged.
+    pub is_preview: bool,
     pub at: Time,
     pub doc: Arc<str>,
     pub shown: Shown,

@@ -73,7 +73,7 @@ impl Host {
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
-            Some(Audit { at: now, doc, shown, holds, read })
+            Some(Audit { at: now, is_preview: inspector.is_preview(&doc), doc, shown, holds, read })
         });
         audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
     }

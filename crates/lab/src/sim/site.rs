@@ -208,10 +208,7 @@ impl<'w> Site<'w> {
             Event::Keystroke { .. } | Event::Reopen { .. } => {}
             Event::Audit { peer, doc } => {
                 let (Some(place), doc) = (self.awake(now, peer), &self.world.names[doc]) else { return };
-                let holds = |inspector: &driftline_protocol::Inspector| {
-                    inspector.is_fresh(doc).then(|| inspector.have().clone())
-                };
-                self.machines[place].host.audit(now, doc, holds);
+                self.machines[place].host.audit(now, doc, |inspector| inspector.shown(doc));
             }
             Event::Sample => {
                 self.sample(now);

@@ -4,7 +4,7 @@ use super::Library;
 use crate::api::{Listing, Rejection, Revision};
 use crate::change::DocId;
 use crate::identity::PeerId;
-use driftline_text::{Document, Id, Span};
+use driftline_text::{Document, Id, Span, Version};
 use std::sync::Arc;
 
 impl Library {
@@ -70,6 +70,13 @@ impl Library {
         }
         let hidden = self.previews.get(&doc).is_some_and(|preview| preview.hidden.touches(ids));
         self.holds(doc, ids) && !hidden && !self.entry(doc).damaged
+    }
+
+    /// Every edit that the fleet's copy of this document includes, among those of other documents.
+    pub fn shown_ids(&self, doc: DocId) -> Version {
+        let mut ids = self.previews.get(&doc).map_or_else(|| self.have.clone(), |it| self.have.without(&it.hidden));
+        ids.merge(&self.shown(doc).cut);
+        ids
     }
 
     pub fn markers(&self) -> u64 {

@@ -120,6 +120,16 @@ impl Inspector<'_> {
         self.0.library.find(doc).is_some_and(|doc| self.0.library.shows(doc, ids))
     }
 
+    /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
+    pub fn shown(&self, doc: &str) -> Option<Version> {
+        self.0.library.find(doc).map(|doc| self.0.library.shown_ids(doc))
+    }
+
+    /// Whether the document's text has come ahead of its markers.
+    pub fn is_preview(&self, doc: &str) -> bool {
+        self.0.library.find(doc).is_some_and(|doc| self.0.library.preview(doc).is_some())
+    }
+
     /// Never more than this peer knows for sure.
     pub fn reach(&self, ids: Span) -> Reach {
         let (peer, site) = (&*self.0, &self.0.config.profile.site);

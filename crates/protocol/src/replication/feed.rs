@@ -159,6 +159,8 @@ impl Feed {
             turn.send(&Message::Feeding { serial: self.serial });
         }
         if self.has_backlog() {
+            // Back from an outage, the neighbour should know that it is stale before anything else.
+            self.tell_progress(turn);
             self.pay_off(turn);
         }
         self.tell_holds(turn);

@@ -64,9 +64,7 @@ pub struct Replayed {
 pub fn replay(log: &[u8], generation: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Replayed {
     let found = |at: usize| frame(&log[at..], generation);
     let (mut at, mut damage, mut last_len) = (0, None, 0);
-    loop {
-        let Some(start) = (at..log.len()).find(|&start| found(start).is_some()) else { break };
-        let (synced, mut body) = found(start).expect("found above");
+    while let Some((start, (synced, mut body))) = (at..log.len()).find_map(|start| Some((start, found(start)?))) {
         let (gap, len, is_seal) = (start - at, HEADER_BYTES + body.len(), synced & SEAL != 0);
         let vouches = |later: usize| found(later).is_some_and(|(synced, _)| synced & !SEAL > at as u64);
         if gap > 0 && !(start..log.len()).any(vouches) {

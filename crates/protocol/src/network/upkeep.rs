@@ -9,6 +9,9 @@ use std::time::Duration;
 
 /// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
 const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
+/// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that
+/// is put right.
+const ROSTERS_MEET_IN: Duration = Duration::from_secs(60);
 
 impl Network {
     pub(super) fn place(&self) -> Place<'_> {
@@ -65,7 +68,7 @@ impl Network {
         match self.place().parent.filter(|_| self.branch.carries_the_fleet()) {
             Some(parent) if parent.session.is_stalled() => parent.session.heard_at() + OUTLIVES_PARENT_BY,
             Some(parent) if self.atlas.member(&parent.key).is_some_and(|parent| self.atlas.outranks(parent)) => {
-                Time::default()
+                self.offers.attached_at() + ROSTERS_MEET_IN
             }
             _ => Time::NEVER,
         }

@@ -24,8 +24,8 @@ const UNPLANNED: Duration = Duration::from_secs(2);
 const THROUGH_THE_LOST: Duration = Duration::from_secs(2);
 /// The parent answers. If its tree is cut off, its root gets this long to find the way back first.
 const DESERTION: Duration = Duration::from_secs(3);
-/// It does not take us for a member, and its roster is newer than ours.
-const AS_A_GUEST: Duration = Duration::from_secs(1);
+/// One of us does not take the other for a member, and its roster is the newer.
+const AHEAD_OF_US: Duration = Duration::from_secs(1);
 /// It does not take us for a member, because its roster is older. That may change, and nobody else may be in reach.
 const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
 const FULL: Duration = Duration::from_secs(4);
@@ -83,6 +83,10 @@ impl Offers {
         self.shunned.retain(|&(_, until)| now < until);
     }
 
+    pub fn attached_at(&self) -> Time {
+        self.attached_at
+    }
+
     pub fn adrift_since(&self) -> Option<Time> {
         self.adrift_since
     }
@@ -121,12 +125,13 @@ impl Offers {
         let (Offer { lineage, .. }, ours) = (&heard.offer, place.lineage().tree);
         let is_adrift = self.adrift_since.is_some();
         let has_waited = now - self.attached_at > GUEST_PATIENCE;
+        let is_stranger = lineage.path.is_empty() || place.atlas.member(&heard.key).is_none();
         let wait = if place.atlas.me().is_none() {
             let may_move = is_adrift || (ours.lacks_majority && has_waited);
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
-        } else if lineage.path.is_empty() && heard.offer.epoch > place.atlas.epoch() {
-            // We have been removed, and our tree, however large it looks to us, may be of others who have not heard.
-            return Some(AS_A_GUEST);
+        } else if is_stranger && heard.offer.epoch > place.atlas.epoch() {
+            // We have been removed, or it has joined since. Our tree, however large it looks, may be as out of date.
+            return Some(AHEAD_OF_US);
         } else if lineage.path.is_empty() {
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
             (is_adrift && is_alone).then_some(BEHIND_THE_TIMES)?

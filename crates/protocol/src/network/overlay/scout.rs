@@ -211,9 +211,13 @@ impl Scout {
         };
         let is_absent = |member: &&Entry| !place.branch.contact().contains(member.id) && atlas.can_dial(member);
         let members = atlas.members();
-        if place.branch.contact().len() == members.len() || !round.is_due(&mut self.search, rhythm) {
+        let is_anyone_absent =
+            place.branch.contact().len() != members.len() || atlas.strange_contacts().next().is_some();
+        if !is_anyone_absent || !round.is_due(&mut self.search, rhythm) {
             return;
         }
+        // A contact that the roster lacks is a sign that the roster is old.
+        round.knock_in_turn(atlas.strange_contacts(), 1, self.search.turn);
         // Those that the gateway has failed to reach are still the likeliest way out.
         let planned = atlas.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
         let steps = (0..members.len()).map(|_| {

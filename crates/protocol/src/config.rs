@@ -31,7 +31,7 @@ pub struct Thresholds {
 
 impl Thresholds {
     pub const USUAL: Thresholds =
-        Thresholds { journal_bytes: u64::MAX, preview_markers: u64::MAX, piece_bytes: 2_500, batch_bytes: 6 << 10 };
+        Thresholds { journal_bytes: 32 << 10, preview_markers: 3_000, piece_bytes: 2_500, batch_bytes: 6 << 10 };
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
     pub const TINY: Thresholds = Thresholds { journal_bytes: 0, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };

@@ -15,7 +15,7 @@ use std::time::Duration;
 /// keeps a document quick to open, without writing a large base too often.
 const REPLAY_COST: u64 = 16;
 /// How long markers may wait on disk for company: many of them, and a few.
-const MANY_MARKERS_WAIT: Duration = FEW_MARKERS_WAIT;
+const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
 /// How long a view may go unpurged, and how long one is kept after its last use.
 const VIEW_WAIT: Duration = Duration::from_secs(120);

@@ -58,6 +58,12 @@ A fold loads a base, applies a batch, purges and saves. Means over 2,000 documen
 Checking a snapshot in full means sorting its runs to prove that no id is used twice. So there are two readers: one for
 bytes from anywhere, and one for one's own disk, which stops at the checksum.
 
+## Purging in steps
+
+Purging all 4.4 million markers of the churn takes about 0.22 s. In steps of 2,000 runs the longest was under 4 ms in that
+run, and under 6 ms in any with packed leaves. Emptied leaves stay in the tree until the last step, which numbers the rest
+afresh, so the tree needs no code for removal.
+
 ## The worst case
 
 One-byte characters, each a run with an index entry of its own, counters far apart, and then deletes until the leaves are
@@ -68,7 +74,9 @@ at their emptiest. Bytes a character, besides 68 for each stream and 1 KB:
 | 1 | 2⁴⁰ | 14.3 |
 | 600 | 2²⁰ | 10.7 |
 | 600 | 2³² | 14.2 |
+| 6,000 | 2³² | 14.6 |
 | 600 | 2⁴⁰ | 16.2 |
+| 6,000 | 2⁴⁰ | 16.6 |
 
 The aim was 16 and a constant, and it is missed in two ways. Counters near 2⁴⁰ are stored twice, in the run and in the
 index; a stream would have to write a terabyte to get there. And a stream's 68 bytes are no constant, if every character

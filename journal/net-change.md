@@ -59,6 +59,10 @@ Where the 1.84 MB go:
   `since` passed it, and was left without a marker that later edits might name. The markers themselves cannot be compared,
   because the sender does not know what the receiver has purged. Now each document keeps a 4-byte sum over the ids that it
   has purged. With the ids that it still has, that is the same on every replica that holds `since` (0d7a3b2).
+- **That a document could be unfolded into a plain list to make or read a delta.** With 1.8 million markers, held in 5.8 MB,
+  writing took 32 times that and reading 30, and a ship that is away for three days causes ten times as many. Steps now
+  stream through the coder, and a list past 16,384 pieces packs itself: 1.7 and 2.5 times, with the same bytes and no
+  slower. `tests/memory.rs` holds it under 3.
 
 ## Not built
 

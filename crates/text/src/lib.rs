@@ -28,6 +28,7 @@ mod fingerprint;
 mod id;
 mod local;
 mod outline;
+mod pieces;
 mod purge;
 mod reanchor;
 mod remote;

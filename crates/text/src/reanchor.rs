@@ -36,7 +36,7 @@ impl Document {
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
         let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
         let mut survivors = Survivors { ranks, live: BTreeMap::new() };
-        pieces.iter().filter(|piece| piece.is_live()).for_each(|piece| survivors.add(piece.span));
+        pieces.drain().filter(|piece| piece.is_live()).for_each(|piece| survivors.add(piece.span));
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {

@@ -1,6 +1,7 @@
 //! A copy without most of its markers, for showing the text before the rest has arrived.
 
-use crate::outline::{Outline, Piece};
+use crate::outline::Outline;
+use crate::pieces::Piece;
 use crate::sequence::run::Run;
 use crate::{Document, Id, StreamId, Version};
 use smallvec::smallvec;
@@ -24,7 +25,7 @@ impl Document {
         let mut outline = Outline { thin: true, ..self.outline() };
         let rank = |piece: &Piece| (piece.key, piece.span.start.stream);
         let mut lowest: Option<Piece> = None;
-        for mut rest in std::mem::take(&mut outline.pieces) {
+        for mut rest in std::mem::take(&mut outline.pieces).drain() {
             while rest.span.len > 0 {
                 let (mut piece, old) = rest.take_alike(since);
                 let deleted_in = |version: &Version| piece.deletes.iter().any(|&delete| version.contains(delete));
@@ -37,7 +38,7 @@ impl Document {
                 if dropped {
                     lowest = below.or_else(|| Some(Piece { deletes: smallvec![GAP], ..piece.take(1) }));
                 } else {
-                    below.into_iter().chain([piece]).for_each(|piece| outline.push(piece));
+                    below.into_iter().chain([piece]).for_each(|piece| outline.pieces.push(piece));
                 }
             }
         }

@@ -62,7 +62,7 @@ impl Document {
         let mut outline = self.outline();
         let (pieces, text) = (mem::take(&mut outline.pieces), mem::take(&mut outline.text));
         let (mut text, mut barrier) = (text.as_str(), false);
-        for mut rest in pieces {
+        for mut rest in pieces.drain() {
             while rest.span.len > 0 {
                 let (mut piece, is_dead) = rest.take_alike(dead);
                 let part = utf8::take(&mut text, piece.live());
@@ -75,7 +75,7 @@ impl Document {
                 if piece.is_live() && !rest.is_live() {
                     undo.restore(piece.span, &mut outline.text)?;
                 }
-                if mem::take(&mut barrier) { outline.push_as_barrier(piece) } else { outline.push(piece) }
+                if mem::take(&mut barrier) { outline.pieces.push_as_barrier(piece) } else { outline.pieces.push(piece) }
             }
         }
         rewind(&mut outline, dead);
@@ -87,7 +87,7 @@ impl Document {
 /// Moves each stream back to its first dead id after those that are left. Earlier ones were for other documents.
 fn rewind(outline: &mut Outline, dead: &Version) {
     let mut left = BTreeMap::new();
-    for piece in &outline.pieces {
+    for piece in outline.pieces.iter() {
         for next in piece.deletes.iter().map(|delete| delete.plus(1)).chain([piece.span.end()]) {
             let highest = left.entry(next.stream).or_insert(0);
             *highest = next.counter.max(*highest);

@@ -130,6 +130,28 @@ fn the_worst_case_is_under_sixteen_times_the_text_plus_the_streams() {
 }
 
 #[test]
+fn a_delta_with_a_million_markers_needs_only_a_few_times_the_document() {
+    let mut desk = Desk::new(10);
+    desk.churn(10_000, 1_000);
+    let (old, since) = (desk.document.clone(), desk.everything());
+    desk.churn(10_000, 2_000_000);
+    desk.document.purge(&Version::default());
+    let (new, cut, mut delta) = (&desk.document, desk.everything(), Vec::new());
+    let peaks = [
+        allocation_counter::measure(|| delta = new.delta(&since, &cut)),
+        allocation_counter::measure(|| {
+            assert_eq!(old.with_delta(&since, &cut, &since, &delta).unwrap().text(), new.text())
+        }),
+        allocation_counter::measure(|| drop(new.thinned(&since, &cut))),
+    ];
+    let whole = old.with_delta(&since, &cut, &Version::default(), &delta).unwrap();
+    assert!(whole.delta(&since, &cut) == delta && whole.markers() == new.markers());
+    let multiples = peaks.map(|peak| peak.bytes_max as f64 / new.heap_bytes() as f64);
+    println!("{new:?} in {} B; writing, reading and thinning take {multiples:.1?} times that", new.heap_bytes());
+    assert!(multiples.iter().all(|&multiple| multiple < 3.0));
+}
+
+#[test]
 fn streams_that_left_nothing_are_forgotten() {
     let mut desk = Desk::new(20_000);
     let visit = |desk: &mut Desk| {

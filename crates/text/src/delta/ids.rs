@@ -7,6 +7,7 @@ use std::ops::Range;
 
 /// Two pieces of one stream that are this close were probably written in one sitting.
 const SITTING: u64 = 128;
+const MAX_KNOWN_KEYS: usize = 1 << 16;
 
 /// Streams with the counters that they may have, and how often each has come up.
 struct Choice {
@@ -96,7 +97,9 @@ impl Ids {
             true => left.wrapping_add(coder.number(&mut self.key_errors[0], key.wrapping_sub(left))),
             false => coder.near(&mut self.key_errors[context], guess, key),
         };
-        self.known_keys.insert(id, key);
+        if self.known_keys.len() < MAX_KNOWN_KEYS {
+            self.known_keys.insert(id, key);
+        }
         key
     }
 

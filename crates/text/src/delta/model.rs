@@ -8,7 +8,7 @@ use super::coder::{Coder, NumberOdds, Odds};
 use super::ids::Ids;
 use super::script::{Action, Step};
 use crate::bytes::zigzag;
-use crate::outline::Piece;
+use crate::pieces::Piece;
 use crate::sequence::run::LOWEST;
 use crate::thin::{GAP, NOBODY};
 use crate::{Error, Id, Span};
@@ -16,6 +16,8 @@ use smallvec::SmallVec;
 
 /// How far down the stack, and how far back among the deletes, it looks.
 const REACH: usize = 24;
+/// The bottom of a stack deeper than this is dropped.
+const DEEPEST: usize = 4096;
 /// A jump up to this long is taken for a hole.
 const LONGEST_HOLE: u64 = 400;
 
@@ -192,6 +194,9 @@ impl Model {
             deletes = self.more_deletes(coder, first, &piece.deletes)?;
         }
         self.left_key = if key == LOWEST { LOWEST } else { key.wrapping_add(span.len) };
+        if self.ends.len() > DEEPEST {
+            self.ends.drain(..DEEPEST / 2);
+        }
         if continues {
             let cleared = self.last == Last::Cleared && !self.thin;
             self.ends.push(End { id: span.end(), key: self.left_key, hole_end, cleared });

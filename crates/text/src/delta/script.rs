@@ -5,10 +5,12 @@
 //! already had are no landmarks, because either side may have purged them. New pieces nearly always stand left of
 //! those in their gap; where they do not, the sender restates the whole gap.
 
-use crate::outline::{Outline, Piece};
+use crate::outline::Outline;
+use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::LOWEST;
 use crate::{Error, Id, Version, utf8};
 use smallvec::SmallVec;
+use std::mem;
 
 #[derive(Clone)]
 pub struct Step {
@@ -25,7 +27,7 @@ pub enum Action {
         len: u64,
         deletes: SmallVec<[Id; 1]>,
     },
-    /// The pieces that follow replace the receiver's markers in this gap. The character after it may be a barrier.
+    /// The pieces just added replace the receiver's markers in this gap. The character after it may be a barrier.
     Restate {
         barrier: bool,
     },
@@ -40,12 +42,12 @@ impl Action {
     }
 }
 
+/// The live text, in two parts.
 #[derive(Default)]
-pub struct Script {
-    pub steps: Vec<Step>,
-    /// The text of the live pieces that are added.
+pub struct Texts {
+    /// That of the pieces that are added.
     pub added: String,
-    /// The text of the shared characters that are still live. The receiver works it out for itself.
+    /// That of the shared characters. The receiver works it out for itself.
     pub kept: String,
 }
 
@@ -61,7 +63,7 @@ fn by_age<'a>(outline: &'a Outline, since: &'a Version) -> impl Iterator<Item = 
     let (mut pieces, mut text) = (outline.pieces.iter(), outline.text.as_str());
     let mut rest: Option<Piece> = None;
     std::iter::from_fn(move || {
-        let mut whole = rest.take().or_else(|| pieces.next().cloned())?;
+        let mut whole = rest.take().or_else(|| pieces.next())?;
         let (piece, old) = whole.take_alike(since);
         rest = (whole.span.len > 0).then_some(whole);
         let age = match old {
@@ -74,66 +76,97 @@ fn by_age<'a>(outline: &'a Outline, since: &'a Version) -> impl Iterator<Item = 
     })
 }
 
-impl Script {
-    pub fn between(since: &Version, new: &Outline) -> Script {
-        let (mut script, mut skip, mut gap) = (Script::default(), 0, Vec::new());
-        for (piece, text, age) in by_age(new, since) {
-            if age != Age::Shared {
-                script.added.push_str(text);
-                gap.push((piece, age));
-                continue;
+/// Hands `emit` the steps that lead from `since` to `new`, one at a time: there may be millions.
+pub fn write(since: &Version, new: &Outline, emit: impl FnMut(Step)) -> Texts {
+    let mut writer = Writer { emit, skip: 0, last: None, held_back: Vec::new(), restating: false };
+    let mut texts = Texts::default();
+    for (piece, text, age) in by_age(new, since) {
+        if age == Age::Shared { &mut texts.kept } else { &mut texts.added }.push_str(text);
+        match age {
+            Age::Shared => writer.shared(piece),
+            Age::OldMarker if !writer.restating && piece.deletes.iter().all(|&delete| since.contains(delete)) => {
+                writer.held_back.push(piece)
             }
-            script.kept.push_str(text);
-            script.add_gap(&mut gap, &mut skip, since, piece.key == LOWEST);
-            match script.steps.last_mut().map(|step| &mut step.action) {
-                _ if piece.is_live() => skip += piece.span.len,
-                Some(Action::Delete { len, deletes }) if skip == 0 && *deletes == piece.deletes => {
-                    *len += piece.span.len
+            _ => {
+                writer.restating |= age == Age::OldMarker || !writer.held_back.is_empty();
+                for piece in mem::take(&mut writer.held_back).into_iter().chain([piece]) {
+                    writer.push(Action::Add(piece));
                 }
-                _ => script.push(&mut skip, Action::Delete { len: piece.span.len, deletes: piece.deletes }),
             }
         }
-        script.add_gap(&mut gap, &mut skip, since, false);
-        script
     }
+    writer.end_gap(false);
+    writer.last.into_iter().for_each(writer.emit);
+    texts
+}
 
-    fn add_gap(&mut self, gap: &mut Vec<(Piece, Age)>, skip: &mut u64, since: &Version, barrier: bool) {
-        let unchanged = |(piece, age): &(Piece, Age)| {
-            *age == Age::OldMarker && piece.deletes.iter().all(|&delete| since.contains(delete))
-        };
-        let new = gap.iter().take_while(|(_, age)| *age == Age::New).count();
-        if gap[new..].iter().all(unchanged) {
-            gap.truncate(new);
-        } else {
-            self.push(skip, Action::Restate { barrier });
+struct Writer<F> {
+    emit: F,
+    skip: u64,
+    /// It may still grow.
+    last: Option<Step>,
+    /// The old markers of this gap, which need no mention unless something new follows them.
+    held_back: Vec<Piece>,
+    restating: bool,
+}
+
+impl<F: FnMut(Step)> Writer<F> {
+    fn shared(&mut self, piece: Piece) {
+        self.end_gap(piece.key == LOWEST);
+        match self.last.as_mut().map(|step| &mut step.action) {
+            _ if piece.is_live() => self.skip += piece.span.len,
+            Some(Action::Delete { len, deletes }) if self.skip == 0 && *deletes == piece.deletes => {
+                *len += piece.span.len
+            }
+            _ => self.push(Action::Delete { len: piece.span.len, deletes: piece.deletes }),
         }
-        gap.drain(..).for_each(|(piece, _)| self.push(skip, Action::Add(piece)));
     }
 
-    fn push(&mut self, skip: &mut u64, action: Action) {
-        self.steps.push(Step { skip: std::mem::take(skip), action });
+    fn end_gap(&mut self, barrier: bool) {
+        self.held_back.clear();
+        if mem::take(&mut self.restating) {
+            self.push(Action::Restate { barrier });
+        }
+    }
+
+    fn push(&mut self, action: Action) {
+        self.last.replace(Step { skip: mem::take(&mut self.skip), action }).into_iter().for_each(&mut self.emit);
+    }
+}
+
+/// What playing the steps gives, before the added text is known.
+#[derive(Default)]
+pub struct Played {
+    pub pieces: Pieces,
+    pub kept: String,
+    /// The length of each stretch of the live text, and whether it is kept or added.
+    stretches: Vec<(u64, bool)>,
+}
+
+impl Played {
+    pub fn text(&self, added: &str) -> String {
+        let mut sources = [added, &self.kept];
+        self.stretches.iter().map(|&(len, kept)| utf8::take(&mut sources[usize::from(kept)], len)).collect()
     }
 }
 
 /// Plays steps on the receiver's outline, leaving out whatever that has beyond `since`.
-///
-/// The result's text has only the shared characters. The flags say which of its live characters those are.
-pub fn play(old: &Outline, since: &Version, steps: &[Step]) -> Result<(Outline, Vec<(u64, bool)>), Error> {
-    let mut player =
-        Player { old: by_age(old, since), rest: None, restated: None, new: Outline::default(), live: vec![] };
-    for Step { skip, action } in steps {
-        player.pass(*skip, &[])?;
+pub fn play(old: &Outline, since: &Version, steps: impl Iterator<Item = Result<Step, Error>>) -> Result<Played, Error> {
+    let mut player = Player { old: by_age(old, since), rest: None, restated: None, new: Played::default() };
+    for step in steps {
+        let Step { skip, action } = step?;
+        player.pass(skip, &[])?;
         match action {
             Action::Add(piece) => {
-                player.live.push((piece.live(), false));
-                player.new.push(piece.clone());
+                player.new.stretches.extend(piece.is_live().then_some((piece.span.len, false)));
+                player.new.pieces.push(piece);
             }
-            Action::Delete { len, deletes } => player.pass(*len, deletes)?,
-            Action::Restate { barrier } => player.restated = Some(*barrier),
+            Action::Delete { len, deletes } => player.pass(len, &deletes)?,
+            Action::Restate { barrier } => player.restated = Some(barrier),
         }
     }
     while player.pass_some(u64::MAX, &[])? > 0 {}
-    Ok((player.new, player.live))
+    Ok(player.new)
 }
 
 struct Player<'a, I> {
@@ -141,8 +174,7 @@ struct Player<'a, I> {
     /// What is left of a shared piece.
     rest: Option<(Piece, &'a str, Age)>,
     restated: Option<bool>,
-    new: Outline,
-    live: Vec<(u64, bool)>,
+    new: Played,
 }
 
 impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
@@ -155,22 +187,23 @@ impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
 
     /// Passes the rest of this gap, and then up to `len` shared characters. Returns how many.
     fn pass_some(&mut self, len: u64, deletes: &[Id]) -> Result<u64, Error> {
+        let Played { pieces, kept, stretches } = &mut self.new;
         while let Some((mut rest, mut text, age)) = self.rest.take().or_else(|| self.old.next()) {
             if age == Age::OldMarker && self.restated.is_none() {
-                self.new.push(rest);
+                pieces.push(rest);
             } else if age == Age::Shared {
                 let mut piece = rest.take(len.min(rest.span.len));
                 let (passed, part) = (piece.span.len, utf8::take(&mut text, piece.live()));
                 if deletes.is_empty() {
                     // The sender holds every delete that the receiver does.
-                    self.new.text.push_str(piece.is_live().then_some(part).ok_or(Error::Mismatch)?);
-                    self.live.push((passed, true));
+                    kept.push_str(piece.is_live().then_some(part).ok_or(Error::Mismatch)?);
+                    stretches.push((passed, true));
                 }
                 piece.deletes = deletes.into();
                 if self.restated.take() == Some(true) {
-                    self.new.push_as_barrier(piece)
+                    pieces.push_as_barrier(piece)
                 } else {
-                    self.new.push(piece)
+                    pieces.push(piece)
                 }
                 self.rest = (rest.span.len > 0).then_some((rest, text, age));
                 return Ok(passed);

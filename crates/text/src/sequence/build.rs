@@ -3,62 +3,49 @@
 use super::chunk::Entry;
 use super::index::Index;
 use super::leaf::{self, FULL_BYTES, FULL_RUNS, Leaf};
-use super::run::{self, LOWEST, Run};
+use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, LOWEST, Run};
 use super::tree::{Summary, Tree};
 use super::{MAX_BYTES, Place, Sequence, Streams};
 use crate::{Error, utf8};
 use std::collections::VecDeque;
 
 impl Sequence {
-    /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written. No key
-    /// may be above `clock`.
-    pub fn build(mut streams: Streams, runs: Vec<Run>, text: &str, clock: u64) -> Result<Sequence, Error> {
-        let known = |name, len: u64| {
-            let stream = streams.slots().get(run::slot(name));
-            stream.is_some_and(|stream| len > 0 && run::counter(name).saturating_add(len) <= stream.next)
-        };
-        let sound = |run: &Run| {
-            known(run.name, run.len)
-                && (run.is_live() || known(run.deleted_by, 1))
-                && (run.key == LOWEST || run.key.saturating_add(run.len - 1) <= clock)
-        };
-        if !runs.iter().all(sound) {
-            return Err(Error::Corrupt("a run is out of bounds"));
-        }
-        if runs.iter().map(Run::live).fold(0, usize::saturating_add) != utf8::count(text) || text.len() > MAX_BYTES {
-            return Err(Error::Corrupt("the runs do not fit the text"));
-        }
-
-        let (mut leaves, mut order, mut homes) = (Vec::new(), Vec::new(), Vec::with_capacity(runs.len()));
-        leaf::cut(runs.iter().copied(), text, FULL_RUNS, FULL_BYTES, |runs, text| {
-            homes.extend(runs.iter().map(|run| (run.name, run.len, leaves.len())));
+    /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written. No run
+    /// may be missing, and no key may be above `clock`.
+    pub fn build(
+        mut streams: Streams,
+        runs: impl Iterator<Item = Option<Run>>,
+        text: &str,
+        clock: u64,
+    ) -> Result<Sequence, Error> {
+        let (mut unclaimed, mut all_sound) = (utf8::count(text), text.len() <= MAX_BYTES);
+        let sound_runs = runs.map_while(|run| {
+            let run = run.filter(|run| is_sound(run, &streams, clock) && run.live() <= unclaimed);
+            all_sound &= run.is_some();
+            unclaimed -= run?.live();
+            run
+        });
+        let (mut leaves, mut order) = (Vec::new(), Vec::new());
+        leaf::cut(sound_runs, text, FULL_RUNS, FULL_BYTES, |runs, text| {
             order.push((leaves.len() as u32, Summary::of(runs, text)));
             leaves.push(Leaf::new(runs, text));
         });
-        homes.sort_unstable_by_key(|&(name, ..)| name);
-        if homes.windows(2).any(|pair| pair[0].0 + pair[0].1 > pair[1].0) {
-            return Err(Error::Corrupt("an id is used twice"));
+        if !all_sound || unclaimed > 0 {
+            return Err(Error::Corrupt("a run is out of bounds, or the runs do not fit the text"));
         }
-        for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
-            let entries = homes.iter().map(|&(name, _, leaf)| Entry { counter: run::counter(name), leaf });
-            streams[run::slot(homes[0].0)].index = Index::new(entries.collect());
-        }
-        for run in runs.iter().filter(|run| !run.is_live()) {
-            streams[run::slot(run.deleted_by)].markers += run.len;
-        }
-        streams.forget(|_| false);
         leaves.shrink_to_fit();
+        index(&mut streams, &leaves)?;
         Ok(Sequence::assemble(streams, leaves, order))
     }
 
     /// Builds it again from its runs and text, trusting nothing else.
     pub fn rebuild(mut self, clock: u64) -> Result<Sequence, Error> {
-        let (mut runs, text) = (Vec::new(), self.text());
-        self.for_each_run(|run| runs.push(*run));
-        for stream in self.streams.slots_mut() {
+        let mut streams = std::mem::take(&mut self.streams);
+        for stream in streams.slots_mut() {
             (stream.markers, stream.index) = Default::default();
         }
-        Sequence::build(self.streams, runs, &text, clock)
+        let runs = self.order().flat_map(|leaf| self.leaves[leaf].runs().into_owned());
+        Sequence::build(streams, runs.map(Some), &self.text(), clock)
     }
 
     pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {
@@ -107,4 +94,40 @@ impl Sequence {
         assert_eq!(self.finger.before, before);
         assert!(self.finger_start.is_none_or(|start| start == self.tree.start(self.finger.leaf)));
     }
+}
+
+fn is_sound(run: &Run, streams: &Streams, clock: u64) -> bool {
+    let known = |name, len: u64| {
+        let stream = streams.slots().get(run::slot(name));
+        stream.is_some_and(|stream| len > 0 && run::counter(name).saturating_add(len) <= stream.next)
+    };
+    known(run.name, run.len)
+        && (run.is_live() || known(run.deleted_by, 1))
+        && (run.key == LOWEST || run.key.saturating_add(run.len - 1) <= clock)
+}
+
+/// Fills in each stream's index and its count of markers.
+fn index(streams: &mut Streams, leaves: &[Leaf]) -> Result<(), Error> {
+    // Each run's name, and its leaf and length in one word: there may be millions.
+    let mut homes = Vec::with_capacity(leaves.iter().map(Leaf::run_count).sum());
+    for (number, leaf) in leaves.iter().enumerate() {
+        for run in leaf.runs().iter() {
+            homes.push((run.name, (number as u64) << COUNTER_BITS | run.len));
+            if !run.is_live() {
+                let markers = &mut streams[run::slot(run.deleted_by)].markers;
+                *markers = markers.saturating_add(run.len);
+            }
+        }
+    }
+    homes.sort_unstable_by_key(|&(name, _)| name);
+    if homes.array_windows().any(|&[(name, home), (next, _)]| name + (home & COUNTER_LIMIT) > next) {
+        return Err(Error::Corrupt("an id is used twice"));
+    }
+    homes.dedup_by_key(|&mut (name, home)| (run::slot(name), home >> COUNTER_BITS));
+    for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
+        let entry = |&(name, home)| Entry { counter: run::counter(name), leaf: (home >> COUNTER_BITS) as usize };
+        streams[run::slot(homes[0].0)].index = Index::new(homes.iter().map(entry));
+    }
+    streams.forget(|_| false);
+    Ok(())
 }

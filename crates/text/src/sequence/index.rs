@@ -39,10 +39,13 @@ impl Move {
 pub struct Index(SmallVec<[Chunk; 1]>);
 
 impl Index {
-    /// An index of runs that are given in order, each by its first counter.
-    pub fn new(mut entries: Vec<Entry>) -> Index {
-        entries.dedup_by_key(|entry| entry.leaf);
-        Index(entries.chunks(MAX_CHUNK * 7 / 8).map(Chunk::new).collect())
+    /// The entries must be in order, and no two neighbours may have the same leaf.
+    pub fn new(mut entries: impl Iterator<Item = Entry>) -> Index {
+        let next_chunk = || {
+            let part: SmallVec<[Entry; MAX_CHUNK]> = entries.by_ref().take(MAX_CHUNK * 7 / 8).collect();
+            (!part.is_empty()).then(|| Chunk::new(&part))
+        };
+        Index(std::iter::from_fn(next_chunk).collect())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -109,11 +112,8 @@ impl Index {
 
     /// The same index, with each leaf given a new number.
     pub fn renumbered(&self, numbers: &[u32]) -> Index {
-        let mut entries = Vec::with_capacity(self.len());
-        for chunk in &self.0 {
-            entries.extend(chunk.entries().map(|entry| Entry { leaf: numbers[entry.leaf] as usize, ..entry }));
-        }
-        Index::new(entries)
+        let entries = self.0.iter().flat_map(Chunk::entries);
+        Index::new(entries.map(|entry| Entry { leaf: numbers[entry.leaf] as usize, ..entry }))
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

@@ -1,0 +1,58 @@
+//! The load. Each peer has a typist on a WebSocket, a script on plain HTTP, and someone who watches its status.
+
+mod author;
+mod script;
+mod typist;
+mod watcher;
+
+pub use script::read;
+pub use watcher::Watcher;
+
+use crate::fleet::Peer;
+use crate::record::Record;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::thread::{Scope, sleep};
+use std::time::Duration;
+
+/// Before a client tries a peer again.
+const BACK_OFF: Duration = Duration::from_millis(40);
+
+/// What the clients of one run share.
+#[derive(Default)]
+pub struct Clients {
+    characters: AtomicU32,
+    edits: AtomicUsize,
+    pub saved: AtomicUsize,
+    /// No new edits. Those under way are still retried.
+    pub are_finishing: AtomicBool,
+    pub are_done: AtomicBool,
+}
+
+impl Clients {
+    pub fn attend<'s>(&'s self, scope: &'s Scope<'s, '_>, peer: &'s Peer, record: &'s Record, rng: &mut SmallRng) {
+        // Some users are four times as busy as others.
+        let mut author = |mean_gap_ms: f64| {
+            let gap = Duration::from_secs_f64(mean_gap_ms * rng.random_range(0.4..1.6) / 1000.0);
+            author::Author::new(self, peer.number, record, gap, SmallRng::from_rng(rng))
+        };
+        let (typist, script) = (author(45.0), author(130.0));
+        scope.spawn(move || typist::work(typist, peer));
+        scope.spawn(move || script::work(script, peer));
+        scope.spawn(move || {
+            let mut watcher = Watcher::new(peer, record);
+            while !self.are_done.load(Relaxed) {
+                watcher.look();
+                sleep(Duration::from_millis(150));
+            }
+        });
+    }
+
+    /// Text that nobody has typed yet, of three and four bytes a character.
+    fn fresh_text(&self, len: usize) -> String {
+        let first = self.characters.fetch_add(len as u32, Relaxed);
+        let code = |n: u32| if n < 40_000 && n.is_multiple_of(2) { 0x4E00 + n / 2 } else { 0x2_0000 + n };
+        (first..first + len as u32).map(|n| char::from_u32(code(n)).expect("a run types under 900,000")).collect()
+    }
+}

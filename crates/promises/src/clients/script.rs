@@ -1,0 +1,41 @@
+//! A script: reads a document over HTTP, thinks, and edits the version that it read.
+
+use super::BACK_OFF;
+use super::author::{Author, request};
+use crate::fleet::Peer;
+use crate::layout::{DOCS, doc_path};
+use crate::record::{DocNo, Event, Record, Text};
+use std::thread::sleep;
+
+pub fn work(mut author: Author, peer: &Peer) {
+    while !author.is_done() {
+        let disk = peer.disk.read().unwrap();
+        author.meet_disk(*disk);
+        if author.pending().is_none() {
+            let doc = author.choose_doc(DOCS.len());
+            if let Some(got) = read(peer, doc, author.record) {
+                // Others' edits arrive meanwhile, and the peer must carry this one over them.
+                sleep(author.time_to_next());
+                author.compose(doc, &got.text.chars().collect::<Vec<_>>(), &got.version);
+            }
+        }
+        let mut is_answered = false;
+        if let Some(edit) = author.pending() {
+            let (kind, body) = request(edit);
+            let path = doc_path(edit.doc) + if kind == "edit" { "/edits" } else { "/append" };
+            author.hear(peer.api.post(&path, &body));
+            is_answered = author.pending().is_none();
+        }
+        drop(disk);
+        if !is_answered {
+            sleep(BACK_OFF);
+        }
+    }
+}
+
+pub fn read(peer: &Peer, doc: DocNo, record: &Record) -> Option<Text> {
+    let asked = record.now();
+    let got: Text = peer.api.get(&doc_path(doc)).ok()?;
+    record.note(Event::Read { peer: peer.number, doc, asked, is_live: false, got: got.clone() });
+    Some(got)
+}

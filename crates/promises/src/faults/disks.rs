@@ -1,0 +1,99 @@
+//! Disks that come back old, empty or damaged.
+
+use super::Nemesis;
+use crate::fleet::Peer;
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::fs;
+use std::path::Path;
+
+impl<'a> Nemesis<'a> {
+    /// Whether the fleet has got over the last lost disk. A council that loses most of its disks at once is lost, and
+    /// the manual leaves that to an operator.
+    pub(super) fn can_spare_a_disk(&mut self) -> bool {
+        let (members, witness) = (self.fleet.members(), self.anyone());
+        self.wait_for(|| members.iter().all(|&peer| self.fleet.peers[peer].is_in_good_standing()))
+            && self.outlast_cleanup(witness)
+    }
+
+    /// Often a voter, and often their leader.
+    fn disk_victim(&mut self) -> &'a Peer {
+        match (self.council(), self.rng.random_range(0..3)) {
+            ((_, Some(leader)), 0) => &self.fleet.peers[leader],
+            ((voters, _), 1) if !voters.is_empty() => self.choose(&voters),
+            _ => self.anyone(),
+        }
+    }
+
+    fn count_disk(&mut self, name: &str, peer: &Peer) {
+        let role = if self.council().0.contains(&peer.number) { "/voter" } else { "" };
+        self.count(&format!("{name}{role}"), &[peer.number]);
+    }
+}
+
+pub fn old(nemesis: &mut Nemesis) -> Result<()> {
+    let peer = nemesis.disk_victim();
+    let backup = peer.machine.lock().map(|_machine| peer.back_up()).expect("no fault panics")?;
+    if !nemesis.can_spare_a_disk() {
+        return Ok(());
+    }
+    let is_overtaken = nemesis.outlast_cleanup(peer);
+    let machine = peer.machine.lock();
+    nemesis.count_disk("old-disk", peer);
+    peer.replace_disk(Some(backup))?;
+    // On its own it cannot know that its disk is old, and its user types on.
+    let apart = nemesis.rng.random_bool(0.7).then(|| nemesis.fleet.set_apart(&[peer.number]));
+    peer.start()?;
+    drop(machine);
+    nemesis.linger(20.0..50.0);
+    if let Some(apart) = apart.filter(|_| is_overtaken) {
+        apart.end_owing_reports(&[peer.number]);
+    }
+    Ok(())
+}
+
+pub fn empty(nemesis: &mut Nemesis) -> Result<()> {
+    if !nemesis.can_spare_a_disk() {
+        return Ok(());
+    }
+    let peer = nemesis.disk_victim();
+    let machine = peer.machine.lock();
+    nemesis.count_disk("empty-disk", peer);
+    peer.replace_disk(None)?;
+    peer.start()?;
+    drop(machine);
+    if nemesis.rng.random() { nemesis.kill_donor(peer) } else { Ok(()) }
+}
+
+pub fn flipped_bits(nemesis: &mut Nemesis) -> Result<()> {
+    if !nemesis.can_spare_a_disk() {
+        return Ok(());
+    }
+    let peer = nemesis.disk_victim();
+    let _machine = peer.machine.lock();
+    nemesis.count_disk("flipped-bits", peer);
+    if nemesis.rng.random() {
+        peer.stop();
+    }
+    peer.spoil_disk(0, |data| flip_bits(data, &mut nemesis.rng))?;
+    peer.start()
+}
+
+/// Only in bytes that are not zero, since most of the others are unused space.
+fn flip_bits(folder: &Path, rng: &mut SmallRng) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            flip_bits(&path, rng)?;
+        } else if rng.random_bool(0.7) {
+            let mut bytes = fs::read(&path)?;
+            let used: Vec<usize> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+            for _ in 0..rng.random_range(1..4).min(used.len()) {
+                bytes[used[rng.random_range(0..used.len())]] ^= 1 << rng.random_range(0..8);
+            }
+            fs::write(&path, bytes)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! The faults. One thread tells *stories*, which take minutes on the peers' clocks. In most runs another causes short
+//! *mishaps* all the while, so that they combine. Each fault heals what it broke before it returns.
+
+mod disks;
+mod intruders;
+mod mishaps;
+mod removals;
+
+use crate::fleet::{Fleet, Peer, wait_until};
+use crate::layout::FOUNDERS;
+use crate::record::{Event, PeerNo};
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use std::ops::Range;
+use std::thread::sleep;
+
+pub type Fault = fn(&mut Nemesis) -> Result<()>;
+
+pub const STORIES: [Fault; 15] = [
+    removals::plain,
+    disks::old,
+    removals::crash_at_each_step,
+    mishaps::everyone_at_once,
+    removals::each_other,
+    disks::empty,
+    removals::leader_lost,
+    intruders::knock,
+    removals::second_during_rejoin,
+    disks::flipped_bits,
+    removals::majority_lost,
+    intruders::revoked,
+    removals::sole_holder,
+    intruders::newcomer,
+    removals::donor_dies,
+];
+
+pub const MISHAPS: [Fault; 7] = [
+    mishaps::crash,
+    mishaps::crash,
+    mishaps::pause,
+    mishaps::bad_disk,
+    mishaps::bad_disk,
+    mishaps::network,
+    mishaps::clock,
+];
+
+/// On the peers' clocks. A story that has waited this long for its next step goes on without it.
+const STEP_LIMIT_SECONDS: f64 = 300.0;
+
+pub struct Nemesis<'a> {
+    pub fleet: &'a Fleet,
+    pub rng: SmallRng,
+}
+
+impl<'a> Nemesis<'a> {
+    /// Called once a fault has really struck, so that the counts show what ran.
+    fn count(&self, name: &str, peers: &[PeerNo]) {
+        self.fleet.record.note(Event::Fault { name: name.into(), peers: peers.into() });
+    }
+
+    /// Waits for some of those seconds on the peers' clocks.
+    pub fn linger(&mut self, seconds: Range<f64>) {
+        sleep(self.fleet.seconds(self.rng.random_range(seconds)));
+    }
+
+    fn wait_for(&self, is_true: impl FnMut() -> bool) -> bool {
+        wait_until(self.fleet.seconds(STEP_LIMIT_SECONDS), is_true)
+    }
+
+    fn choose(&mut self, among: &[PeerNo]) -> &'a Peer {
+        &self.fleet.peers[*among.choose(&mut self.rng).expect("there is someone to choose")]
+    }
+
+    fn anyone(&mut self) -> &'a Peer {
+        self.choose(&self.fleet.members())
+    }
+
+    fn operator_outside(&mut self, group: &[PeerNo]) -> &'a Peer {
+        let mut operators = self.fleet.members();
+        operators.retain(|peer| FOUNDERS.contains(peer) && !group.contains(peer));
+        self.choose(&operators)
+    }
+
+    /// The voters and the leader, according to somebody who answers.
+    fn council(&mut self) -> (Vec<PeerNo>, Option<PeerNo>) {
+        let members = self.fleet.members();
+        let mut answers = members.iter().map(|&peer| self.fleet.council(peer));
+        let (mut voters, leader) = answers.find(|(_, leader)| leader.is_some()).unwrap_or_default();
+        voters.retain(|voter| members.contains(voter));
+        (voters, leader)
+    }
+
+    /// Waits until cleanup has gone past all that `witness` has read by now. Returns whether it did.
+    fn outlast_cleanup(&self, witness: &Peer) -> bool {
+        let mut goal = None;
+        self.wait_for(|| witness.status().is_some_and(|now| now.stable > *goal.get_or_insert(now.checkpoint)))
+    }
+
+    /// Kills the peer or cuts its power. The caller holds its machine.
+    fn strike(&mut self, peer: &Peer) -> Result<()> {
+        if self.rng.random_bool(0.4) {
+            peer.kill();
+            self.count("kill", &[peer.number]);
+        } else {
+            self.cut_power(peer)?;
+        }
+        Ok(())
+    }
+
+    fn cut_power(&self, peer: &Peer) -> Result<()> {
+        let lost = peer.cut_power()?;
+        self.count(if lost > 0 { "power-loss/undoing-writes" } else { "power-loss" }, &[peer.number]);
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! Preloaded into a peer. While the file `$BAD_DISK/ailment` exists, the files in `$BAD_DISK/data` suffer what it names.
+
+#![allow(unsafe_code, reason = "it stands in for functions of the C library")]
+
+use std::ffi::{c_char, c_int, c_void};
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{fs, thread};
+
+const EIO: c_int = 5;
+const ENOSPC: c_int = 28;
+const SLOW_SYNC: Duration = Duration::from_millis(120);
+
+unsafe extern "C" {
+    fn dlsym(library: isize, name: *const c_char) -> *mut c_void;
+    #[cfg_attr(target_os = "macos", link_name = "__error")]
+    safe fn __errno_location() -> *mut c_int;
+}
+
+static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| std::env::var_os("BAD_DISK").unwrap_or_default().into());
+
+/// The error that this call must fail with, if any.
+fn suffer(fd: c_int, is_sync: bool) -> Option<c_int> {
+    let ailment = fs::read_link(FOLDER.join("ailment")).ok()?;
+    fs::read_link(format!("/proc/self/fd/{fd}")).ok().filter(|file| file.starts_with(FOLDER.join("data")))?;
+    match (ailment.to_str()?, is_sync) {
+        ("full", false) => return Some(ENOSPC),
+        ("failing", true) => return Some(EIO),
+        ("slow", true) => thread::sleep(SLOW_SYNC),
+        _ => {}
+    }
+    None
+}
+
+macro_rules! ailing {
+    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty, is_sync: $is_sync:expr) => {
+        /// # Safety
+        /// The C library's terms apply.
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn $name(fd: c_int, $($argument: $kind),*) -> $result {
+            // SAFETY: errno is this thread's own, and library -1 is the next one that defines this same function.
+            unsafe {
+                if let Some(error) = suffer(fd, $is_sync) {
+                    *__errno_location() = error;
+                    return -1;
+                }
+                let next = dlsym(-1, concat!(stringify!($name), "\0").as_ptr().cast());
+                std::mem::transmute::<*mut c_void, extern "C" fn(c_int, $($kind),*) -> $result>(next)(fd, $($argument),*)
+            }
+        }
+    };
+}
+
+ailing!(write(bytes: *const c_void, len: usize) -> isize, is_sync: false);
+ailing!(pwrite64(bytes: *const c_void, len: usize, at: i64) -> isize, is_sync: false);
+ailing!(fsync() -> c_int, is_sync: true);
+ailing!(fdatasync() -> c_int, is_sync: true);

@@ -1,0 +1,226 @@
+//! One `driftline run`, its folder, and the things that can be done to its machine.
+
+use super::api::Api;
+use crate::layout::{self, PEERS, SITES};
+use crate::record::{Event, Moment, PeerNo, Record, Status};
+use anyhow::{Context, Result, ensure};
+use driftline_powercut::Watch;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::Duration;
+
+const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"));
+
+/// How to run peers.
+#[derive(Clone)]
+pub struct Program {
+    pub path: PathBuf,
+    pub clock_scale: f64,
+}
+
+pub struct Peer {
+    pub number: PeerNo,
+    pub api: Api,
+    pub folder: PathBuf,
+    /// Counts the disks that it has had. A client holds this while it talks to the peer, so that the record has no
+    /// word from the old disk after the change.
+    pub disk: RwLock<usize>,
+    /// Held by the fault that is at work on its machine.
+    pub machine: Mutex<()>,
+    listen: SocketAddr,
+    front: SocketAddr,
+    program: Program,
+    watch: Watch,
+    process: Mutex<Option<Child>>,
+    record: Arc<Record>,
+}
+
+pub struct Backup {
+    folder: tempfile::TempDir,
+    taken: Moment,
+}
+
+impl Peer {
+    /// It serves HTTP and QUIC on the same address, `listen`. Others dial `front`.
+    pub fn new(
+        number: PeerNo,
+        root: &Path,
+        [listen, front]: [SocketAddr; 2],
+        program: Program,
+        record: Arc<Record>,
+    ) -> Result<Peer> {
+        let folder = root.join(layout::name(number));
+        let watch = Watch::new(&folder.join("data"), &folder.with_extension("notes"))?;
+        fs::remove_dir(folder.join("data"))?;
+        fs::write(folder.with_extension("so"), BAD_DISK)?;
+        let api = Api::new(listen, folder.join("api-token"));
+        let (disk, machine, process) = Default::default();
+        Ok(Peer { number, api, folder, disk, machine, listen, front, program, watch, process, record })
+    }
+
+    pub fn name(&self) -> &'static str {
+        layout::name(self.number)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.folder.with_extension("log")
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.program.path);
+        command.arg("--dir").arg(&self.folder);
+        command
+    }
+
+    /// Runs `init`, or `join TICKET`.
+    pub fn set_up(&self, how: &[&str]) -> Result<()> {
+        let site = &SITES[PEERS[self.number].1];
+        let flags = format!(
+            "--name {} --site {} --listen {listen} --http {listen} --advertise {} --up-kbit {kbit} --down-kbit {kbit}",
+            self.name(),
+            site.name,
+            self.front,
+            listen = self.listen,
+            kbit = site.kbit
+        );
+        let output = self.command().args(how).args(flags.split(' ')).output().context("running driftline")?;
+        ensure!(output.status.success(), "{}: {}", how[0], String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    pub fn is_set_up(&self) -> bool {
+        self.folder.join("config.toml").exists()
+    }
+
+    pub fn start(&self) -> Result<()> {
+        let mut command = self.command();
+        command.args(["run", "--adjustable-clock", "--until-stdin-closes", "--clock-scale"]);
+        command.arg(self.program.clock_scale.to_string());
+        self.watch.prepare(&mut command);
+        // Ours goes first, so that a write which fails or waits has not reached the disk.
+        let mut preload = self.folder.with_extension("so").into_os_string();
+        for (_, library) in command.get_envs().filter(|(name, _)| *name == "LD_PRELOAD") {
+            preload.extend([":".as_ref(), library.unwrap_or_default()]);
+        }
+        command.env("LD_PRELOAD", preload).env("BAD_DISK", &self.folder).env("RUST_BACKTRACE", "1");
+        let log = File::options().create(true).append(true).open(self.log())?;
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        self.record.note(Event::Started { peer: self.number });
+        *self.process.lock().unwrap() = Some(command.spawn()?);
+        Ok(())
+    }
+
+    /// Notes it if the process has ended without being told to.
+    pub fn check_alive(&self) {
+        let mut process = self.process.lock().unwrap();
+        if let Some(Ok(Some(exit))) = process.as_mut().map(Child::try_wait) {
+            let log = fs::read_to_string(self.log()).unwrap_or_default();
+            let last_words = match log.rfind("panicked at") {
+                Some(panic) => log[panic..].lines().take(2).collect::<Vec<_>>().join(" "),
+                None => log.lines().last().unwrap_or_default().into(),
+            };
+            self.record.broke("stays-up", format!("{} ended by itself, {exit}: {last_words}", self.name()));
+            *process = None;
+        }
+    }
+
+    pub fn kill(&self) {
+        self.check_alive();
+        if let Some(mut child) = self.process.lock().unwrap().take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    /// SIGTERM, which a peer that has started must take well.
+    pub fn stop(&self) {
+        if self.status().is_some() {
+            self.signal(Signal::TERM);
+            let Some(mut child) = self.process.lock().unwrap().take() else { return };
+            let input = child.stdin.take();
+            super::wait_until(Duration::from_secs(30), || !matches!(child.try_wait(), Ok(None)));
+            let _ = child.kill();
+            if let Some(exit) = child.wait().ok().filter(|exit| !exit.success()) {
+                self.record.broke("stays-up", format!("{} did not stop cleanly: {exit}", self.name()));
+            }
+            drop(input);
+        }
+        self.kill();
+    }
+
+    /// Returns once every thread stands still.
+    pub fn freeze(&self) {
+        if let Some(pid) = self.signal(Signal::STOP) {
+            let _ = waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+        }
+    }
+
+    pub fn thaw(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    fn signal(&self, signal: Signal) -> Option<Pid> {
+        let process = self.process.lock().unwrap();
+        let pid = Pid::from_child(process.as_ref()?);
+        kill_process(pid, signal).ok().map(|()| pid)
+    }
+
+    /// Returns how many writes were lost.
+    pub fn cut_power(&self) -> Result<usize> {
+        self.kill();
+        Ok(self.watch.lose_unsynced()?)
+    }
+
+    /// One of those that `bad_disk.rs` knows.
+    pub fn ail_disk(&self, ailment: &str) -> Result<()> {
+        Ok(std::os::unix::fs::symlink(ailment, self.folder.join("ailment"))?)
+    }
+
+    pub fn cure_disk(&self) -> Result<()> {
+        Ok(fs::remove_file(self.folder.join("ailment"))?)
+    }
+
+    /// Like a snapshot of the file system.
+    pub fn back_up(&self) -> Result<Backup> {
+        let backup = Backup { taken: self.record.now(), folder: tempfile::tempdir_in(self.folder.join(".."))? };
+        self.freeze();
+        let copied = self.watch.copy_synced(backup.folder.path());
+        self.thaw();
+        Ok(copied.map(|()| backup)?)
+    }
+
+    /// Kills the peer, and gives it that disk or an empty one.
+    pub fn replace_disk(&self, backup: Option<Backup>) -> Result<()> {
+        self.spoil_disk(backup.as_ref().map_or(0, |backup| backup.taken), |data| {
+            fs::remove_dir_all(data)?;
+            Ok(backup.map_or(Ok(()), |backup| fs::rename(backup.folder.keep(), data))?)
+        })
+    }
+
+    /// Kills the peer, and does something to `data` that may lose all since `back_to`.
+    pub fn spoil_disk(&self, back_to: Moment, spoil: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        self.cut_power()?;
+        let mut disk = self.disk.write().unwrap();
+        *disk += 1;
+        self.record.note(Event::DiskLost { peer: self.number, back_to });
+        spoil(&self.folder.join("data"))
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.api.get("/v1/status?members=false").ok()
+    }
+
+    pub fn is_in_good_standing(&self) -> bool {
+        self.status().is_some_and(|status| status.state == "member" && status.confirmed && status.stranded == 0)
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,236 @@
+//! The record, sorted: what became of each edit, where each character came from, and every text that was shown.
+
+use super::Verdict;
+use crate::layout::name;
+use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Text};
+use rustc_hash::FxHashMap;
+
+/// An index into [`Facts::edits`].
+pub type EditNo = usize;
+/// An index into [`Facts::characters`].
+pub type CharNo = usize;
+
+pub struct Fate<'r> {
+    pub edit: &'r Edit,
+    pub inserted: Vec<CharNo>,
+    pub deleted: Vec<CharNo>,
+    pub sent: Moment,
+    pub saved: Option<Moment>,
+    pub ids: &'r str,
+    pub is_rejected: bool,
+    /// The view that it made, if a socket followed its document.
+    pub made: Option<usize>,
+    /// Every outcome that was ever reported.
+    pub outcomes: Vec<&'r str>,
+}
+
+pub struct Character {
+    pub glyph: char,
+    pub edit: EditNo,
+    /// The edits that asked to delete it and were not rejected, in the order sent.
+    pub deleters: Vec<EditNo>,
+}
+
+/// A text that a peer showed.
+pub struct View<'r> {
+    pub at: Moment,
+    pub peer: PeerNo,
+    pub doc: DocNo,
+    pub version: &'r str,
+    /// Without invented characters.
+    pub text: Vec<CharNo>,
+    pub source: Source<'r>,
+}
+
+pub enum Source<'r> {
+    Read {
+        asked: Moment,
+        got: &'r Text,
+    },
+    /// On the socket that gave that earlier view, and began with the one at `opened`.
+    Change {
+        previous: usize,
+        opened: Moment,
+    },
+}
+
+pub struct Facts<'r> {
+    pub events: &'r [&'r Event],
+    pub edits: Vec<Fate<'r>>,
+    pub characters: Vec<Character>,
+    pub views: Vec<View<'r>>,
+    pub edit_by_id: FxHashMap<&'r str, EditNo>,
+    by_glyph: FxHashMap<char, CharNo>,
+    pub revoked: Vec<PeerNo>,
+    /// When a peer lost what, as `(peer, back_to, at)`.
+    losses: Vec<(PeerNo, Moment, Moment)>,
+    pub settled: Option<Moment>,
+}
+
+impl Fate<'_> {
+    pub fn was(&self, outcome: &str) -> bool {
+        self.outcomes.contains(&outcome)
+    }
+
+    /// Others had deleted it all by the time that it was saved.
+    pub fn changed_nothing(&self) -> bool {
+        self.ids.ends_with(":0")
+    }
+}
+
+impl<'r> Facts<'r> {
+    pub fn gather(events: &'r [&'r Event], verdict: &mut Verdict) -> Facts<'r> {
+        let (edits, characters, views, edit_by_id, by_glyph, revoked, losses, settled) = Default::default();
+        let mut facts = Facts { events, edits, characters, views, edit_by_id, by_glyph, revoked, losses, settled };
+        let mut sockets = FxHashMap::<(PeerNo, DocNo), (Vec<char>, usize, Moment)>::default();
+        for (at, &event) in events.iter().enumerate() {
+            match *event {
+                Event::Read { peer, doc, asked, is_live, ref got } => {
+                    let text: Vec<char> = got.text.chars().collect();
+                    let (version, source) = (&got.version, Source::Read { asked, got });
+                    facts.add_view(View { at, peer, doc, version, text: Vec::new(), source }, &text, verdict);
+                    if is_live {
+                        sockets.insert((peer, doc), (text, facts.views.len() - 1, at));
+                    }
+                }
+                Event::Changed { peer, doc, ref version, ref patches, ref id } => {
+                    if let Some(&edit) = id.as_deref().and_then(|id| facts.edit_by_id.get(id)) {
+                        facts.edits[edit].made = Some(facts.views.len());
+                    }
+                    let Some((text, last, opened)) = sockets.get_mut(&(peer, doc)) else { continue };
+                    if !record::apply(text, patches) {
+                        verdict.breach("changes-add-up", format!("@{at}: {} sent a patch out of range", name(peer)));
+                    }
+                    let source =
+                        Source::Change { previous: std::mem::replace(last, facts.views.len()), opened: *opened };
+                    facts.add_view(View { at, peer, doc, version, text: Vec::new(), source }, text, verdict);
+                }
+                _ => facts.add_event(at, event, verdict),
+            }
+        }
+        for (number, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
+            fate.deleted.iter().for_each(|&character| facts.characters[character].deleters.push(number));
+        }
+        verdict.saved = facts.edits.iter().filter(|fate| fate.saved.is_some()).count();
+        facts
+    }
+
+    fn add_event(&mut self, at: Moment, event: &'r Event, verdict: &mut Verdict) {
+        match event {
+            Event::Sent(edit) => self.add_edit(at, edit),
+            Event::Saved { id, ids } => {
+                let fate = &mut self.edits[self.edit_by_id[id.as_str()]];
+                if fate.edit.is_invalid {
+                    verdict.breach("all-or-none", format!("@{at}: {id} is out of range, and was saved"));
+                }
+                if fate.saved.is_none() {
+                    (fate.saved, fate.ids) = (Some(at), ids);
+                } else if fate.ids == ids {
+                    verdict.tally("repeats of a saved edit", 1);
+                } else {
+                    verdict.breach("once", format!("@{at}: {id} was saved as {}, and again as {ids}", fate.ids));
+                }
+            }
+            Event::Rejected { id, code } => {
+                let fate = &mut self.edits[self.edit_by_id[id.as_str()]];
+                verdict.tally("rejected edits", 1);
+                fate.is_rejected = fate.saved.is_none();
+                if let Some(saved) = fate.saved {
+                    verdict.breach("once", format!("@{at}: {id} was saved @{saved}, and its retry got {code}"));
+                } else if code == "out-of-range" && !fate.edit.is_invalid {
+                    verdict.breach("base-carried", format!("@{at}: {id} fits its base, and got {code}"));
+                }
+            }
+            Event::Unanswered { .. } => verdict.tally("edits left in doubt at first", 1),
+            Event::Reports { reports, .. } => {
+                for report in reports {
+                    let Some(&edit) = report.id.as_deref().and_then(|id| self.edit_by_id.get(id)) else { continue };
+                    if !self.edits[edit].was(&report.outcome) {
+                        self.edits[edit].outcomes.push(&report.outcome);
+                    }
+                }
+            }
+            Event::History { epochs, .. } => {
+                let names = epochs.iter().filter(|epoch| epoch.event == "revoked").flat_map(|epoch| &epoch.names);
+                self.revoked.extend(names.filter_map(|name| crate::fleet::number_of(&name.as_str().into())));
+                self.revoked.dedup();
+            }
+            Event::DiskLost { peer, back_to } => self.losses.push((*peer, *back_to, at)),
+            Event::Settled => self.settled = Some(at),
+            _ => {}
+        }
+    }
+
+    fn add_edit(&mut self, sent: Moment, edit: &'r Edit) {
+        let (number, first) = (self.edits.len(), self.characters.len());
+        for glyph in edit.inserts.iter().flat_map(|insert| insert.text.chars()) {
+            self.by_glyph.insert(glyph, self.characters.len());
+            self.characters.push(Character { glyph, edit: number, deleters: Vec::new() });
+        }
+        let (inserted, deleted) = ((first..self.characters.len()).collect(), self.numbers(&edit.deletes));
+        let (saved, ids, is_rejected, made, outcomes) = Default::default();
+        self.edit_by_id.insert(&edit.id, number);
+        self.edits.push(Fate { edit, inserted, deleted, sent, saved, ids, is_rejected, made, outcomes });
+    }
+
+    fn add_view(&mut self, mut view: View<'r>, text: &[char], verdict: &mut Verdict) {
+        view.text = text.iter().filter_map(|glyph| self.by_glyph.get(glyph).copied()).collect();
+        if view.text.len() < text.len() {
+            verdict.breach("nothing-invented", format!("{} has characters that nobody had typed", view.place()));
+        }
+        self.views.push(view);
+    }
+
+    pub fn numbers(&self, text: &str) -> Vec<CharNo> {
+        text.chars().filter_map(|glyph| self.by_glyph.get(&glyph).copied()).collect()
+    }
+
+    pub fn origin(&self, character: CharNo) -> &Fate<'r> {
+        &self.edits[self.characters[character].edit]
+    }
+
+    /// Whether the disk that this edit was sent to was later replaced by one from before its answer.
+    pub fn lost_its_disk(&self, fate: &Fate) -> bool {
+        let answered = fate.saved.unwrap_or(Moment::MAX);
+        self.losses.iter().any(|&(peer, back_to, at)| peer == fate.edit.peer && at > fate.sent && back_to <= answered)
+    }
+
+    pub fn lost_a_disk_after(&self, who: PeerNo, moment: Moment) -> bool {
+        self.losses.iter().any(|&(peer, _, at)| peer == who && at > moment)
+    }
+
+    /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.
+    pub fn may_be_void(&self, fate: &Fate) -> bool {
+        let cannot_be_told = fate.saved.is_none() || self.lost_its_disk(fate) || self.settled.is_none();
+        self.revoked.contains(&fate.edit.peer) && (fate.was("refused") || cannot_be_told)
+    }
+
+    /// Whether anything that was asked for before that moment would take the character away.
+    pub fn may_be_gone(&self, character: CharNo, by: Moment) -> bool {
+        self.characters[character].deleters.first().is_some_and(|&edit| self.edits[edit].sent < by)
+            || self.may_be_void(self.origin(character))
+    }
+
+    /// What members showed once the fleet had settled, the latest first.
+    pub fn last_views(&self) -> impl Iterator<Item = &View<'r>> {
+        let is_last = |view: &&View| self.settled.is_some_and(|settled| view.at > settled);
+        self.views.iter().rev().take_while(is_last).filter(|view| !self.revoked.contains(&view.peer))
+    }
+
+    pub fn describe(&self, character: CharNo) -> String {
+        format!("{:?} of {}", self.characters[character].glyph, self.origin(character))
+    }
+}
+
+impl View<'_> {
+    pub fn place(&self) -> String {
+        format!("@{}: document {} on {}", self.at, self.doc, name(self.peer))
+    }
+}
+
+impl std::fmt::Display for Fate<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let saved = self.saved.map_or("never saved".into(), |saved| format!("saved @{saved}"));
+        write!(f, "{} ({}, sent @{}, {saved}, {:?})", self.edit.id, name(self.edit.peer), self.sent, self.outcomes)
+    }
+}

@@ -1,0 +1,166 @@
+//! A peer never forgets. Once it has saved or shown an edit, all its later texts have that edit's inserts, unless
+//! somebody deleted them, and lack what it deleted. Only a lost disk lets it off, and then only until it says
+//! `confirmed`. Since the last texts are all the same, this also shows that every edit reached every member.
+
+use super::Verdict;
+use super::facts::{CharNo, EditNo, Facts, Source, View};
+use crate::layout::{DOCS, INVITED};
+use crate::record::{Event, Moment, PeerNo};
+use rustc_hash::FxHashSet;
+
+const NEVER: Moment = Moment::MAX;
+
+/// When a peer first vouched for each thing, on its present disk.
+#[derive(Clone)]
+struct Memory {
+    holds: Vec<Moment>,
+    typed: Vec<Moment>,
+    gone: Vec<Moment>,
+    started: Moment,
+    /// What every other peer held when this one started.
+    is_owed: Vec<bool>,
+}
+
+struct Replay<'f, 'r> {
+    facts: &'f Facts<'r>,
+    peers: Vec<Memory>,
+    by_doc: [Vec<CharNo>; DOCS.len()],
+    /// For each character, the last view that had it.
+    shown_at: Vec<Moment>,
+    /// What has left the text on each socket, by when that was opened.
+    left: FxHashSet<(Moment, CharNo)>,
+}
+
+/// Returns the *orphans*: edits whose author lost its disk before every peer had them, so that nobody may be left to
+/// report that they were issued again.
+pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
+    let (edits, characters) = (facts.edits.len(), facts.characters.len());
+    let [holds, typed, gone] = [edits, characters, characters].map(|len| vec![NEVER; len]);
+    let memory = Memory { holds, typed, gone, started: NEVER, is_owed: vec![false; edits] };
+    let (by_doc, left) = Default::default();
+    let mut replay =
+        Replay { facts, peers: vec![memory; INVITED.end], by_doc, shown_at: vec![NEVER; characters], left };
+    (0..characters).for_each(|character| replay.by_doc[facts.origin(character).edit.doc].push(character));
+
+    let mut orphans = vec![false; edits];
+    let mut views = facts.views.iter().peekable();
+    for (at, &event) in facts.events.iter().enumerate() {
+        match *event {
+            Event::Saved { ref id, .. } => {
+                let edit = facts.edit_by_id[id.as_str()];
+                replay.vouch(facts.edits[edit].edit.peer, edit, at);
+            }
+            Event::Started { peer } if INVITED.contains(&peer) => {
+                replay.peers[peer].is_owed = (0..edits).map(|edit| replay.all_others_hold(peer, edit)).collect();
+                replay.peers[peer].started = at;
+            }
+            Event::DiskLost { peer, back_to } => {
+                for (edit, fate) in facts.edits.iter().enumerate() {
+                    orphans[edit] |= fate.edit.peer == peer && fate.sent < at && !replay.all_others_hold(peer, edit);
+                }
+                replay.forget(peer, back_to);
+            }
+            _ => {}
+        }
+        if let Some(view) = views.next_if(|view| view.at == at) {
+            replay.look_at(view, verdict);
+        }
+    }
+    replay.check_the_revoked(verdict);
+    orphans
+}
+
+impl Replay<'_, '_> {
+    fn all_others_hold(&self, peer: PeerNo, edit: EditNo) -> bool {
+        let others = self.peers.iter().enumerate().filter(|&(other, memory)| other != peer && memory.started != NEVER);
+        others.map(|(_, memory)| memory.holds[edit]).max().is_some_and(|latest| latest != NEVER)
+    }
+
+    fn forget(&mut self, peer: PeerNo, back_to: Moment) {
+        let Memory { holds, typed, gone, .. } = &mut self.peers[peer];
+        holds.iter_mut().chain(typed).chain(gone).filter(|since| **since >= back_to).for_each(|since| *since = NEVER);
+        // It may be the one that another catches up with.
+        self.peers.iter_mut().for_each(|memory| memory.is_owed.fill(false));
+    }
+
+    /// An edit is never split, so any part of it vouches for all.
+    fn vouch(&mut self, peer: PeerNo, edit: EditNo, at: Moment) {
+        let (memory, fate) = (&mut self.peers[peer], &self.facts.edits[edit]);
+        if memory.holds[edit] == NEVER {
+            memory.holds[edit] = at;
+            fate.inserted.iter().for_each(|&character| memory.typed[character] = at);
+            fate.deleted.iter().for_each(|&character| memory.gone[character] = memory.gone[character].min(at));
+        }
+    }
+
+    fn look_at(&mut self, view: &View, verdict: &mut Verdict) {
+        let facts = self.facts;
+        for &character in &view.text {
+            self.shown_at[character] = view.at;
+        }
+        let (mut missing, mut back) = (Vec::new(), Vec::<CharNo>::new());
+        match view.source {
+            Source::Read { asked, got } => {
+                let memory = &self.peers[view.peer];
+                let absent = self.by_doc[view.doc].iter().filter(|&&character| self.shown_at[character] != view.at);
+                for &character in absent {
+                    if memory.typed[character] < asked {
+                        missing.push(character);
+                    } else if got.confirmed
+                        && asked > memory.started
+                        && memory.is_owed[facts.characters[character].edit]
+                        && !facts.may_be_gone(character, view.at)
+                    {
+                        let evidence = format!("{} is confirmed without {}", view.place(), facts.describe(character));
+                        verdict.breach("catches-up-first", evidence);
+                    }
+                }
+                back.extend(view.text.iter().filter(|&&character| memory.gone[character] < asked));
+            }
+            Source::Change { previous, opened } => {
+                let before = &facts.views[previous].text;
+                missing.extend(before.iter().filter(|&&character| self.shown_at[character] != view.at));
+                if view.text.len() + missing.len() > before.len() {
+                    back.extend(view.text.iter().filter(|&&character| self.left.contains(&(opened, character))));
+                }
+                self.left.extend(missing.iter().map(|&character| (opened, character)));
+            }
+        }
+        for character in missing {
+            if facts.may_be_gone(character, view.at) {
+                let gone = &mut self.peers[view.peer].gone[character];
+                *gone = view.at.min(*gone);
+            } else {
+                verdict.breach("nothing-lost", format!("{} has lost {}", view.place(), facts.describe(character)));
+            }
+        }
+        for character in back {
+            let deleters = || facts.characters[character].deleters.iter().map(|&edit| &facts.edits[edit]);
+            if let Some(deleter) = deleters().next()
+                && !deleters().chain([facts.origin(character)]).any(|fate| facts.may_be_void(fate))
+            {
+                let evidence = format!("{} has {} again, after {deleter}", view.place(), facts.describe(character));
+                verdict.breach("deleted-stays", evidence);
+            }
+        }
+        for &character in &view.text {
+            self.vouch(view.peer, facts.characters[character].edit, view.at);
+        }
+    }
+
+    /// What a revoked peer saved is either in the members' text, or was refused.
+    fn check_the_revoked(&self, verdict: &mut Verdict) {
+        let facts = self.facts;
+        let last: FxHashSet<CharNo> = facts.last_views().flat_map(|view| view.text.iter().copied()).collect();
+        for fate in facts.edits.iter().filter(|fate| facts.revoked.contains(&fate.edit.peer)) {
+            let is_in = fate.inserted.iter().all(|new| last.contains(new) || facts.may_be_gone(*new, NEVER))
+                && !fate.deleted.iter().any(|old| last.contains(old));
+            if !is_in && !facts.may_be_void(fate) && !fate.changed_nothing() {
+                verdict.breach("reported", format!("{fate} is neither in the last text nor refused"));
+            }
+            if fate.was("refused") && fate.inserted.iter().any(|new| last.contains(new)) {
+                verdict.breach("reports-true", format!("{fate} is in the last text"));
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Nothing is reordered, and each insert stands where its author put it.
+//!
+//! A character is *steady* unless it may have been issued again. All texts ever shown, and all that authors meant, must
+//! agree on one order of the steady characters, the deleted ones included. The others must keep their own order, and
+//! stay between the characters that their author saw around them.
+
+use super::Verdict;
+use super::facts::{CharNo, EditNo, Facts};
+use crate::record::Moment;
+use rustc_hash::FxHashMap;
+
+/// For each character, those that were seen right after it, and where first.
+struct Precedence(Vec<Vec<(CharNo, Moment)>>);
+
+pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
+    let is_untold = |edit: EditNo| orphans[edit] || facts.may_be_void(&facts.edits[edit]);
+    let may_have_moved = |edit: EditNo| is_untold(edit) || facts.edits[edit].was("moved");
+    let is_steady: Vec<bool> =
+        facts.characters.iter().map(|it| !is_untold(it.edit) && facts.edits[it.edit].outcomes.is_empty()).collect();
+    verdict.tally("steady characters", is_steady.iter().filter(|&&is_steady| is_steady).count());
+
+    let mut precedence = Precedence(vec![Vec::new(); facts.characters.len()]);
+    for view in &facts.views {
+        precedence.add(view.text.iter().copied().filter(|&character| is_steady[character]), view.at);
+    }
+    let last: FxHashMap<CharNo, usize> =
+        facts.last_views().flat_map(|view| view.text.iter().copied().zip(0..)).collect();
+    for (edit, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
+        for insert in &fate.edit.inserts {
+            let [left, text, right] = [&insert.left, &insert.text, &insert.right].map(|part| facts.numbers(part));
+            // An edit that is carried over a deletion can only keep its place among what is left.
+            let answered = fate.saved.unwrap_or(Moment::MAX);
+            let meant = left.iter().chain(&text).chain(&right).copied();
+            precedence.add(meant.filter(|&it| is_steady[it] && !facts.may_be_gone(it, answered)), fate.sent);
+
+            let neighbours = [left.last(), right.first()];
+            let binds = |character: &CharNo| {
+                let stayed = || !may_have_moved(edit) && !may_have_moved(facts.characters[*character].edit);
+                is_steady[*character] || neighbours.contains(&Some(character)) && stayed()
+            };
+            let places = |part: &[CharNo], all: bool| -> Vec<(usize, CharNo)> {
+                part.iter().filter(|it| all || binds(it)).filter_map(|it| Some((*last.get(it)?, *it))).collect()
+            };
+            let own = places(&text, true);
+            let (Some(first), Some(end)) = (own.first(), own.last()) else { continue };
+            verdict.tally(if fate.outcomes.is_empty() { "inserts placed" } else { "reported inserts placed" }, 1);
+            let wrong_left = places(&left, false).into_iter().find(|place| place > first);
+            if let Some((_, other)) = wrong_left.or(places(&right, false).into_iter().find(|place| place < end)) {
+                let evidence =
+                    format!("{} ends on the wrong side of {}", facts.describe(first.1), facts.describe(other));
+                verdict.breach("between-neighbours", evidence);
+            }
+            if !own.is_sorted() {
+                verdict.breach("one-order", format!("the characters of {fate} end in another order"));
+            }
+        }
+    }
+    if let Some(cycle) = precedence.find_cycle() {
+        let steps: Vec<_> = cycle.iter().map(|&(it, at)| format!("{} before @{at}", facts.describe(it))).collect();
+        verdict
+            .breach("one-order", format!("a circle of {}: {}", steps.len(), steps[..steps.len().min(12)].join(", ")));
+    }
+}
+
+impl Precedence {
+    fn add(&mut self, mut text: impl Iterator<Item = CharNo>, at: Moment) {
+        let Some(mut left) = text.next() else { return };
+        for right in text {
+            if !self.0[left].iter().rev().any(|&(known, _)| known == right) {
+                self.0[left].push((right, at));
+            }
+            left = right;
+        }
+    }
+
+    /// Each step is a character, and where it was seen before the next.
+    fn find_cycle(&self) -> Option<Vec<(CharNo, Moment)>> {
+        let (mut tried, mut is_on_path) = (vec![0; self.0.len()], vec![false; self.0.len()]);
+        for start in 0..self.0.len() {
+            let mut path = vec![start];
+            while let Some(&here) = path.last() {
+                let Some(&(next, _)) = self.0[here].get(tried[here]) else {
+                    is_on_path[here] = false;
+                    path.pop();
+                    continue;
+                };
+                (is_on_path[here], tried[here]) = (true, tried[here] + 1);
+                if is_on_path[next] {
+                    let cycle = path.iter().skip_while(|&&step| step != next);
+                    return Some(cycle.map(|&step| (step, self.0[step][tried[step] - 1].1)).collect());
+                }
+                path.push(next);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,100 @@
+//! Reports are complete and true.
+
+use super::Verdict;
+use super::facts::{Facts, Fate};
+use crate::layout::{DOCS, name};
+use crate::record::{Event, Moment, PeerNo, Report};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub fn check(facts: &Facts, verdict: &mut Verdict) {
+    let mut last = FxHashMap::<PeerNo, (Moment, &[Report])>::default();
+    for (at, &event) in facts.events.iter().enumerate() {
+        let Event::Reports { peer, reports } = event else { continue };
+        last.insert(*peer, (at, reports));
+        let mut seen = FxHashSet::default();
+        for report in reports {
+            let flaw = match fate_of(facts, report) {
+                Some(fate) if fate.edit.peer != *peer || fate.is_rejected => Some("is of no edit that it saved"),
+                Some(fate) if !seen.insert(&fate.edit.id) => Some("comes twice"),
+                Some(fate) => find_flaw(facts, fate, report, at),
+                None if facts.lost_a_disk_after(*peer, 0) => None,
+                None => Some("is of no known edit"),
+            };
+            if let Some(flaw) = flaw {
+                verdict.breach("reports-true", format!("@{at}: {}'s report {flaw}: {report:?}", name(*peer)));
+            }
+        }
+    }
+    if facts.settled.is_none() {
+        return;
+    }
+    for (&peer, &(at, reports)) in &last {
+        for report in reports {
+            let outcomes = ["exact", "moved", "already-gone", "refused"];
+            verdict.tally(outcomes.into_iter().find(|known| *known == report.outcome).unwrap_or("unknown outcome"), 1);
+            if !facts.revoked.contains(&peer) && !points_at_its_text(facts, peer, report) {
+                verdict.breach("reports-true", format!("@{at}: {}'s report points elsewhere: {report:?}", name(peer)));
+            }
+        }
+    }
+    let kept: FxHashSet<_> = last.values().flat_map(|(_, reports)| *reports).filter_map(|it| it.id.as_ref()).collect();
+    for (until, &event) in facts.events.iter().enumerate() {
+        let Event::AreOwedReports { peers, since } = event else { continue };
+        for fate in facts.edits.iter().filter(|fate| peers.contains(&fate.edit.peer) && fate.sent >= *since) {
+            let is_owed = fate.saved.is_some_and(|saved| saved < until) && !fate.changed_nothing();
+            if is_owed && !facts.lost_a_disk_after(fate.edit.peer, fate.sent) {
+                verdict.tally("reports owed", 1);
+                if !kept.contains(&fate.edit.id) {
+                    verdict.breach("reported", format!("{fate} has no report, and was apart @{since}..{until}"));
+                }
+            }
+        }
+    }
+}
+
+fn fate_of<'f>(facts: &'f Facts, report: &Report) -> Option<&'f Fate<'f>> {
+    Some(&facts.edits[*facts.edit_by_id.get(report.id.as_deref()?)?])
+}
+
+fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<&'static str> {
+    let edit = fate.edit;
+    let sorted = |mut numbers: Vec<_>| {
+        numbers.sort_unstable();
+        numbers
+    };
+    // Its neighbour is what stood to its left once it was saved, which its author may not have seen.
+    let lost_a_neighbour = || {
+        fate.made.is_none_or(|view| {
+            let mut pairs = facts.views[view].text.windows(2);
+            pairs.any(|pair| {
+                fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]) && facts.may_be_gone(pair[0], at)
+            })
+        })
+    };
+    let was_gone = |&old: &usize| facts.characters[old].deleters.len() > 1 || facts.may_be_void(facts.origin(old));
+    if report.doc != DOCS[edit.doc].0 {
+        return Some("names another document");
+    }
+    if !fate.inserted.is_empty() && sorted(facts.numbers(&report.text)) != fate.inserted {
+        return Some("has another text");
+    }
+    match report.outcome.as_str() {
+        "exact" => None,
+        "moved" => (!lost_a_neighbour()).then_some("says moved, and nobody deleted its neighbour"),
+        "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
+        "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
+        _ => Some("has an unknown outcome"),
+    }
+}
+
+/// Its stretches are exactly what is left of its text.
+fn points_at_its_text(facts: &Facts, peer: PeerNo, report: &Report) -> bool {
+    let Some(fate) = fate_of(facts, report) else { return true };
+    let Some(view) = facts.last_views().find(|view| view.peer == peer && view.doc == fate.edit.doc) else {
+        return true;
+    };
+    let places: Vec<_> = (0..view.text.len()).filter(|&place| fate.inserted.contains(&view.text[place])).collect();
+    let mut told: Vec<_> = report.stretches.iter().flat_map(|&(start, end)| start..end).collect();
+    told.sort_unstable();
+    told == places && (places.is_empty() || report.position.is_some_and(|position| places.contains(&position)))
+}

@@ -1,0 +1,97 @@
+//! There is one history of the roster, and nothing happens in it that an operator did not ask for.
+
+use super::Verdict;
+use super::facts::Facts;
+use crate::layout::{FOUNDERS, INVITED, name};
+use crate::record::{Epoch, Event, Moment, PeerNo};
+use std::collections::BTreeMap;
+
+pub fn check(facts: &Facts, verdict: &mut Verdict) {
+    let mut history = BTreeMap::<u64, &Epoch>::new();
+    let mut asked = BTreeMap::<&str, (PeerNo, &[PeerNo], bool)>::new();
+    let mut agreed = Vec::new();
+    for (at, &event) in facts.events.iter().enumerate() {
+        match event {
+            Event::RemovalAsked { by, peers, reason, revokes } => drop(asked.insert(reason, (*by, peers, *revokes))),
+            Event::RemovalAgreed { reason } => agreed.push((at, reason.as_str())),
+            Event::History { peer, epochs } => {
+                for epoch in epochs {
+                    let known = *history.entry(epoch.epoch).or_insert(epoch);
+                    if known != epoch {
+                        verdict.breach("one-history", format!("@{at}: {} has {epoch:?}, not {known:?}", name(*peer)));
+                    }
+                }
+            }
+            Event::WereApart { peers, since } => check_alone(facts, peers, *since..at, verdict),
+            _ => {}
+        }
+    }
+    verdict.tally("epochs", history.len());
+
+    let mut revoked = Vec::new();
+    for epoch in history.values() {
+        let are_among = |peers: &[PeerNo]| epoch.names.iter().all(|named| peers.iter().any(|&it| name(it) == named));
+        if epoch.event == "removed" || epoch.event == "revoked" {
+            let request = epoch.reason.as_deref().and_then(|reason| asked.get(reason));
+            let is_as_asked = request.is_some_and(|&(by, peers, revokes)| {
+                let is_operator = FOUNDERS.contains(&by) && !revoked.iter().any(|it: &&String| *it == name(by));
+                let is_signed = epoch.by.as_deref() == Some(name(by));
+                is_operator && is_signed && are_among(peers) && revokes == (epoch.event == "revoked")
+            });
+            if !is_as_asked {
+                verdict.breach("removal-explicit", format!("no operator asked for {epoch:?}"));
+            }
+            revoked.extend(epoch.names.iter().filter(|_| epoch.event == "revoked"));
+        } else if !are_among(&Vec::from_iter(INVITED)) || epoch.names.iter().any(|named| revoked.contains(&named)) {
+            verdict.breach("strangers-out", format!("the history has {epoch:?}"));
+        }
+    }
+
+    for (at, reason) in agreed {
+        let (by, peers, revokes) = asked[reason];
+        // It may have been agreed on an earlier request, which had gone unanswered.
+        let is_recorded = |peer: &PeerNo| {
+            let mut removals = history.values().filter(|epoch| ["removed", "revoked"].contains(&epoch.event.as_str()));
+            removals.any(|epoch| epoch.names.iter().any(|named| named == name(*peer)))
+        };
+        if facts.settled.is_some() && !peers.iter().all(is_recorded) {
+            verdict
+                .breach("one-history", format!("@{at}: the removal {reason:?} was agreed, and is not in the history"));
+        }
+        if revokes {
+            check_shut_out(facts, peers[0], by, at, verdict);
+        }
+    }
+}
+
+/// A peer that starts with nobody to talk to must not say that it has caught up.
+fn check_alone(facts: &Facts, peers: &[PeerNo], during: std::ops::Range<Moment>, verdict: &mut Verdict) {
+    let &[alone] = peers else { return };
+    let mut started = None;
+    for at in during {
+        match facts.events[at] {
+            Event::Started { peer } if *peer == alone => started = started.or(Some(at)),
+            Event::Read { peer, asked, got, .. } if *peer == alone && started.is_some_and(|start| *asked > start) => {
+                verdict.tally("reads after a start alone", 1);
+                if got.confirmed {
+                    verdict.breach("catches-up-first", format!("@{at}: {} is confirmed, all alone", name(alone)));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The ledger goes before edits, so whoever has the operator's later edits has heard of the revocation.
+fn check_shut_out(facts: &Facts, revoked: PeerNo, operator: PeerNo, agreed: Moment, verdict: &mut Verdict) {
+    if facts.lost_a_disk_after(operator, agreed) {
+        return;
+    }
+    for view in facts.views.iter().filter(|view| view.peer == revoked && view.at > agreed) {
+        verdict.tally("texts on a revoked peer", 1);
+        let mut origins = view.text.iter().map(|&character| facts.origin(character));
+        if let Some(secret) = origins.find(|fate| fate.edit.peer == operator && fate.sent > agreed) {
+            verdict.breach("strangers-out", format!("{} has {secret}, after its revocation", view.place()));
+        }
+    }
+}

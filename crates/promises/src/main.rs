@@ -1,0 +1,139 @@
+//! Checks Driftline's promises from outside. It knows only the documents and the public interface; see
+//! `docs/promises.md`.
+
+mod clients;
+mod faults;
+mod fleet;
+mod judge;
+mod layout;
+mod record;
+mod run;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use judge::Verdict;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// Checks Driftline's promises from outside, on real processes under load and faults
+#[derive(Parser)]
+enum Command {
+    /// Make randomised fault runs; exit 0 only if none breaks a promise
+    Run(Runs),
+    /// Judge the record that a failed run left
+    Judge { record: PathBuf },
+}
+
+#[derive(clap::Args)]
+struct Runs {
+    /// The `driftline` program to check
+    program: PathBuf,
+    /// How many runs
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// The first run's seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many runs at a time
+    #[arg(long, default_value_t = 1)]
+    jobs: usize,
+    /// Write every run's verdict here, as JSON
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// Where failed runs leave their record and the peers' logs
+    #[arg(long, default_value = "target/promises")]
+    keep: PathBuf,
+    /// Where the peers' folders go
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
+    /// Faults go on for at least this many real seconds
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// And until this many edits are saved
+    #[arg(long, default_value_t = 5200)]
+    edits: usize,
+    /// How much faster the peers' clocks run
+    #[arg(long, default_value_t = 20.0)]
+    clock_scale: f64,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    seed: u64,
+    seconds: u64,
+    kept: Option<PathBuf>,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    failed: Vec<u64>,
+    saved: usize,
+    faults: BTreeMap<String, usize>,
+    checked: BTreeMap<&'static str, usize>,
+    runs: Vec<Outcome>,
+}
+
+impl Summary {
+    fn add(&mut self, outcome: Outcome) {
+        let Outcome { seed, seconds, kept, verdict } = &outcome;
+        let kept = kept.as_ref().map_or(String::new(), |kept| format!(" | kept in {}", kept.display()));
+        println!("seed {seed} | {seconds} s | {verdict}{kept}");
+        self.failed.extend((!verdict.breaches.is_empty()).then_some(seed));
+        self.saved += verdict.saved;
+        verdict.faults.iter().for_each(|(name, count)| *self.faults.entry(name.clone()).or_default() += count);
+        verdict.checked.iter().for_each(|(name, count)| *self.checked.entry(name).or_default() += count);
+        self.runs.push(outcome);
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    let has_passed = match Command::parse() {
+        Command::Run(runs) => run_all(runs)?,
+        Command::Judge { record } => {
+            let verdict = judge::judge(&record::read(&record)?);
+            println!("{}", serde_json::to_string_pretty(&verdict)?);
+            verdict.breaches.is_empty()
+        }
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_all(runs: Runs) -> Result<bool> {
+    let path = runs.program.canonicalize().with_context(|| format!("finding {}", runs.program.display()))?;
+    let plan = run::Plan {
+        program: fleet::Program { path, clock_scale: runs.clock_scale },
+        duration: Duration::from_secs(runs.seconds),
+        edits: runs.edits,
+        scratch: runs.scratch,
+        keep: runs.keep,
+    };
+    let seeds = Mutex::new(runs.first..runs.first + runs.seeds);
+    let next_seed = || seeds.lock().unwrap().next();
+    let summary = Mutex::new(Summary::default());
+    let work = || -> Result<()> {
+        while let Some(seed) = next_seed() {
+            let began = Instant::now();
+            let (verdict, kept) = run::run(&plan, seed)?;
+            let mut summary = summary.lock().unwrap();
+            summary.add(Outcome { seed, seconds: began.elapsed().as_secs(), kept, verdict });
+            if let Some(report) = &runs.report {
+                std::fs::write(report, serde_json::to_string_pretty(&*summary)?)?;
+            }
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let jobs: Vec<_> = (0..runs.jobs).map(|_| scope.spawn(work)).collect();
+        jobs.into_iter().try_for_each(|job| job.join().expect("no run panics"))
+    })?;
+    let Summary { failed, saved, faults, checked, runs } = summary.into_inner()?;
+    println!("faults: {faults:?}\nchecked: {checked:?}");
+    println!("{} runs, {saved} saved edits, {} failed {failed:?}", runs.len(), failed.len());
+    Ok(failed.is_empty())
+}

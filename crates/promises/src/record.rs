@@ -1,0 +1,221 @@
+//! The record of a run: all that clients sent and got back, and all that was done to the fleet, in one order.
+//!
+//! A request is written down before it is sent, and a reply after it came. So whatever the record has before a
+//! request had really happened by then.
+
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// An index into the record, which is also its line in the file, from 0.
+pub type Moment = usize;
+pub type PeerNo = usize;
+pub type DocNo = usize;
+pub type Patch = (usize, usize, String);
+
+/// What a user means by an edit. No character is typed twice in a run, so a character is its own identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Edit {
+    pub id: String,
+    pub peer: PeerNo,
+    pub doc: DocNo,
+    /// None for an append.
+    pub base: Option<String>,
+    pub patches: Vec<Patch>,
+    pub inserts: Vec<Insert>,
+    pub deletes: String,
+    /// Its last patch is out of range on purpose.
+    pub is_invalid: bool,
+}
+
+/// New text, and what its author saw on either side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Insert {
+    pub left: String,
+    pub text: String,
+    pub right: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Text {
+    pub text: String,
+    pub version: String,
+    pub confirmed: bool,
+    pub markers: usize,
+    #[serde(default)]
+    pub fresh: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub state: String,
+    pub confirmed: bool,
+    pub epoch: u64,
+    pub checkpoint: u64,
+    pub stable: u64,
+    pub stranded: usize,
+    pub reports: usize,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub epoch: u64,
+    pub event: String,
+    pub names: Vec<String>,
+    pub by: Option<String>,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub id: Option<String>,
+    pub doc: String,
+    pub outcome: String,
+    pub text: String,
+    pub position: Option<usize>,
+    pub stretches: Vec<(usize, usize)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "is", rename_all = "kebab-case")]
+pub enum Event {
+    Sent(Edit),
+    Saved {
+        id: String,
+        ids: String,
+    },
+    /// The peer said that the edit has not taken effect, and it is not sent again.
+    Rejected {
+        id: String,
+        code: String,
+    },
+    /// The reply left open whether it was saved.
+    Unanswered {
+        id: String,
+        why: String,
+    },
+    /// A whole text. If it came over the peer's socket, changes follow it.
+    Read {
+        peer: PeerNo,
+        doc: DocNo,
+        asked: Moment,
+        is_live: bool,
+        got: Text,
+    },
+    Changed {
+        peer: PeerNo,
+        doc: DocNo,
+        version: String,
+        patches: Vec<Patch>,
+        id: Option<String>,
+    },
+    Status {
+        peer: PeerNo,
+        got: Status,
+    },
+    History {
+        peer: PeerNo,
+        epochs: Vec<Epoch>,
+    },
+    Reports {
+        peer: PeerNo,
+        reports: Vec<Report>,
+    },
+    /// Each request has a reason of its own.
+    RemovalAsked {
+        by: PeerNo,
+        peers: Vec<PeerNo>,
+        reason: String,
+        revokes: bool,
+    },
+    RemovalAgreed {
+        reason: String,
+    },
+
+    Fault {
+        name: String,
+        peers: Vec<PeerNo>,
+    },
+    Started {
+        peer: PeerNo,
+    },
+    /// Its disk now has only what it had at that moment.
+    DiskLost {
+        peer: PeerNo,
+        back_to: Moment,
+    },
+    /// From `since` until now, no packet passed between these peers and the rest.
+    WereApart {
+        peers: Vec<PeerNo>,
+        since: Moment,
+    },
+    /// They were removed or restored, and the fleet lacks what they saved from `since` until now.
+    AreOwedReports {
+        peers: Vec<PeerNo>,
+        since: Moment,
+    },
+    /// All faults are healed, and the fleet has come to rest. What follows is the last look.
+    Settled,
+    /// A breach that needs no judging, such as a peer that exits by itself.
+    Broke {
+        promise: String,
+        evidence: String,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    /// Unix time, to find the place in the peers' logs.
+    pub millis: u64,
+    pub event: Event,
+}
+
+#[derive(Default)]
+pub struct Record(Mutex<Vec<Entry>>);
+
+impl Record {
+    pub fn note(&self, event: Event) {
+        let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        self.0.lock().unwrap().push(Entry { millis, event });
+    }
+
+    pub fn broke(&self, promise: &str, evidence: String) {
+        self.note(Event::Broke { promise: promise.into(), evidence });
+    }
+
+    pub fn now(&self) -> Moment {
+        self.0.lock().unwrap().len()
+    }
+
+    pub fn take(&self) -> Vec<Entry> {
+        std::mem::take(&mut self.0.lock().unwrap())
+    }
+}
+
+pub fn write(entries: &[Entry], path: &Path) -> anyhow::Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    for entry in entries {
+        serde_json::to_writer(&mut file, entry)?;
+        writeln!(file)?;
+    }
+    Ok(file.flush()?)
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
+    BufReader::new(File::open(path)?).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+}
+
+/// Returns false, perhaps midway, if a patch is out of range.
+pub fn apply(text: &mut Vec<char>, patches: &[Patch]) -> bool {
+    patches.iter().all(|(position, deleted, inserted)| {
+        let fits = position + deleted <= text.len();
+        if fits {
+            text.splice(*position..position + deleted, inserted.chars());
+        }
+        fits
+    })
+}

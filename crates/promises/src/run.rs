@@ -1,0 +1,177 @@
+//! One run: found a fleet, load it, break it, heal it, look at it, and judge the record.
+
+use crate::clients::{self, Clients, Watcher};
+use crate::faults::{MISHAPS, Nemesis, STORIES};
+use crate::fleet::{Fleet, Peer, Program, wait_until};
+use crate::judge::{self, Verdict};
+use crate::layout::{DOCS, INVITED, doc_path};
+use crate::record::{self, Event, Record};
+use anyhow::{Result, anyhow};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+/// On the peers' clocks, from the last fault to a fleet at rest. Cleanup is meant to lag by about a minute.
+const SETTLE_LIMIT_SECONDS: f64 = 1800.0;
+/// A document at rest may take this multiple of its text, and this much more, as `scenarios/README.md` says.
+const MEMORY_BOUND: (u64, u64) = (4, 256 << 10);
+
+pub struct Plan {
+    pub program: Program,
+    /// New stories begin until both are reached.
+    pub duration: Duration,
+    pub edits: usize,
+    pub scratch: PathBuf,
+    pub keep: PathBuf,
+}
+
+/// Returns the verdict, and where the evidence is if it was kept.
+pub fn run(plan: &Plan, seed: u64) -> Result<(Verdict, Option<PathBuf>)> {
+    let root = tempfile::Builder::new().prefix("driftline-promises-").tempdir_in(&plan.scratch)?;
+    let record = Arc::new(Record::default());
+    let mut fleet = Fleet::new(&root.path().canonicalize()?, &plan.program, seed, record.clone())?;
+    if let Err(error) = fleet.found().and_then(|()| play(plan, &fleet, seed)) {
+        record.broke("runs-at-all", format!("{error:#}"));
+    }
+    fleet.peers.iter().for_each(Peer::kill);
+    let entries = record.take();
+    let verdict = judge::judge(&entries);
+    if verdict.breaches.is_empty() {
+        return Ok((verdict, None));
+    }
+    fs::create_dir_all(&plan.keep)?;
+    let kept = tempfile::Builder::new().prefix(&format!("seed-{seed}-")).tempdir_in(&plan.keep)?.keep();
+    record::write(&entries, &kept.join("record.jsonl"))?;
+    for peer in fleet.peers.iter().filter(|peer| peer.log().exists()) {
+        fs::copy(peer.log(), kept.join(peer.name()).with_extension("log"))?;
+    }
+    Ok((verdict, Some(kept)))
+}
+
+fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    for doc in 0..DOCS.len() {
+        // Two peers create each, and must get one document.
+        for peer in [0, 1 + doc] {
+            fleet.peers[peer]
+                .api
+                .put(&doc_path(doc), &json!({}))
+                .map_err(|why| anyhow!("creating a document: {why}"))?;
+        }
+    }
+    let clients = Clients::default();
+    thread::scope(|scope| {
+        for peer in &fleet.peers[INVITED] {
+            clients.attend(scope, peer, &fleet.record, &mut rng);
+        }
+        let outcome = cause_faults(plan, fleet, &clients, seed, &mut rng);
+        clients.are_finishing.store(true, Relaxed);
+        if outcome.is_ok() {
+            settle(fleet);
+        }
+        clients.are_done.store(true, Relaxed);
+        outcome
+    })?;
+    take_last_look(fleet);
+    Ok(())
+}
+
+/// The seed chooses the first story, so that any 15 seeds in a row tell them all. One run in four has no mishaps.
+fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
+    let [mut teller, mut meddler] = [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng) });
+    let began = Instant::now();
+    let is_over = || {
+        let has_edits = clients.saved.load(Relaxed) >= plan.edits || began.elapsed() > plan.duration * 4;
+        began.elapsed() > plan.duration && has_edits
+    };
+    thread::scope(|scope| {
+        let stories = scope.spawn(move || {
+            let mut story = STORIES[seed as usize % STORIES.len()];
+            teller.linger(20.0..40.0);
+            while !is_over() {
+                story(&mut teller)?;
+                teller.linger(0.0..60.0);
+                story = STORIES[teller.rng.random_range(0..STORIES.len())];
+            }
+            Ok(())
+        });
+        while !seed.is_multiple_of(4) && !stories.is_finished() {
+            meddler.linger(0.0..30.0);
+            MISHAPS.choose(&mut meddler.rng).expect("there are mishaps")(&mut meddler)?;
+        }
+        stories.join().expect("no story panics")
+    })
+}
+
+/// Waits until all are at rest for a second on end, since a retried edit may still be on its way.
+fn settle(fleet: &Fleet) {
+    let mut unrest = None;
+    let mut last_unrest = Instant::now();
+    let limit = fleet.seconds(SETTLE_LIMIT_SECONDS);
+    wait_until(limit, || {
+        unrest = find_unrest(fleet);
+        if unrest.is_some() {
+            last_unrest = Instant::now();
+        }
+        last_unrest.elapsed() > Duration::from_secs(1)
+    });
+    match unrest {
+        Some((promise, evidence)) => {
+            let statuses = fleet.members().into_iter().map(|peer| (peer, fleet.peers[peer].status()));
+            let council = fleet.peers[0].api.get::<Value>("/v1/fleet").unwrap_or_default()["council"].take();
+            let statuses: Vec<_> = statuses.collect();
+            fleet.record.broke(promise, format!("after {limit:?} of peace, {evidence}; {council}; {statuses:?}"));
+        }
+        None => fleet.record.note(Event::Settled),
+    }
+}
+
+/// The first promise of progress that is not kept yet.
+fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
+    let mut members: Vec<_> = fleet.members().into_iter().map(|peer| &fleet.peers[peer]).collect();
+    let ask = |peer: &Peer, path: &str| peer.api.get::<Value>(path).unwrap_or_default();
+    for peer in fleet.revoked.lock().unwrap().iter().map(|&peer| &fleet.peers[peer]) {
+        let roster = ask(members[0], "/v1/fleet");
+        let mut roster = roster["members"].as_array().into_iter().flatten();
+        if !roster.any(|member| member["name"] == peer.name() && member["standing"] == "revoked") {
+            members.push(peer);
+        } else if peer.status().is_none_or(|status| status.state != "revoked") {
+            return Some(("removal-told", format!("{} has not heard that it is revoked", peer.name())));
+        }
+    }
+    if let Some(peer) = members.iter().find(|peer| !peer.is_in_good_standing()) {
+        return Some(("comes-back", format!("{} is not a confirmed member", peer.name())));
+    }
+    let holdings = ask(members[0], "/v1/holdings")["ids"].take();
+    if let Some(peer) = members.iter().find(|peer| ask(peer, "/v1/holdings")["ids"] != holdings) {
+        return Some(("reaches-all", format!("{} and {} hold different edits", members[0].name(), peer.name())));
+    }
+    members.iter().find_map(|peer| {
+        let (status, memory) = (ask(peer, "/v1/status?members=false"), ask(peer, "/v1/memory"));
+        let is_bloated = |doc: &&Value| {
+            let [heap, live] = ["heap_bytes", "live_bytes"].map(|field| doc[field].as_u64().unwrap_or(0));
+            heap > MEMORY_BOUND.0 * live + MEMORY_BOUND.1
+        };
+        if status["markers"] != 0 {
+            return Some(("cleans-up", format!("{} keeps {} markers", peer.name(), status["markers"])));
+        }
+        let bloated = memory["documents"].as_array()?.iter().find(is_bloated)?;
+        Some(("cleans-up", format!("{} has {bloated}", peer.name())))
+    })
+}
+
+fn take_last_look(fleet: &Fleet) {
+    for peer in fleet.peers[INVITED].iter().filter(|peer| peer.is_set_up()) {
+        let has_answered = Watcher::new(peer, &fleet.record).look().is_some()
+            && (0..DOCS.len()).all(|doc| clients::read(peer, doc, &fleet.record).is_some());
+        if !has_answered && fleet.members().contains(&peer.number) {
+            fleet.record.broke("comes-back", format!("{} did not answer the last look", peer.name()));
+        }
+    }
+}

@@ -19,7 +19,7 @@ const RESEND: Duration = Duration::from_secs(4);
 /// A petition that waits is forgotten unless its sender repeats it.
 const HOLD: Duration = Duration::from_secs(30);
 
-/// A new leader adds no voter until it has heard the petitions for which the last one may have dropped some.
+/// The last leader may have changed the voters for a petition. A new one undoes nothing until it can have heard that.
 const SETTLE: Duration = Duration::from_secs(5);
 
 /// After a time without a quorum, members have this long to be heard before the policy judges them.
@@ -139,12 +139,12 @@ impl Leader {
         overdue: &[PeerId],
     ) -> Option<Vec<PeerId>> {
         let established = *self.established.get_or_insert(turn.now);
-        let may_add = turn.is_due(established + SETTLE);
+        let is_settled = turn.is_due(established + SETTLE);
         let named = self.petitions.values().flat_map(|(petition, _)| turn.ledger.expels(petition));
         let leaving = named.chain(overdue.iter().copied()).collect();
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
-        Seating { turn, presence, leaving, able, may_add }.next()
+        Seating { turn, presence, leaving, able, is_settled }.next()
     }
 
     fn hear_petitions(&mut self, turn: &mut Turn, consensus: &mut Consensus) {

@@ -61,7 +61,8 @@ pub(super) struct Seating<'a> {
     pub leaving: Vec<PeerId>,
     /// The voters that are in contact, and have answered this leader.
     pub able: Vec<PeerId>,
-    pub may_add: bool,
+    /// Until then, only what is urgent is done.
+    pub is_settled: bool,
 }
 
 impl Seating<'_> {
@@ -80,7 +81,7 @@ impl Seating<'_> {
             next.retain(|&other| other != voter);
         } else {
             let all_answer = voters.iter().all(|voter| self.able.contains(voter) || !self.turn.reaches(*voter));
-            next.push(incoming.filter(|_| self.may_add && all_answer && self.able.len() >= majority(voters.len()))?);
+            next.push(incoming.filter(|_| self.is_settled && all_answer && self.able.len() >= majority(voters.len()))?);
         }
         next.sort_by_key(|voter| wanted.iter().position(|peer| peer == voter).unwrap_or(usize::MAX));
         Some(next)
@@ -93,7 +94,7 @@ impl Seating<'_> {
             // A council of one has no witness for its disk, so only a removal leads there.
             seats > 2 || (seats == 2 && is_leaving && !has_successor)
         } else {
-            seats > wanted
+            self.is_settled && seats > wanted
         };
         spare && self.able.iter().filter(|&&other| other != voter).count() >= majority(seats - 1)
     }

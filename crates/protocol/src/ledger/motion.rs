@@ -141,7 +141,9 @@ impl Ledger {
         let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
             self.check(petition.from, *on_behalf_of, motion).is_ok()
         };
-        petition.motions.iter().filter(passes).flat_map(|(.., motion)| motion.expels()).copied()
+        let mut expelled = petition.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
+        // One motion at a time, since together they might leave nobody.
+        expelled.find(|peers| !peers.is_empty()).unwrap_or_default().iter().copied()
     }
 
     /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.

@@ -60,6 +60,17 @@ fn removing_every_voter_at_once_moves_the_council_first() {
 }
 
 #[test]
+fn the_only_voter_can_remove_itself_and_two_removals_cannot_empty_the_fleet() {
+    let mut fleet = Fleet::led(10, &[1, 1, 1]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(2)])), Ok(()));
+    fleet.within(MINUTE, |fleet| fleet.voters() == [2]);
+    assert_eq!(fleet.ask(2, remove(&[2])), Ok(()));
+    let first = fleet.submit(0, 0, remove(&[1]));
+    assert_eq!(fleet.ask(0, remove(&[0])), Err(Denial::LastMember));
+    assert_eq!(fleet.decisions[&first], Ok(()));
+}
+
+#[test]
 fn two_peers_can_part_and_meet_again() {
     let mut fleet = Fleet::led(3, &[1, 1]);
     assert_eq!(fleet.ask(1, remove(&[0])), Ok(()));

@@ -1,0 +1,46 @@
+# The page's speed
+
+**The aims.** A 1 MB document opens in under a second. A keystroke takes less than a frame (16.7 ms) while 40 remote
+edits a second arrive. A search of 2,000 documents answers in under 300 ms. `make bench-page` judges the 99th
+percentile, which for opening and searching is the worst run.
+
+All figures are real: real peers, fresh random text, and headless Chromium drawing without a GPU. They were taken on 32
+cores that other work had overloaded, and the load average is given with each. **None is from a quiet machine yet.**
+A key's *work* is its wait for the main thread, its handling, and the frame that draws it.
+
+## Where it stands
+
+Two runs of the release build, in milliseconds. The second had a raised priority, which made no difference.
+
+| | Median / p99, load about 70 | Load 78 to 172 | |
+|---|--:|--:|---|
+| Open 1 MB, new browser profile, restarted peer | 392 / 473 | 496 / 676 | met |
+| Work for a key, in the middle | 10.2 / 22.1 | 9.8 / 21.9 | p99 missed |
+| At the end | 10.4 / 25.6 | 10.3 / 27.7 | p99 missed |
+| Coloured by author | 10.7 / 27.7 | 9.6 / 23.6 | p99 missed |
+| Search 41 MB, from input to results drawn | 256 / 499 | 233 / 469 | p99 missed |
+| Open a report of 10,000 edits (3 passages) | 365 | | |
+
+In a profile of the typing, the main thread was idle 62% of the time, and the editor's updates took 8%. The
+largest single cost of ours is storing the draft, under a millisecond a key. We keep that.
+
+## Highlighting
+
+| p99 work for a key, load about 35 | Middle | End | By author |
+|---|--:|--:|--:|
+| CodeMirror's incremental parse of the whole document (9440dd3) | 294 | 175 | 152 |
+| The same parser, on only the lines that are drawn (250beb9) | 13.4 | 20.0 | 46.2 |
+
+We had guessed that an incremental parser would cope. CodeMirror lets it run for up to 20 ms in each update, and there
+are 60 updates a second here. Parsing only the screen wins, at one price: a code fence that opens more than 8,000
+characters above is not noticed. The preview is exact.
+
+Colouring by author made a new mark for each edit. Joining an author's marks, and no longer asking the peer again
+whenever its answer was a few edits old, took the median from 22.6 to 9.9 ms.
+
+## Search
+
+The peer reads every document and keeps no index, so that an idle peer stays small and edits cost nothing extra. The
+median was 376 ms. Matching on other threads, and asking at once instead of after a 60 ms pause in typing, made it 244.
+What is left is nearly all reading documents from the store. Keeping their text for half a minute would make every
+search but the first quick, for as much memory as the whole library. We have not built that.

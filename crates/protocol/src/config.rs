@@ -21,6 +21,8 @@ pub struct Config {
 pub struct Thresholds {
     /// A journal is folded once it outgrows both this and a share of its base.
     pub journal_bytes: u64,
+    /// A neighbour that lacks more of a document's settled changes than this gets their net change instead.
+    pub replay_changes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
@@ -30,11 +32,17 @@ pub struct Thresholds {
 }
 
 impl Thresholds {
-    pub const USUAL: Thresholds =
-        Thresholds { journal_bytes: 32 << 10, preview_markers: 3_000, piece_bytes: 2_500, batch_bytes: 6 << 10 };
+    pub const USUAL: Thresholds = Thresholds {
+        journal_bytes: 32 << 10,
+        replay_changes: 150,
+        preview_markers: 3_000,
+        piece_bytes: 2_500,
+        batch_bytes: 6 << 10,
+    };
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
-    pub const TINY: Thresholds = Thresholds { journal_bytes: 0, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };
+    pub const TINY: Thresholds =
+        Thresholds { journal_bytes: 0, replay_changes: 3, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };
 }
 
 impl Config {

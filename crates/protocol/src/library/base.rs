@@ -16,6 +16,8 @@ pub struct NetChange {
     pub at: Checkpoint,
     pub purged: Checkpoint,
     pub preview: bool,
+    /// The bytes are a snapshot as it lies on disk.
+    pub plain: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -97,20 +99,25 @@ impl Library {
     /// For a neighbour whose copy holds `level`. None if the base is damaged.
     pub fn net_change(&mut self, doc: DocId, level: &Checkpoint, haste: Haste) -> Option<NetChange> {
         if let Some(at) = self.preview(doc) {
-            return Some(self.pass_on_preview(doc, at.clone()));
+            return Some(self.pass_on_preview(doc, at.clone(), haste));
         }
         let base = self.fold(doc)?;
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
+        if haste == Haste::Local {
+            let (since, bytes) = (Checkpoint::default(), base.snapshot_fast());
+            return Some(NetChange { since, at, purged, preview: false, plain: true, bytes });
+        }
         // What was purged here can no longer be told as a change.
         let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
         let preview = self.thin_out(doc, &base, &since.cut, haste);
         let (preview, bytes) = (preview.is_some(), preview.unwrap_or_else(|| base.delta(&since.cut, &at.cut)));
-        Some(NetChange { since, at, purged, preview, bytes })
+        Some(NetChange { since, at, purged, preview, plain: false, bytes })
     }
 
     /// Replaces the base, unless it is as new already.
     pub fn install(&mut self, doc: DocId, change: NetChange) -> Result<(), Unfit> {
-        let NetChange { since, at, mut purged, preview, bytes } = change;
+        let NetChange { since, at, mut purged, preview, plain, bytes } = change;
+        let purged_there = purged.index;
         let damaged = self.entry(doc).damaged;
         let known = if preview { self.shown(doc) } else { self.level(doc) };
         if at.index <= known.index && (preview || !damaged) {
@@ -130,7 +137,15 @@ impl Library {
             old = self.load_base(doc).ok_or(Unfit)?;
             self.changes(doc, |span| since.cut.covers(span)).iter().for_each(|change| apply(&mut old, change));
         }
-        let base = old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?;
+        let base = if plain {
+            let mut base = Document::from_snapshot(&bytes).map_err(|_| Unfit)?;
+            if purged.index > purged_there && !preview {
+                base.purge(&purged.cut);
+            }
+            base
+        } else {
+            old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?
+        };
         if preview {
             self.install_preview(doc, base, since.index, &at);
             return Ok(());

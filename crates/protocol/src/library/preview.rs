@@ -14,6 +14,8 @@ use driftline_text::{Document, Edit, Span, Splice, Version};
 /// How much it is worth sending some text twice for a document to show sooner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
+    /// Within a site, coding a net change takes longer than sending the whole base.
+    Local,
     None,
     Some,
     Much,
@@ -74,9 +76,10 @@ impl Library {
     }
 
     /// A preview can only be passed on whole, since it lacks markers that a net change might count on.
-    pub(super) fn pass_on_preview(&mut self, doc: DocId, at: Checkpoint) -> NetChange {
-        let (since, purged) = (Checkpoint::default(), Checkpoint::default());
-        NetChange { bytes: self.load_preview(doc).delta(&since.cut, &at.cut), since, at, purged, preview: true }
+    pub(super) fn pass_on_preview(&mut self, doc: DocId, at: Checkpoint, haste: Haste) -> NetChange {
+        let (preview, plain, (since, purged)) = (self.load_preview(doc), haste == Haste::Local, Default::default());
+        let bytes = if plain { preview.snapshot_fast() } else { preview.delta(&Version::default(), &at.cut) };
+        NetChange { since, at, purged, preview: true, plain, bytes }
     }
 
     pub(super) fn install_preview(&mut self, doc: DocId, preview: Document, since: Index, at: &Checkpoint) {

@@ -54,10 +54,10 @@ impl Link {
                     self.intake.stage = Stage::Fed;
                 }
             }
-            Message::Base { lane, doc, since, at, purged, preview, len } => {
+            Message::Base { lane, doc, since, at, purged, preview, plain, len } => {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
-                    let change = NetChange { since, at, purged, preview, bytes: Vec::new() };
+                    let change = NetChange { since, at, purged, preview, plain, bytes: Vec::new() };
                     self.intake.begin_base(lane, intern(library, doc)?, change, len)?;
                 }
             }

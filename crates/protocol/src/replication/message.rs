@@ -63,6 +63,7 @@ pub enum Message<'a> {
         at: Mention,
         purged: Mention,
         preview: bool,
+        plain: bool,
         len: u32,
     },
     Piece {

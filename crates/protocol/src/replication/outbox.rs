@@ -23,6 +23,7 @@ pub struct Outbox {
     pub link: LinkId,
     /// Whether bytes are dear here, and worth spending time to save.
     pub thin: bool,
+    pub local: bool,
     changes: ChangeEncoder,
     cuts: VersionEncoder,
     shared: VecDeque<Checkpoint>,
@@ -33,7 +34,7 @@ impl Outbox {
     pub fn new(link: LinkId, local: bool, rate_kbit: u32) -> Outbox {
         let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
         let thin = !local && rate_kbit < FAST_LINK_KBIT;
-        Outbox { link, thin, changes, cuts, shared: VecDeque::new(), next_batch: Time::default() }
+        Outbox { link, thin, local, changes, cuts, shared: VecDeque::new(), next_batch: Time::default() }
     }
 
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {

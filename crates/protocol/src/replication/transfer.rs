@@ -22,6 +22,13 @@ pub struct Transfer {
     level: Checkpoint,
 }
 
+impl Turn<'_, '_> {
+    /// How to send a base with all its markers.
+    fn unhurried(&self) -> Haste {
+        if self.outbox.local { Haste::Local } else { Haste::None }
+    }
+}
+
 impl Feed {
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
         let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
@@ -60,26 +67,32 @@ impl Feed {
     }
 
     fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
-        let library = &mut *turn.cx.library;
+        let (unhurried, library) = (turn.unhurried(), &mut *turn.cx.library);
         if !self.owed.contains_key(&doc) || !self.lacks_any_of(doc, library) {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
         }
-        let level = self.level(doc).clone();
-        let change = if self.theirs.lost.contains(&doc) {
+        if self.theirs.lost.contains(&doc) {
             let able = library.level(doc).index >= self.theirs.held.index && library.preview(doc).is_none();
-            able.then(|| library.net_change(doc, &Checkpoint::default(), Haste::None)).flatten()
-        } else if library.needs_base(doc, level.index) {
-            let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
-                (false, _) => Haste::None,
-                (true, false) => Haste::Some,
-                (true, true) => Haste::Much,
-            };
-            library.net_change(doc, self.whole_level(doc), haste)
-        } else {
+            let change = able.then(|| library.net_change(doc, &Checkpoint::default(), unhurried)).flatten();
+            return self.begin_base(lane, doc, change, turn);
+        }
+        let level = self.level(doc);
+        if !library.needs_base(doc, level.index) {
             let changes = library.changes(doc, |span| !self.has(span) && !level.cut.covers(span));
-            return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: library.shown(doc).clone() });
+            // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
+            let ours = library.shown(doc);
+            let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();
+            if foldable <= library.thresholds.replay_changes || library.preview(doc).is_some() {
+                return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: ours.clone() });
+            }
+        }
+        let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
+            (false, _) => unhurried,
+            (true, false) => Haste::Some,
+            (true, true) => Haste::Much,
         };
+        let change = library.net_change(doc, self.whole_level(doc), haste);
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -93,20 +106,20 @@ impl Feed {
             self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
             return None;
         }
-        let library = &mut *turn.cx.library;
+        let (unhurried, library) = (turn.unhurried(), &mut *turn.cx.library);
         let able = library.level(doc).index >= needed && library.preview(doc).is_none();
-        let change = able.then(|| library.net_change(doc, self.whole_level(doc), Haste::None)).flatten();
+        let change = able.then(|| library.net_change(doc, self.whole_level(doc), unhurried)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 
     fn begin_base(&mut self, lane: Lane, doc: DocId, change: Option<NetChange>, turn: &mut Turn) -> Option<Transfer> {
-        let Some(NetChange { since, at: level, purged, preview, bytes }) = change else {
+        let Some(NetChange { since, at: level, purged, preview, plain, bytes }) = change else {
             self.parked.push(doc);
             return None;
         };
         let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.library.name(doc).clone();
-        turn.send(&Message::Base { lane, doc: &name, since, at, purged, preview, len: bytes.len() as u32 });
+        turn.send(&Message::Base { lane, doc: &name, since, at, purged, preview, plain, len: bytes.len() as u32 });
         Some(Transfer { doc, cargo: Cargo::Base { bytes, sent: 0, preview }, level })
     }
 

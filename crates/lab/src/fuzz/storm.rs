@@ -359,14 +359,15 @@ impl Storm {
     }
 
     /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
-    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council.
+    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. A
+    /// disk from when it was meant to be the whole council is such a majority too.
     fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
         let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
         let is_voter = councils.iter().any(|voters| voters.contains(&peer));
         let is_dispensable =
             !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
         let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
-        if !all_seen || is_voter && !is_dispensable || councils.is_empty() {
+        if !all_seen || is_voter && !is_dispensable || councils.is_empty() || backup.decides_alone(peer) {
             return false;
         }
         self.voter_lost_a_disk |= is_voter;

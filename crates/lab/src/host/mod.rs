@@ -14,7 +14,10 @@ use crate::check::{self, Record};
 use crate::heap::{Account, uncharged};
 use driftline_protocol::api::{Output, Request, RequestId, Witness};
 use driftline_protocol::config::Config;
+use driftline_protocol::council::Council;
+use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::Denial;
+use driftline_protocol::store::Store;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Inspector, Peer};
@@ -34,6 +37,19 @@ const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
 /// A copy of a disk's synced state.
 #[derive(Clone, Default)]
 pub struct Backup(MemoryDisk, check::Backup);
+
+impl Backup {
+    /// Whether this disk says that `peer` may decide without asking anyone: an operator made it the only voter, or all
+    /// the others are removed. Nobody can then tell it in time that the disk is old.
+    pub fn decides_alone(&self, peer: usize) -> bool {
+        let Ok(mut store) = Store::open(Box::new(self.0.fork()), 0) else { return false };
+        let Some(ledger) = Council::read(&mut store) else { return false };
+        let roster = ledger.roster();
+        let is_peer = |&voter: &PeerId| roster.get(voter).is_some_and(|it| Charter::peer_of(&it.profile.key) == peer);
+        let is_last = roster.len() > 1 && roster.members().count() == 1;
+        ledger.voters().iter().all(is_peer) && (is_last || ledger.pinned_voters() == ledger.voters())
+    }
+}
 
 /// Whoever hears what a peer says.
 pub trait Listener {

@@ -106,6 +106,11 @@ impl Council {
         Seat::install(store, ledger);
     }
 
+    /// The ledger on a disk that no peer is using.
+    pub fn read(store: &mut Store) -> Option<Ledger> {
+        Journal::open(store).1
+    }
+
     pub fn open(store: &mut Store, config: &Config, seed: u64, now: Time) -> Council {
         let (journal, ledger) = Journal::open(store);
         Council {

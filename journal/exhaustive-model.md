@@ -27,5 +27,5 @@ in 50,000. An exhaustive check settles small cases, but each ledger record multi
   that reaches into a cut takes five: two to kill an edit, a claim, a cut of the re-issue, and the rival claim. With two
   edits that is too large for a test, and with one it is not.
 
-No flaw in the rules turned up. Writing the model did bring out a duty that they leave unsaid: a claimant must claim again
-if more of its edits have died since its claim, or a delete whose target has just died would be taken for moot.
+No flaw in the rules turned up. Writing the model did bring out a duty that they leave unsaid: a claimant must claim
+again if more of its edits have died since its claim, or a delete whose target has just died would be taken for moot.

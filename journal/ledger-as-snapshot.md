@@ -16,9 +16,9 @@ third, the log holds only undecided entries, usually none. There is no trimming 
 learner, and commits need no message of their own.
 
 **For noticing a lost leader:** heartbeats every 5 s would elect in time, but at about 400 bytes an exchange with
-acknowledgements and headers, four followers cost the leader's site some 28 MB a day. Every 60 s is 2.3 MB, and too slow.
-Or no heartbeats: use the tree's knowledge of who is in contact, and ask after the leader only when there is work. We
-never tick the library, which also removes its one use of unseeded randomness.
+acknowledgements and headers, four followers cost the leader's site some 28 MB a day. Every 60 s is 2.3 MB, and too
+slow. Or no heartbeats: use the tree's knowledge of who is in contact, and ask after the leader only when there is work.
+We never tick the library, which also removes its one use of unseeded randomness.
 
 ## Numbers (simulated)
 
@@ -31,10 +31,11 @@ mean of 193 bytes besides the cuts. The worst was 682 bytes, with nearly every s
 ## What went wrong
 
 - **The leader lost its place.** After a refusal, Raft backs up through its log to find where a follower agrees. Ours is
-  trimmed at once, so it backed into nothing and waited for a snapshot that never comes (harness seed 5397). A heartbeat's
-  answer says what the follower has committed, and now always counts as an acknowledgement of that much.
+  trimmed at once, so it backed into nothing and waited for a snapshot that never comes (harness seed 5397). A
+  heartbeat's answer says what the follower has committed, and now always counts as an acknowledgement of that much.
 - **Leaders undid each other's work.** A voter gives up its seat before it is removed, and if it led, its successor does
   not know why. One put it back at once, for ever (harness seed 1282); another dropped the voter that had been added to
   take over (fuzz seed 815). A new leader now makes no change by choice for 5 s, in which the petition reaches it.
 - **The harness cried fork.** Its oracle took any ledger that first appeared below the newest for a fork. A leader can
-  pass several entries in one turn, and a follower stop between them. It now checks such a ledger against both neighbours.
+  pass several entries in one turn, and a follower stop between them. It now checks such a ledger against both
+  neighbours.

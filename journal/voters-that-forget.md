@@ -19,7 +19,8 @@ We built the second. Its price is one election for each restart of a voter: a me
 the next leader, in 200 simulated runs on slow links. Editing does not wait for that.
 
 One round of questions is not enough. The voter's old acknowledgement may still be on its way, or already counted, while
-the entry reaches a witness only after that has answered. Hence the second round, which moves the witnesses to a new term.
+the entry reaches a witness only after that has answered. Hence the second round, which moves the witnesses to a new
+term.
 
 ## How long to wait for doubtful witnesses
 
@@ -39,15 +40,18 @@ one disk lost at a time, 12,200 seeds showed no fork.
 
 ## What went wrong
 
-- **Floors were passed on.** A witness first reported its own floor as its log's end. A floor can come from an entry that
-  was never committed, on a disk since lost. Two voters then kept giving it back to each other, and nobody could be
+- **Floors were passed on.** A witness first reported its own floor as its log's end. A floor can come from an entry
+  that was never committed, on a disk since lost. Two voters then kept giving it back to each other, and nobody could be
   elected (harness seed 141). Now a witness reports only its real log, and counts as doubtful while below its floor.
 - **A council of one has no majority to overlap.** We had thought this touched only fleets of one. But every fleet that
   grows from `init` was once such a council, and the fuzzer restored the founder to that time: it elected itself and
   forked at once (seed 545). A lone voter now waits for every member, and for any contact that its roster lacks.
 - **Waiting for removed peers too was a deadlock.** They cannot reach the council until it readmits them. So a peer
   whose old disk says that it is the last member, or the only voter by an operator's choice, still goes on after a
-  minute, and forks if it was cut off (2 of the first 6,000 fuzz seeds). No rule can tell that disk from a current one.
+  minute, and forks if it was cut off (fuzz seed 1160). No rule can tell that disk from a current one.
   The fuzzer no longer restores such disks, and the documents warn of them.
+- **A lone voter acted on a decision before it was on disk.** It acknowledged its own checkpoint in the commit that also
+  saved it. Nothing left the peer, but after a crash the same index named another cut, and the checker had seen both
+  (fuzz seeds 4522, 7679 and 9149). A peer now commits what its council has decided before it reads it.
 - **Three voters are fragile.** A restart needs both others, so a fleet of three with one peer lost for good could never
   remove it after the next restart. Absent voters are therefore dropped even when nobody can replace them, down to two.

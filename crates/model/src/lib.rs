@@ -81,7 +81,8 @@ pub struct Verdict {
 }
 
 impl World {
-    /// Depth first takes far less memory; breadth first finds the shortest counterexample, so it serves when one is due.
+    /// Depth first takes far less memory; breadth first finds the shortest counterexample, so it serves when one is
+    /// due.
     pub fn check(self, threads: usize) -> Verdict {
         let builder = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
         match self.dropped {

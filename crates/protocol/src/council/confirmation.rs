@@ -104,7 +104,8 @@ impl Confirmation {
         }
     }
 
-    /// The other voters. But if a whole majority may have forgotten, only the members' ledgers remember what it decided.
+    /// The other voters. But if a whole majority may have forgotten, only the members' ledgers remember what it
+    /// decided.
     fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);

@@ -1,7 +1,7 @@
 //! The Raft library, behind the few calls that we need.
 //!
-//! Raft is never ticked: our own timers say when to campaign and when to repeat, so it is deterministic, and silent when
-//! idle. Its messages travel in our own encoding, and are checked first, because the library panics on nonsense.
+//! Raft is never ticked: our own timers say when to campaign and when to repeat, so it is deterministic, and silent
+//! when idle. Its messages travel in our own encoding, and are checked first, because the library panics on nonsense.
 
 use super::log::{Line, Log, entry, peer_id, raft_id};
 use super::message::Message;
@@ -198,8 +198,9 @@ impl Consensus {
         }
     }
 
-    /// The voters are part of the ledger, and a change to them is an ordinary entry. The leader proposes one only into an
-    /// empty log, and nothing after it until it is applied, which is all that Raft's own entries for this would ensure.
+    /// The voters are part of the ledger, and a change to them is an ordinary entry. The leader proposes one only into
+    /// an empty log, and nothing after it until it is applied, which is all that Raft's own entries for this would
+    /// ensure.
     fn reseat(&mut self, turn: &Turn, before: &[PeerId]) {
         let after = turn.ledger.voters();
         if !self.is_leader() || !after.contains(&turn.me) {

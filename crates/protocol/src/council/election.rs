@@ -1,7 +1,7 @@
 //! When a follower stands for election.
 //!
-//! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard from
-//! its leader asks after it.
+//! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard
+//! from its leader asks after it.
 
 use super::message::Message;
 use super::turn::Turn;

@@ -1,7 +1,7 @@
 //! Agreement on the ledger. `docs/council.md` explains it.
 //!
-//! Every peer has a [`Council`]: it keeps the ledger, passes rows on, and brings its peer's motions to the leader. On up
-//! to five peers it also holds a [`Seat`], and one of those leads.
+//! Every peer has a [`Council`]: it keeps the ledger, passes rows on, and brings its peer's motions to the leader. On
+//! up to five peers it also holds a [`Seat`], and one of those leads.
 //!
 //! The ledger spreads by itself, over the peers' links, and voters learn it that way too. So Raft keeps only the
 //! entries that are still undecided, never sends a snapshot, and is silent while there is nothing to decide.

@@ -135,8 +135,8 @@ impl Ledger {
         self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
     }
 
-    /// The peers that a petition would remove or revoke. Voters among them must give up their seats first: removed peers
-    /// are cut off from the rest, so removing them outright could cost the council its majority.
+    /// The peers that a petition would remove or revoke. Voters among them must give up their seats first: removed
+    /// peers are cut off from the rest, so removing them outright could cost the council its majority.
     pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
         let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
             self.check(petition.from, *on_behalf_of, motion).is_ok()

@@ -141,7 +141,8 @@ fn an_update_for_600_peers_is_small() {
     let mut rows = ledger.rows();
     let mut sizes = Vec::new();
     for round in 1..=3000 {
-        // Sites drop out for up to two hours, a fifth of them on average and once nearly all, and single peers are a little late.
+        // Sites drop out for up to two hours, a fifth of them on average and once nearly all, and single peers are a
+        // little late.
         for (site, rows) in rows.chunks_mut(5).enumerate() {
             let is_out = (round + site * 37) % (200 + site * 9) < (200 + site * 9) / 5;
             rows.iter_mut().filter(|_| !is_out && rng.random_bool(0.98)).for_each(|row| *row = ledger.newest.index);

@@ -256,6 +256,10 @@ impl Peer {
             }
             let moved = self.council.ledger().is_some_and(|ledger| ledger.index() != read);
             if moved {
+                // What a lone voter decides is agreed only once it is on this disk. A failure fails the poll too.
+                if self.commit().is_err() {
+                    return;
+                }
                 self.read_ledger();
             }
             if !self.hear_decisions() && !moved {

@@ -19,7 +19,11 @@ impl Clock {
     }
 
     pub fn now(&self) -> Time {
-        Time { micros: (self.started.elapsed().as_secs_f64() * self.scale * 1e6) as u64 }
+        self.time(Instant::now())
+    }
+
+    pub fn time(&self, instant: Instant) -> Time {
+        Time { micros: ((instant - self.started).as_secs_f64() * self.scale * 1e6) as u64 }
     }
 
     pub fn wall(&self) -> Wall {

@@ -75,7 +75,7 @@ impl Host {
 
     pub fn poll(&mut self, clock: &Clock, out: &mut Vec<Output>) -> Result<(), DiskError> {
         match &mut self.mode {
-            Mode::Working(peer) => peer.poll(clock.now(), clock.wall(), out),
+            Mode::Working(peer) => peer.poll_by(|| clock.now(), clock.wall(), out),
             Mode::Troubled { stand_in: Some((peer, then)), .. } => {
                 let polled = peer.poll(*then, clock.wall(), out);
                 out.retain(|output| matches!(output, Output::Reply { .. }));

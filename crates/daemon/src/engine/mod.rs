@@ -180,10 +180,10 @@ impl Engine {
 
     /// Says whether there were any.
     fn take_packets(&mut self, now: Instant) -> bool {
-        self.wire.receive(now);
-        let (time, mut any) = (self.clock.now(), false);
-        while let Some(event) = self.wire.transport.next_event() {
-            any = true;
+        let events = self.wire.receive(now);
+        let any = !events.is_empty();
+        for (arrived, event) in events {
+            let time = self.clock.time(arrived);
             match (event, self.host.working()) {
                 (Event::Packet { from, bytes }, Ok(peer)) => peer.handle_packet(time, from, &bytes),
                 (Event::Reset { from }, Ok(peer)) => peer.handle_reset(time, from),

@@ -88,6 +88,7 @@ impl Peer {
         self.witness_sink = Some(sink);
     }
 
+    /// If the packet waited for a busy driver, `now` should be when it arrived, even if that was before the last poll.
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         self.network.handle_packet(now, from, bytes);
     }
@@ -100,6 +101,13 @@ impl Peer {
     /// Does all that is due, commits, and hands over what may now leave. Call it after each batch of inputs, and at the
     /// deadline. After an error the peer must be dropped; `out` then has only the witnesses of what may be on disk.
     pub fn poll(&mut self, now: Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        self.poll_by(|| now, wall, out)
+    }
+
+    /// [`Peer::poll`], for a disk that takes time. Packets are stamped after the commit, because a slow sync that
+    /// counted towards the round trip would pass for a queue on the link, and slow the link down.
+    pub fn poll_by(&mut self, clock: impl Fn() -> Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        let now = clock();
         (self.library.now, self.library.wall) = (now, wall);
         self.network.advance(now);
         while let Some(event) = self.network.next_event() {
@@ -110,7 +118,7 @@ impl Peer {
         let committed = self.commit();
         out.append(&mut self.synced);
         committed?;
-        self.network.transmit(now, |to, bytes| out.push(Output::Packet { to, bytes }));
+        self.network.transmit(clock(), |to, bytes| out.push(Output::Packet { to, bytes }));
         Ok(())
     }
 

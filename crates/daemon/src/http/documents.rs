@@ -192,8 +192,11 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
         let reports = scene.peer.reports().into_iter().map(|it| {
             // An edit that replaced text starts with its delete, which stands nowhere.
             let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
-            let position = first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)).or(it.position);
-            let stretches = scene.peer.stretches_of(&it.doc, it.ids).iter().map(|it| [it.start, it.end]).collect();
+            let stretches = scene.peer.stretches_of(&it.doc, it.ids);
+            let position = stretches.first().map(|first| first.start);
+            let position = position.or_else(|| first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)));
+            let (position, stretches) =
+                (position.or(it.position), stretches.iter().map(|it| [it.start, it.end]).collect());
             Report { id: it.id, ids: Ids(it.ids), doc: it.doc, outcome: it.outcome, text: it.text, position, stretches }
         });
         Ok(reports.collect())

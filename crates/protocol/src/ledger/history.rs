@@ -5,6 +5,7 @@ use crate::change::Index;
 use crate::identity::{PeerId, Profile};
 use crate::store::encode;
 use crate::time::Wall;
+use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct Epoch {
     /// The operator behind it. None for the founding, a return, and a removal by policy.
     pub by: Option<PeerId>,
     pub reason: String,
+    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest.
+    pub held: Version,
     /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
     pub(super) follows: Index,
     /// A hash of this epoch and all before it.
@@ -40,18 +43,7 @@ impl Ledger {
     pub(super) fn enrol(&mut self, profile: Profile, operator: bool) -> PeerId {
         let id = PeerId(u16::try_from(self.roster.len()).expect("joining checks for room"));
         let (standing, index, since) = (Standing::Member, self.index(), self.age());
-        let held_at_removal = Default::default();
-        self.roster.put(Member {
-            id,
-            profile,
-            operator,
-            standing,
-            admitted: index,
-            held_at_removal,
-            epoch: 0,
-            since,
-            changed: index,
-        });
+        self.roster.put(Member { id, profile, operator, standing, admitted: index, epoch: 0, since, changed: index });
         id
     }
 
@@ -76,14 +68,13 @@ impl Ledger {
                 (peer.standing, peer.epoch, peer.since) = (standing, number, age);
                 if peer.is_member() {
                     peer.admitted = index;
-                } else {
-                    let its_own = self.newest.cut.spans().filter(|span| PeerId::author_of(span.start.stream) == id);
-                    peer.held_at_removal = its_own.collect();
                 }
             }
         }
+        let is_theirs = |span: &Span| event == Event::Removed && peers.contains(&PeerId::author_of(span.start.stream));
+        let held = self.newest.cut.spans().filter(is_theirs).collect();
         let seal = self.history.last().map_or(self.fleet, |last| last.seal);
-        let mut epoch = Epoch { number, index, wall: self.wall(), event, peers, by, reason, follows, seal };
+        let mut epoch = Epoch { number, index, wall: self.wall(), event, peers, by, reason, held, follows, seal };
         let keys: Vec<_> = epoch.peers.iter().filter_map(|&id| Some(self.roster.get(id)?.profile.key)).collect();
         epoch.seal = u64::from_le_bytes(digest(&encode(&(&epoch, keys))));
         self.remember_epoch(epoch);

@@ -3,7 +3,6 @@
 use super::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
-use driftline_text::Version;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -30,8 +29,6 @@ pub struct Member {
     pub standing: Standing,
     /// Its newest admission.
     pub admitted: Index,
-    /// Its own edits that a cut held when it was last removed. The fleet lacked the rest.
-    pub held_at_removal: Version,
     /// The epoch that gave it its standing.
     pub epoch: u64,
     /// When that epoch began.

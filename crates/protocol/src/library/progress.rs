@@ -4,7 +4,7 @@ use super::Library;
 use crate::api::Witness;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, Ledger, Row, Standing};
+use crate::ledger::{Checkpoint, Event, Ledger, Row, Standing};
 use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
@@ -70,8 +70,11 @@ impl Library {
         self.outcomes.read(ledger, me);
         self.withdraw_dead(ledger);
         if let Some(member) = me.and_then(|me| ledger.roster().get(me)).filter(|member| member.admitted > before.1) {
-            if before.1 > Index(0) {
-                self.report_unharmed(&member.held_at_removal);
+            // There may have been several removals since, and the first is the one at which the fleet had least.
+            let mut since = ledger.history().iter().filter(|epoch| epoch.index > before.1 && before.1 > Index(0));
+            if let Some(removal) = since.find(|epoch| epoch.event == Event::Removed && epoch.peers.contains(&member.id))
+            {
+                self.report_unharmed(&removal.held);
             }
             self.progress.admitted = member.admitted;
             self.progress.row_due = true;

@@ -4,10 +4,8 @@ use super::cleanup::Cleanup;
 use super::history::{History, Origin, Original};
 use super::replica::Replica;
 use super::survival::Fates;
-use super::{Ask, Digest, Evidence, Findings, LastLook, Shown, edit_id, seconds, show};
+use super::{Ask, Digest, Evidence, Findings, LastLook, edit_id, seconds, show};
 use driftline_protocol::api::{Outcome, Report, State};
-use driftline_protocol::change::Index;
-use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Version};
 use std::collections::BTreeMap;
 
@@ -47,7 +45,7 @@ impl Case<'_> {
     /// Holds each audit, and each member's last text, against the replica.
     fn check_texts(&self, cleanup: &Cleanup, failures: &mut Vec<String>) {
         let Case { doc, evidence, history, .. } = *self;
-        let mut seen: Vec<(Time, usize, &Version, Index, Option<&Shown>, bool)> = Vec::new();
+        let mut seen = Vec::new();
         for (peer, record) in evidence.records.iter().enumerate() {
             let audits = record.audits.iter().filter(|audit| *audit.doc == *doc);
             seen.extend(

@@ -45,7 +45,7 @@ pub struct Reanchored {
 
 impl Library {
     /// A user's own edits never vanish from before their eyes. Someone else's may, until they are issued again.
-    pub(super) fn shows_old_copy(&self, doc: DocId) -> bool {
+    pub fn shows_old_copy(&self, doc: DocId) -> bool {
         let is_ours = |&stream| Some(PeerId::author_of(stream)) == self.me;
         self.stranded.get(&doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
     }

@@ -148,9 +148,9 @@ impl Inspector<'_> {
         }
     }
 
-    /// Whether a neighbour that can be heard has nothing more of this document to send.
+    /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     pub fn is_fresh(&self, doc: &str) -> bool {
-        self.0.library.find(doc).is_some_and(|doc| self.0.is_fresh(doc))
+        self.0.library.find(doc).is_some_and(|doc| self.0.is_fresh(doc) && !self.0.library.shows_old_copy(doc))
     }
 
     pub fn reports(&mut self) -> Vec<Report> {

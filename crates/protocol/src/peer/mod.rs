@@ -283,7 +283,8 @@ impl Peer {
 
     fn confirm(&mut self) {
         let caught_up = freshness(&self.links, &self.network).is_some_and(|freshness| freshness.behind() == 0);
-        self.confirmed = (caught_up || self.is_alone()) && !self.knows_it_is_behind();
+        self.confirmed =
+            (caught_up || self.is_alone()) && !self.knows_it_is_behind() && !self.library.shows_any_old_copy();
         if self.confirmed {
             self.awaited.drain(..).for_each(|doc| self.library.want(doc, false));
             self.spread_news();

@@ -4,6 +4,7 @@
 //! request had really happened by then.
 
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -148,6 +149,14 @@ pub enum Event {
         peer: PeerNo,
         back_to: Moment,
     },
+    /// Bits flipped after a clean stop. That counts as a lost disk only if the peer owns up to it.
+    DiskDamaged {
+        peer: PeerNo,
+    },
+    /// By the end, it has moved damaged data aside.
+    OwnedUp {
+        peer: PeerNo,
+    },
     /// From `since` until now, no packet passed between these peers and the rest.
     WereApart {
         peers: Vec<PeerNo>,
@@ -185,6 +194,17 @@ impl Record {
 
     pub fn broke(&self, promise: &str, evidence: String) {
         self.note(Event::Broke { promise: promise.into(), evidence });
+    }
+
+    /// The document and ids of the last edit that this peer was sent since that moment, and saved.
+    pub fn last_saved(&self, peer: PeerNo, since: Moment) -> Option<(DocNo, String)> {
+        let entries = self.0.lock().unwrap();
+        let mut saved = HashMap::new();
+        entries[since..].iter().rev().find_map(|entry| match &entry.event {
+            Event::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
+            Event::Sent(edit) if edit.peer == peer => Some((edit.doc, saved.get(&edit.id)?.to_string())),
+            _ => None,
+        })
     }
 
     pub fn now(&self) -> Moment {

@@ -2,7 +2,7 @@
 
 use crate::clients::{self, Clients, Watcher};
 use crate::faults::{MISHAPS, Nemesis, STORIES};
-use crate::fleet::{Fleet, Peer, Program, wait_until};
+use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
 use crate::judge::{self, Verdict};
 use crate::layout::{DOCS, INVITED, doc_path};
 use crate::record::{self, Event, Record};
@@ -17,8 +17,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-/// On the peers' clocks, from the last fault to a fleet at rest. Cleanup is meant to lag by about a minute.
-const SETTLE_LIMIT_SECONDS: f64 = 1800.0;
 /// A document at rest may take this multiple of its text, and this much more, as `scenarios/README.md` says.
 const MEMORY_BOUND: (u64, u64) = (4, 256 << 10);
 
@@ -113,7 +111,7 @@ fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &
 fn settle(fleet: &Fleet) {
     let mut unrest = None;
     let mut last_unrest = Instant::now();
-    let limit = fleet.seconds(SETTLE_LIMIT_SECONDS);
+    let limit = fleet.seconds(PROGRESS_LIMIT_SECONDS);
     wait_until(limit, || {
         unrest = find_unrest(fleet);
         if unrest.is_some() {
@@ -168,6 +166,9 @@ fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
 
 fn take_last_look(fleet: &Fleet) {
     for peer in fleet.peers[INVITED].iter().filter(|peer| peer.is_set_up()) {
+        if peer.has_set_data_aside() {
+            fleet.record.note(Event::OwnedUp { peer: peer.number });
+        }
         let has_answered = Watcher::new(peer, &fleet.record).look().is_some()
             && (0..DOCS.len()).all(|doc| clients::read(peer, doc, &fleet.record).is_some());
         if !has_answered && fleet.members().contains(&peer.number) {

@@ -2,6 +2,7 @@
 
 use super::Nemesis;
 use crate::fleet::Peer;
+use crate::record::Event;
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -9,14 +10,6 @@ use std::fs;
 use std::path::Path;
 
 impl<'a> Nemesis<'a> {
-    /// Whether the fleet has got over the last lost disk. A council that loses most of its disks at once is lost, and
-    /// the manual leaves that to an operator.
-    pub(super) fn can_spare_a_disk(&mut self) -> bool {
-        let (members, witness) = (self.fleet.members(), self.anyone());
-        self.wait_for(|| members.iter().all(|&peer| self.fleet.peers[peer].is_in_good_standing()))
-            && self.outlast_cleanup(witness)
-    }
-
     /// Often a voter, and often their leader.
     fn disk_victim(&mut self) -> &'a Peer {
         match (self.council(), self.rng.random_range(0..3)) {
@@ -35,7 +28,7 @@ impl<'a> Nemesis<'a> {
 pub fn old(nemesis: &mut Nemesis) -> Result<()> {
     let peer = nemesis.disk_victim();
     let backup = peer.machine.lock().map(|_machine| peer.back_up()).expect("no fault panics")?;
-    if !nemesis.can_spare_a_disk() {
+    if !nemesis.await_whole_fleet() {
         return Ok(());
     }
     let is_overtaken = nemesis.outlast_cleanup(peer);
@@ -54,7 +47,7 @@ pub fn old(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub fn empty(nemesis: &mut Nemesis) -> Result<()> {
-    if !nemesis.can_spare_a_disk() {
+    if !nemesis.await_whole_fleet() {
         return Ok(());
     }
     let peer = nemesis.disk_victim();
@@ -67,16 +60,19 @@ pub fn empty(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub fn flipped_bits(nemesis: &mut Nemesis) -> Result<()> {
-    if !nemesis.can_spare_a_disk() {
+    if !nemesis.await_whole_fleet() {
         return Ok(());
     }
     let peer = nemesis.disk_victim();
     let _machine = peer.machine.lock();
     nemesis.count_disk("flipped-bits", peer);
-    if nemesis.rng.random() {
-        peer.stop();
-    }
-    peer.spoil_disk(0, |data| flip_bits(data, &mut nemesis.rng))?;
+    // After a power cut, a flip near the end of the log may look like a write that never finished.
+    let what = if nemesis.rng.random() && peer.stop() {
+        Event::DiskDamaged { peer: peer.number }
+    } else {
+        Event::DiskLost { peer: peer.number, back_to: 0 }
+    };
+    peer.spoil_disk(what, |data| flip_bits(data, &mut nemesis.rng))?;
     peer.start()
 }
 

@@ -6,13 +6,14 @@ mod intruders;
 mod mishaps;
 mod removals;
 
-use crate::fleet::{Fleet, Peer, wait_until};
-use crate::layout::FOUNDERS;
+use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
+use crate::layout::{FOUNDERS, doc_path};
 use crate::record::{Event, PeerNo};
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use serde_json::Value;
 use std::ops::Range;
 use std::thread::sleep;
 
@@ -96,6 +97,32 @@ impl<'a> Nemesis<'a> {
     fn outlast_cleanup(&self, witness: &Peer) -> bool {
         let mut goal = None;
         self.wait_for(|| witness.status().is_some_and(|now| now.stable > *goal.get_or_insert(now.checkpoint)))
+    }
+
+    /// Whether all are members, and the council is at work. A disk is only lost then: a council that loses most of its
+    /// disks at once is lost, and the manual leaves that to an operator.
+    fn await_whole_fleet(&mut self) -> bool {
+        let (members, witness) = (self.fleet.members(), self.anyone());
+        self.wait_for(|| members.iter().all(|&peer| self.fleet.peers[peer].is_in_good_standing()))
+            && self.outlast_cleanup(witness)
+    }
+
+    /// Members that reach each other must go on saving and delivering, with or without a council or a fast site.
+    fn demand_delivery(&self, side: &[PeerNo]) {
+        let (fleet, since) = (self.fleet, self.fleet.record.now());
+        let (mut edit, mut waiting) = (None, side.to_vec());
+        let has_spread = wait_until(fleet.seconds(PROGRESS_LIMIT_SECONDS), || {
+            edit = edit.take().or_else(|| fleet.record.last_saved(side[0], since));
+            let Some((doc, ids)) = &edit else { return false };
+            let path = format!("{}/reach?ids={ids}", doc_path(*doc));
+            waiting.retain(|&peer| !fleet.peers[peer].api.get::<Value>(&path).is_ok_and(|got| got["shown"] == true));
+            waiting.is_empty()
+        });
+        if has_spread {
+            self.count("partition/delivered-within-a-side", side);
+        } else {
+            fleet.record.broke("reaches-all", format!("among {side:?}, {waiting:?} never showed the first's {edit:?}"));
+        }
     }
 
     /// Kills the peer or cuts its power. The caller holds its machine.

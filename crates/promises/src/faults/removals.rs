@@ -174,8 +174,12 @@ pub fn each_other(nemesis: &mut Nemesis) -> Result<()> {
     let (fleet, mut members) = (nemesis.fleet, nemesis.fleet.members());
     members.shuffle(&mut nemesis.rng);
     let (ours, theirs) = members.split_at(nemesis.rng.random_range(3..=4));
+    let is_whole = nemesis.await_whole_fleet();
     let apart = fleet.set_apart(ours);
     nemesis.linger(0.0..40.0);
+    if is_whole {
+        [ours, theirs].into_iter().for_each(|side| nemesis.demand_delivery(side));
+    }
     let (we, they) = (nemesis.operator_outside(theirs), nemesis.operator_outside(ours));
     nemesis.count("both-sides-remove-each-other", ours);
     let verdicts = thread::scope(|scope| {
@@ -239,7 +243,7 @@ pub fn sole_holder(nemesis: &mut Nemesis) -> Result<()> {
     crew.retain(|peer| CREW.contains(peer));
     crew.shuffle(&mut nemesis.rng);
     let [author, holder, ..] = crew[..] else { return Ok(()) };
-    let loses_disk = nemesis.rng.random() && nemesis.can_spare_a_disk();
+    let loses_disk = nemesis.rng.random() && nemesis.await_whole_fleet();
     let both_apart = fleet.set_apart(&[author, holder]);
     nemesis.linger(30.0..60.0);
     let author_apart = fleet.set_apart(&[author]);

@@ -17,6 +17,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+/// On the peers' clocks, for what is promised to happen in the end. Cleanup is meant to lag by about a minute.
+pub const PROGRESS_LIMIT_SECONDS: f64 = 1800.0;
 const FOUNDING_LIMIT: Duration = Duration::from_secs(120);
 
 pub struct Fleet {

@@ -136,20 +136,22 @@ impl Peer {
         }
     }
 
-    /// SIGTERM, which a peer that has started must take well.
-    pub fn stop(&self) {
-        if self.status().is_some() {
-            self.signal(Signal::TERM);
-            let Some(mut child) = self.process.lock().unwrap().take() else { return };
-            let input = child.stdin.take();
-            super::wait_until(Duration::from_secs(30), || !matches!(child.try_wait(), Ok(None)));
-            let _ = child.kill();
-            if let Some(exit) = child.wait().ok().filter(|exit| !exit.success()) {
-                self.record.broke("stays-up", format!("{} did not stop cleanly: {exit}", self.name()));
-            }
-            drop(input);
+    /// SIGTERM, which a peer that has started must take well. Returns false if it had to be killed.
+    pub fn stop(&self) -> bool {
+        let child = self.status().and_then(|_| self.process.lock().unwrap().take());
+        let Some(mut child) = child else {
+            self.kill();
+            return false;
+        };
+        let _ = kill_process(Pid::from_child(&child), Signal::TERM);
+        super::wait_until(Duration::from_secs(30), || !matches!(child.try_wait(), Ok(None)));
+        let _ = child.kill();
+        let exit = child.wait();
+        let is_clean = exit.as_ref().is_ok_and(|exit| exit.success());
+        if !is_clean {
+            self.record.broke("stays-up", format!("{} did not stop cleanly: {exit:?}", self.name()));
         }
-        self.kill();
+        is_clean
     }
 
     /// Returns once every thread stands still.
@@ -195,19 +197,25 @@ impl Peer {
 
     /// Kills the peer, and gives it that disk or an empty one.
     pub fn replace_disk(&self, backup: Option<Backup>) -> Result<()> {
-        self.spoil_disk(backup.as_ref().map_or(0, |backup| backup.taken), |data| {
+        let back_to = backup.as_ref().map_or(0, |backup| backup.taken);
+        self.spoil_disk(Event::DiskLost { peer: self.number, back_to }, |data| {
             fs::remove_dir_all(data)?;
             Ok(backup.map_or(Ok(()), |backup| fs::rename(backup.folder.keep(), data))?)
         })
     }
 
-    /// Kills the peer, and does something to `data` that may lose all since `back_to`.
-    pub fn spoil_disk(&self, back_to: Moment, spoil: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    /// Kills the peer, and does that to `data`.
+    pub fn spoil_disk(&self, what: Event, spoil: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         self.cut_power()?;
         let mut disk = self.disk.write().unwrap();
         *disk += 1;
-        self.record.note(Event::DiskLost { peer: self.number, back_to });
+        self.record.note(what);
         spoil(&self.folder.join("data"))
+    }
+
+    pub fn has_set_data_aside(&self) -> bool {
+        let mut entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        entries.any(|entry| entry.file_name().to_string_lossy().starts_with("data.damaged-"))
     }
 
     pub fn status(&self) -> Option<Status> {

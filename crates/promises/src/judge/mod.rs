@@ -8,8 +8,11 @@ mod memory;
 mod order;
 mod reports;
 mod roster;
+#[cfg(test)]
+mod tests;
 mod views;
 
+use crate::layout::INVITED;
 use crate::record::{Entry, Event};
 use facts::Facts;
 use serde::Serialize;
@@ -54,12 +57,20 @@ impl fmt::Display for Verdict {
 }
 
 pub fn judge(entries: &[Entry]) -> Verdict {
-    let events: Vec<&Event> = entries.iter().map(|entry| &entry.event).collect();
+    let owned_up = |who| entries.iter().any(|entry| matches!(entry.event, Event::OwnedUp { peer } if peer == who));
+    let losses: Vec<_> = INVITED.map(|peer| Event::DiskLost { peer, back_to: 0 }).collect();
+    let events = entries.iter().map(|entry| match entry.event {
+        Event::DiskDamaged { peer } if owned_up(peer) => &losses[peer],
+        ref event => event,
+    });
+    let events: Vec<&Event> = events.collect();
     let mut verdict = Verdict::default();
     for event in &events {
         match event {
             Event::Fault { name, .. } => *verdict.faults.entry(name.clone()).or_default() += 1,
             Event::Broke { promise, evidence } => verdict.breach(promise, evidence.clone()),
+            Event::OwnedUp { .. } => verdict.tally("damaged disks set aside", 1),
+            Event::DiskDamaged { .. } => verdict.tally("damaged disks that had to keep everything", 1),
             _ => {}
         }
     }

@@ -7,10 +7,17 @@
 use super::Verdict;
 use super::facts::{CharNo, EditNo, Facts};
 use crate::record::Moment;
-use rustc_hash::FxHashMap;
+use std::cmp::Ordering;
 
 /// For each character, those that were seen right after it, and where first.
 struct Precedence(Vec<Vec<(CharNo, Moment)>>);
+
+/// What a character must follow and precede, in any text that has both.
+#[derive(Clone, Default)]
+struct Bounds {
+    after: Vec<CharNo>,
+    before: Vec<CharNo>,
+}
 
 pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
     let is_untold = |edit: EditNo| orphans[edit] || facts.may_be_void(&facts.edits[edit]);
@@ -23,8 +30,7 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
     for view in &facts.views {
         precedence.add(view.text.iter().copied().filter(|&character| is_steady[character]), view.at);
     }
-    let last: FxHashMap<CharNo, usize> =
-        facts.last_views().flat_map(|view| view.text.iter().copied().zip(0..)).collect();
+    let mut bounds = vec![Bounds::default(); facts.characters.len()];
     for (edit, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
         for insert in &fate.edit.inserts {
             let [left, text, right] = [&insert.left, &insert.text, &insert.right].map(|part| facts.numbers(part));
@@ -38,27 +44,36 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
                 let stayed = || !may_have_moved(edit) && !may_have_moved(facts.characters[*character].edit);
                 is_steady[*character] || neighbours.contains(&Some(character)) && stayed()
             };
-            let places = |part: &[CharNo], all: bool| -> Vec<(usize, CharNo)> {
-                part.iter().filter(|it| all || binds(it)).filter_map(|it| Some((*last.get(it)?, *it))).collect()
-            };
-            let own = places(&text, true);
-            let (Some(first), Some(end)) = (own.first(), own.last()) else { continue };
-            verdict.tally(if fate.outcomes.is_empty() { "inserts placed" } else { "reported inserts placed" }, 1);
-            let wrong_left = places(&left, false).into_iter().find(|place| place > first);
-            if let Some((_, other)) = wrong_left.or(places(&right, false).into_iter().find(|place| place < end)) {
-                let evidence =
-                    format!("{} ends on the wrong side of {}", facts.describe(first.1), facts.describe(other));
-                verdict.breach("between-neighbours", evidence);
-            }
-            if !own.is_sorted() {
-                verdict.breach("one-order", format!("the characters of {fate} end in another order"));
+            let [left, right] = [&left, &right].map(|side| side.iter().copied().filter(binds).collect::<Vec<_>>());
+            for (nth, &character) in text.iter().enumerate() {
+                let after = [&left, &text[nth.saturating_sub(2)..nth]].concat();
+                bounds[character] = Bounds { after, before: right.clone() };
             }
         }
     }
+    check_bounds(facts, &bounds, verdict);
     if let Some(cycle) = precedence.find_cycle() {
         let steps: Vec<_> = cycle.iter().map(|&(it, at)| format!("{} before @{at}", facts.describe(it))).collect();
         verdict
             .breach("one-order", format!("a circle of {}: {}", steps.len(), steps[..steps.len().min(12)].join(", ")));
+    }
+}
+
+fn check_bounds(facts: &Facts, bounds: &[Bounds], verdict: &mut Verdict) {
+    // For each character, the last view that had it, and where.
+    let mut places = vec![(Moment::MAX, 0); bounds.len()];
+    for view in &facts.views {
+        view.text.iter().zip(0..).for_each(|(&character, place)| places[character] = (view.at, place));
+        for (&character, place) in view.text.iter().zip(0..) {
+            let stands = |other: &&CharNo, side| places[**other].0 == view.at && places[**other].1.cmp(&place) == side;
+            let Bounds { after, before } = &bounds[character];
+            let too_far_right = after.iter().find(|other| stands(other, Ordering::Greater));
+            if let Some(&other) = too_far_right.or_else(|| before.iter().find(|other| stands(other, Ordering::Less))) {
+                let (it, other) = (facts.describe(character), facts.describe(other));
+                verdict.breach("between-neighbours", format!("{} has {it} on the wrong side of {other}", view.place()));
+                break;
+            }
+        }
     }
 }
 

@@ -1,0 +1,119 @@
+//! Small records, each with one thing wrong. `planted/catch` does the same with real bugs.
+
+use super::judge;
+use crate::record::Entry;
+use serde_json::{Value, json};
+
+/// All in the first document.
+#[derive(Default)]
+struct Story(Vec<Value>);
+
+impl Story {
+    /// Peer 0 has saved "abc".
+    fn new() -> Story {
+        Story::default().saves(0, "e0", "[abc]", "")
+    }
+
+    fn then(mut self, event: Value) -> Story {
+        self.0.push(event);
+        self
+    }
+
+    /// The new text is in brackets, between its neighbours.
+    fn saves(self, peer: usize, id: &str, insert: &str, deletes: &str) -> Story {
+        let parts: Vec<_> = insert.split(['[', ']']).collect();
+        let inserts =
+            Vec::from_iter(parts.get(2).map(|right| json!({"left": parts[0], "text": parts[1], "right": right})));
+        self.then(json!({
+            "is": "sent", "id": id, "peer": peer, "doc": 0, "base": "v", "patches": [],
+            "inserts": inserts, "deletes": deletes, "is_invalid": false,
+        }))
+        .then(json!({"is": "saved", "id": id, "ids": "1:1:1"}))
+    }
+
+    fn shows(self, peer: usize, text: &str) -> Story {
+        let asked = self.0.len();
+        let got = json!({"text": text, "version": asked.to_string(), "confirmed": true, "markers": 0, "fresh": true});
+        self.then(json!({"is": "read", "peer": peer, "doc": 0, "asked": asked, "is_live": false, "got": got}))
+    }
+
+    fn loses_disk(self, peer: usize) -> Story {
+        self.then(json!({"is": "disk-lost", "peer": peer, "back_to": 0})).starts(peer)
+    }
+
+    fn starts(self, peer: usize) -> Story {
+        self.then(json!({"is": "started", "peer": peer}))
+    }
+
+    fn settles(self) -> Story {
+        self.then(json!({"is": "settled"}))
+    }
+
+    #[track_caller]
+    fn breaks(self, promises: &[&str]) {
+        let entry = |event| Entry { millis: 0, event: serde_json::from_value(event).expect("it is an event") };
+        let verdict = judge(&self.0.into_iter().map(entry).collect::<Vec<_>>());
+        assert_eq!(Vec::from_iter(verdict.breaches.keys()), promises, "{verdict}");
+    }
+}
+
+#[test]
+fn a_peer_may_lag() {
+    Story::new().shows(1, "").shows(1, "abc").saves(1, "e1", "a[x]c", "b").shows(0, "abc").shows(0, "axc").breaks(&[]);
+}
+
+#[test]
+fn a_text_that_all_agree_on_can_be_wrong() {
+    let all_show = |text| Story::new().settles().shows(0, text).shows(1, text);
+    all_show("abc").breaks(&[]);
+    all_show("ac").breaks(&["nothing-lost"]);
+    all_show("abcz").breaks(&["nothing-invented"]);
+    all_show("abcc").breaks(&["nothing-doubled", "one-order"]);
+    all_show("acb").breaks(&["between-neighbours", "one-order"]);
+}
+
+#[test]
+fn an_edit_must_reach_everyone() {
+    Story::new().settles().shows(0, "abc").shows(1, "").breaks(&["same-text"]);
+}
+
+#[test]
+fn concurrent_inserts_have_one_order() {
+    let story = Story::new().saves(0, "e1", "a[x]b", "").saves(1, "e2", "a[y]b", "");
+    story.shows(0, "axybc").shows(1, "ayxbc").breaks(&["one-order"]);
+}
+
+#[test]
+fn deleted_text_stays_away() {
+    Story::new().saves(0, "e1", "", "b").shows(1, "ac").shows(1, "abc").breaks(&["deleted-stays"]);
+}
+
+#[test]
+fn a_lost_disk_excuses_only_what_nobody_else_had() {
+    Story::new().starts(1).loses_disk(0).shows(0, "").breaks(&[]);
+    Story::new().starts(1).shows(1, "abc").loses_disk(0).shows(0, "").breaks(&["catches-up-first"]);
+}
+
+#[test]
+fn damage_excuses_nothing_unless_the_peer_owns_up() {
+    let damaged = || Story::new().then(json!({"is": "disk-damaged", "peer": 0})).shows(0, "");
+    damaged().breaks(&["nothing-lost"]);
+    damaged().then(json!({"is": "owned-up", "peer": 0})).breaks(&[]);
+}
+
+#[test]
+fn a_marker_waits_for_an_absent_member() {
+    let story = Story::new().shows(0, "abc").saves(0, "e1", "", "b").shows(0, "ac");
+    story.then(json!({"is": "were-apart", "peers": [1], "since": 2})).breaks(&["no-early-discard"]);
+}
+
+#[test]
+fn a_removed_peer_is_owed_reports() {
+    Story::new().then(json!({"is": "are-owed-reports", "peers": [0], "since": 0})).settles().breaks(&["reported"]);
+}
+
+#[test]
+fn nobody_is_removed_unasked() {
+    let epoch = json!({"epoch": 9, "event": "removed", "names": ["ship6"], "by": null, "reason": "silent"});
+    Story::new().then(json!({"is": "history", "peer": 0, "epochs": [epoch]})).breaks(&["removal-explicit"]);
+}

@@ -1,4 +1,4 @@
-.PHONY: demo test test-page bench-page screenshots chromium page toolchain
+.PHONY: demo test promises promises-short test-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -13,6 +13,19 @@ test: toolchain page
 	cargo test --workspace --locked
 	$(MAKE) --no-print-directory --jobs=2 real-smoke real-every-fault
 	$(MAKE) --no-print-directory test-page
+
+# The check from outside: see docs/promises.md.
+promises: toolchain
+	cargo build --release --locked -p driftline -p driftline-promises
+	$(TARGET)/release/driftline-promises run $(TARGET)/release/driftline --seeds 200 --jobs $$(nproc) \
+		--report $(TARGET)/promises.json --keep $(TARGET)/promises
+	crates/promises/planted/catch
+
+# These seeds begin with an old disk, a crash at each step of a rejoin, and a fault of every peer at once.
+promises-short: toolchain
+	cargo build --workspace --locked
+	$(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
+		--seconds 12 --edits 1500 --keep $(TARGET)/promises
 
 test-page: toolchain page chromium
 	cargo build --workspace --locked

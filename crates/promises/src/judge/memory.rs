@@ -97,14 +97,16 @@ impl Replay<'_, '_> {
         let facts = self.facts;
         for &character in &view.text {
             self.shown_at[character] = view.at;
+            self.vouch(view.peer, facts.characters[character].edit, view.at);
         }
         let (mut missing, mut back) = (Vec::new(), Vec::<CharNo>::new());
         match view.source {
             Source::Read { asked, got } => {
                 let memory = &self.peers[view.peer];
+                let binds = |since: Moment| since < asked || since == view.at;
                 let absent = self.by_doc[view.doc].iter().filter(|&&character| self.shown_at[character] != view.at);
                 for &character in absent {
-                    if memory.typed[character] < asked {
+                    if binds(memory.typed[character]) {
                         missing.push(character);
                     } else if got.confirmed
                         && asked > memory.started
@@ -115,7 +117,7 @@ impl Replay<'_, '_> {
                         verdict.breach("catches-up-first", evidence);
                     }
                 }
-                back.extend(view.text.iter().filter(|&&character| memory.gone[character] < asked));
+                back.extend(view.text.iter().filter(|&&character| binds(memory.gone[character])));
             }
             Source::Change { previous, opened } => {
                 let before = &facts.views[previous].text;
@@ -142,9 +144,6 @@ impl Replay<'_, '_> {
                 let evidence = format!("{} has {} again, after {deleter}", view.place(), facts.describe(character));
                 verdict.breach("deleted-stays", evidence);
             }
-        }
-        for &character in &view.text {
-            self.vouch(view.peer, facts.characters[character].edit, view.at);
         }
     }
 

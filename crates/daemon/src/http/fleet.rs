@@ -281,6 +281,7 @@ impl Traffic {
         let by_purpose = [
             ("payload", sent.payload),
             ("resent", sent.resent),
+            ("redundant", sent.redundant),
             ("routed", sent.routed),
             ("tree", sent.tree),
             ("keepalive", sent.keepalive),

@@ -31,7 +31,7 @@ use session::{Garbled, Lane};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
-use wire::{Call, End, Packet, Segment};
+use wire::{Call, End, Packet, Parity, Segment, SessionId};
 
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;
 /// A guest has only questions to ask.
@@ -95,7 +95,9 @@ pub struct Traffic {
     pub routed: u64,
     pub payload: u64,
     pub resent: u64,
-    /// Of the packets that carried any of the four above.
+    /// Parities, and small packets' bytes repeated in the next.
+    pub redundant: u64,
+    /// Of the packets that carried any part of a stream.
     pub headers: u64,
 }
 
@@ -174,28 +176,39 @@ impl Network {
 
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         match Packet::decode(bytes) {
-            Some(Packet::Segment(segment)) => self.handle_segment(now, from, &segment, bytes.len()),
             Some(Packet::Call(call)) => self.handle_call(now, from, call),
+            Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
+                self.handle_session_packet(now, from, session, &packet, bytes.len());
+            }
             None => self.counts.bump("packet unreadable"),
         }
     }
 
-    fn handle_segment(&mut self, now: Time, from: Key, segment: &Segment<'_>, length: usize) {
-        let Some(link) = self.links.by_session(&from, segment.session) else {
+    fn handle_session_packet(&mut self, now: Time, from: Key, session: SessionId, packet: &Packet<'_>, length: usize) {
+        let Some(link) = self.links.by_session(&from, session) else {
             // A new parent's first segments may overtake its welcome.
             if self.joining.as_ref().is_none_or(|joining| joining.key != from) {
-                self.call(from, &Call::Reset { session: segment.session });
+                self.call(from, &Call::Reset { session });
             }
             return;
         };
         let (id, health) = (link.id, link.health());
         let max_message_bytes = if link.is_guest() { MAX_GUEST_MESSAGE_BYTES } else { MAX_MESSAGE_BYTES };
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
-        link.session.received_bytes += (length + CARRIER_BYTES) as u64;
-        let mut result = link.session.receive(now, segment, max_message_bytes, &mut |lane, bytes| match lane {
+        let deliver = &mut |lane, bytes| match lane {
             Lane::Payload => self.events.push_back(Event::Message { link: id, bytes }),
             Lane::Routed | Lane::Tree => for_us.push((lane, bytes)),
-        });
+        };
+        link.session.received_bytes += (length + CARRIER_BYTES) as u64;
+        let mut result = match packet {
+            Packet::Segment(segment) => link.session.receive(now, segment, max_message_bytes, deliver),
+            Packet::Parity(parity) => link.session.repair(now, parity, max_message_bytes, deliver).map(|filled| {
+                if filled {
+                    self.counts.bump("packet rebuilt from a parity")
+                }
+            }),
+            Packet::Call(_) => unreachable!("a call belongs to no session"),
+        };
         if link.is_guest() && link.session.queued_bytes() > MAX_GUEST_QUEUE_BYTES {
             result = Err(Garbled);
         }

@@ -19,6 +19,7 @@ pub const MAX_ISLANDS: usize = 48;
 const VERSION: u8 = 1;
 const CALL: u8 = 0;
 const ACK_ONLY: u8 = 1;
+const PARITY: u8 = 5;
 const ACK_DELAY_UNIT_MICROS: u64 = 4_000;
 const REORDERED: u8 = 0x80;
 
@@ -29,6 +30,7 @@ pub struct SessionId(pub u32);
 #[derive(Debug, PartialEq)]
 pub enum Packet<'a> {
     Segment(Segment<'a>),
+    Parity(Parity<'a>),
     Call(Call),
 }
 
@@ -72,6 +74,14 @@ pub enum Urgency {
     Probe = 3,
     /// The sender hears no acknowledgements. The receiver should find out whether it is heard itself.
     Stalled = 4,
+}
+
+/// Stands in for any one packet of a stretch of the stream. Its header is shorter than theirs, so it always fits.
+#[derive(Debug, PartialEq)]
+pub struct Parity<'a> {
+    pub session: SessionId,
+    pub bytes: Range<u64>,
+    pub columns: &'a [u8],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,12 +158,32 @@ impl Segment<'_> {
     }
 }
 
+impl Parity<'_> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(16 + self.columns.len());
+        out.push(VERSION << 4 | PARITY);
+        out.extend_from_slice(&self.session.0.to_le_bytes());
+        put_number(&mut out, self.bytes.start);
+        put_number(&mut out, self.bytes.end - self.bytes.start);
+        out.extend_from_slice(self.columns);
+        out
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Parity<'_>> {
+        let (&session, mut rest) = bytes.split_first_chunk()?;
+        let start = take_number(&mut rest)?;
+        let bytes = start..start + take_number(&mut rest)?;
+        Some(Parity { session: SessionId(u32::from_le_bytes(session)), bytes, columns: rest })
+    }
+}
+
 impl Packet<'_> {
     /// `None` for garbage, and for another version of the protocol.
     pub fn decode(bytes: &[u8]) -> Option<Packet<'_>> {
         let (&first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_PACKET_BYTES)?;
         let urgency = match (first >> 4, first & 0xf) {
             (VERSION, CALL) => return postcard::from_bytes(rest).ok().map(Packet::Call),
+            (VERSION, PARITY) => return Parity::decode(rest).map(Packet::Parity),
             (VERSION, ACK_ONLY) => None,
             (VERSION, 2) => Some(Urgency::Ordinary),
             (VERSION, 3) => Some(Urgency::Probe),

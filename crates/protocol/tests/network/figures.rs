@@ -103,8 +103,8 @@ fn goodput() {
         ("delivers 35 of 352", vec![BASE, slower(35)], 0),
         ("35 kbit/s", vec![BASE, Site::new(35, 700, 0.01)], 0),
         ("two hubs", vec![BASE, BASE], 0),
-        ("8 share 352", vec![STATION; 9], 0),
-        ("8 share 176 of 352", [vec![slower(176)], vec![STATION; 8]].concat(), 0),
+        ("6 share 352", vec![STATION; 7], 0),
+        ("6 share 176 of 352", [vec![slower(176)], vec![STATION; 6]].concat(), 0),
         ("30 share 10,000", [vec![BASE], vec![SHIP; 30]].concat(), 0),
     ];
     for (name, sites, jitter) in cases {
@@ -150,7 +150,7 @@ fn failover_times() {
         ("a hub", &polar, PEAK, 5..10),
         ("the root's site", &polar, PEAK, 0..5),
         ("all hubs", &polar, Load::Stream(150), 0..20),
-        ("a relay, with no fast site", &ordinary, Load::Stream(150), 5..10),
+        ("a relay, with no fast site", &ordinary, Load::Stream(150), 10..15),
         ("the root's site, with no fast site", &ordinary, Load::Stream(150), 0..5),
         ("a station's gateway, idle", &polar, Load::Idle, 100..101),
         ("a hub, idle", &polar, Load::Idle, 5..10),

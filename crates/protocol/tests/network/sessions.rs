@@ -1,6 +1,6 @@
 //! What a link promises. Every message in every test is also checked for order and content as it arrives.
 
-use crate::figures::{PEAK, resumption, transfer};
+use crate::figures::{PEAK, quantile, resumption, transfer};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, secs};
 use crate::node::Load;
 use driftline_protocol::network::MAX_MESSAGE_BYTES;
@@ -26,15 +26,15 @@ fn a_link_that_delivers_half_its_rate_is_filled_and_not_flooded() {
 #[test]
 fn a_shared_uplink_that_delivers_half_its_rate_is_not_flooded() {
     let relay = Site { configured_kbit: 352, ..Site::new(176, 700, 0.01) };
-    let transfer = transfer(1, &[vec![relay], vec![STATION; 8]].concat(), ms(0));
+    let transfer = transfer(1, &[vec![relay], vec![STATION; 6]].concat(), ms(0));
     assert!(transfer.kbit > 130.0 && transfer.median_delay < secs(4), "{} {:?}", transfer.kbit, transfer.median_delay);
 }
 
 #[test]
 fn children_share_a_thin_uplink_evenly() {
-    let mut fleet = Fleet::formed(1, &[STATION.of(1); 9], Load::Bulk);
+    let mut fleet = Fleet::formed(1, &[STATION.of(1); 7], Load::Bulk);
     fleet.run(secs(60));
-    let received = || (1..9).map(|peer| fleet.node(peer).received_bytes);
+    let received = || (1..7).map(|peer| fleet.node(peer).received_bytes);
     assert!(received().min().unwrap() * 10 > received().max().unwrap() * 8);
     assert!(received().sum::<usize>() > 60 * 35_000);
     assert_eq!(fleet.fabric.traffic().overflows, 0);
@@ -48,6 +48,25 @@ fn the_largest_message_survives_loss_reordering_and_repeats() {
     fleet.node_mut(1).send(now, link, MAX_MESSAGE_BYTES);
     fleet.run_until(secs(300), |fleet| fleet.node(1).network.is_delivered(link));
     assert_eq!(fleet.node(0).received_bytes, MAX_MESSAGE_BYTES);
+}
+
+#[test]
+fn most_losses_from_a_stream_are_made_good_without_a_round_trip() {
+    let mut fleet = base_and_ship(PEAK);
+    fleet.run(secs(1800));
+    for peer in [0, 1] {
+        let delay = quantile(&fleet.node(peer).delays, 0.99);
+        assert!(delay < ms(900), "{delay:?} at {peer}");
+    }
+}
+
+#[test]
+fn a_link_that_loses_nothing_is_soon_spared_the_redundancy() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), Site::new(352, 700, 0.0).of(1)], PEAK);
+    fleet.run(secs(450));
+    let before = fleet.node(0).network.traffic().redundant;
+    fleet.run(secs(60));
+    assert!(before > 0 && fleet.node(0).network.traffic().redundant == before);
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn with_no_fast_site_the_tree_has_low_degree() {
     let mut fleet = Fleet::formed(1, &[STATION.of(2); 120], Load::Idle);
     fleet.run(secs(180));
     assert_eq!(fleet.crossings().len(), 119);
-    assert!((0..120).all(|site| children_of(&fleet, site) <= 12));
+    assert!((0..120).all(|site| children_of(&fleet, site) <= 9));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! goes one layer down, so with no fast site the result is a tree of low degree.
 
 /// How many children a site takes whose uplink is as fast as an ordinary site's downlink.
-const FAN_OUT: u64 = 8;
+const FAN_OUT: u64 = 6;
 /// Beyond this, one processor is the limit rather than the link.
 const MAX_CHILDREN: u64 = 256;
 const MAX_HUBS: usize = 8;
@@ -68,7 +68,9 @@ impl Plan<'_> {
                 parent = emptiest(&layer);
             }
             layer[parent].children += 1;
-            if self.sites[next].can_be_dialled {
+            // A lone hub's deputy takes no children, so that it has space for the hub's when that fails.
+            let is_deputy = self.hubs == 1 && next == 1;
+            if self.sites[next].can_be_dialled && !is_deputy {
                 below.push(opening(next));
             }
         }

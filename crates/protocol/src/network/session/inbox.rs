@@ -1,7 +1,8 @@
 //! The receiving half of a session: it puts bytes in order, cuts them into messages, and decides when to acknowledge.
 
 use super::Lane;
-use crate::network::wire::{Ack, Data, MAX_ISLANDS, Urgency};
+use super::parity::Recent;
+use crate::network::wire::{Ack, Data, MAX_ISLANDS, Parity, Urgency};
 use crate::time::Time;
 use std::mem;
 use std::time::Duration;
@@ -21,6 +22,8 @@ pub struct Inbox {
     through: u64,
     /// Bytes beyond a gap, by offset. They never touch each other.
     islands: Vec<(u64, Vec<u8>)>,
+    /// Kept only once the other end has sent a parity.
+    recent: Option<Recent>,
     framer: Framer,
     newest: u64,
     newest_at: Time,
@@ -35,6 +38,7 @@ impl Inbox {
         Inbox {
             through: 0,
             islands: Vec::new(),
+            recent: None,
             framer: Framer::default(),
             newest: 0,
             newest_at: now,
@@ -86,6 +90,20 @@ impl Inbox {
         Ok(())
     }
 
+    /// Fills the first gap, if the parity can. Returns whether it did.
+    pub fn repair(
+        &mut self,
+        now: Time,
+        parity: &Parity<'_>,
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<bool, Garbled> {
+        let recent = self.recent.get_or_insert_default();
+        let Some(bytes) = recent.rebuild(parity, self.through, self.islands.first()) else { return Ok(false) };
+        let data = Data { urgency: Urgency::Ordinary, number: self.newest, offset: self.through, bytes: &bytes };
+        self.receive(now, &data, max_message_bytes, deliver).map(|()| true)
+    }
+
     fn accept(
         &mut self,
         offset: u64,
@@ -95,6 +113,9 @@ impl Inbox {
     ) -> Result<(), Garbled> {
         let fresh = bytes.get((self.through - offset) as usize..).unwrap_or_default();
         self.through += fresh.len() as u64;
+        if let Some(recent) = &mut self.recent {
+            recent.push(fresh);
+        }
         self.framer.feed(fresh, max_message_bytes, deliver)
     }
 

@@ -6,18 +6,20 @@
 mod inbox;
 mod outbox;
 mod pace;
+mod parity;
 mod pulse;
 
 pub use inbox::Garbled;
 pub use pace::Pacer;
 
 use super::Traffic;
-use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Segment, SessionId, Urgency};
+use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;
 use inbox::Inbox;
 use outbox::Outbox;
 use pace::{Pace, Rtt};
+use parity::Guard;
 use pulse::{Lapse, Pulse};
 use std::time::Duration;
 
@@ -70,6 +72,7 @@ pub struct Session {
     local: bool,
     inbox: Inbox,
     outbox: Outbox,
+    guard: Guard,
     pace: Pace,
     rtt: Rtt,
     pulse: Pulse,
@@ -86,6 +89,7 @@ impl Session {
             local: terms.local,
             inbox: Inbox::new(now, ack_delay(terms.local)),
             outbox: Outbox::default(),
+            guard: Guard::default(),
             pace: Pace::new(now, terms.kbit),
             rtt: Rtt::new(terms.rtt),
             pulse: Pulse::new(now, terms.dials, terms.local),
@@ -205,6 +209,7 @@ impl Session {
                 self.rtt.sample(now, micros);
             }
             self.pace.observe(now, &progress, rtt_micros, &self.rtt);
+            self.guard.observe(progress.delivered_packets, progress.lost_packets);
             self.size_window();
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
             self.pulse.confirm(overdue_at.max(now) + ack_delay(self.local));
@@ -219,6 +224,17 @@ impl Session {
             self.pulse.doubt(now);
         }
         self.inbox.receive(now, data, max_message_bytes, deliver)
+    }
+
+    /// Returns whether the parity filled a gap.
+    pub fn repair(
+        &mut self,
+        now: Time,
+        parity: &Parity<'_>,
+        max_message_bytes: usize,
+        deliver: &mut impl FnMut(Lane, Vec<u8>),
+    ) -> Result<bool, Garbled> {
+        self.inbox.repair(now, parity, max_message_bytes, deliver)
     }
 
     pub fn advance(&mut self, now: Time, counts: &mut Counts) {
@@ -246,46 +262,64 @@ impl Session {
 
     /// When [`Self::next_packet`] has one.
     pub fn packet_at(&self, uplink: &Pacer) -> Time {
-        self.data_at(uplink).min(self.pulse.probe_at()).min(self.inbox.ack_at())
+        self.data_at(uplink).min(self.pulse.probe_at()).min(self.inbox.ack_at()).min(self.guard.parity_at())
     }
 
-    /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes and
-    /// acknowledgements wait for neither.
+    /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes,
+    /// acknowledgements and parities wait for neither.
     pub fn next_packet(&mut self, now: Time, uplink: &mut Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
+        let unmetered = &mut Traffic::default();
+        let traffic = if self.local { unmetered } else { traffic };
+        let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
+        let cost = packet.len() + CARRIER_BYTES;
+        self.sent_bytes += cost as u64;
+        self.pace.pacer.charge(now, cost);
+        if !self.local {
+            uplink.charge(now, cost);
+        }
+        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
+            self.pace.note_backlog();
+        }
+        Some(packet)
+    }
+
+    fn next_parity(&mut self, now: Time, traffic: &mut Traffic) -> Option<Vec<u8>> {
+        let (bytes, columns) = self.outbox.parity(&self.guard.close(now)?)?;
+        let packet = Parity { session: self.id, bytes, columns: &columns }.encode();
+        traffic.redundant += (packet.len() + CARRIER_BYTES) as u64;
+        Some(packet)
+    }
+
+    fn next_segment(&mut self, now: Time, uplink: &Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let has_data = now >= self.data_at(uplink);
         let urgency = self.pulse.take_urgency(now);
         let is_numbered = has_data || urgency != Urgency::Ordinary;
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
         }
-        let offset = if has_data { self.outbox.next_offset() } else { self.outbox.fresh_offset() };
+        // A long transfer is better off with the whole link than with a shorter tail.
+        let is_guarded = has_data && !self.local && self.guard.is_needed(self.rtt.usual()) && !self.pace.is_in_bulk();
+        let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
+        let fresh = self.outbox.fresh_offset();
+        let offset = if has_data { self.outbox.next_offset() - repeated } else { fresh };
         let data = is_numbered.then(|| Data { urgency, number: self.outbox.next_number(), offset, bytes: &[] });
-        let waiting = if has_data { self.outbox.queued_bytes() as usize } else { 0 };
-        let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting));
+        let waiting = if has_data { self.outbox.queued_bytes() + repeated } else { 0 };
+        let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
         Segment { session: self.id, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
+        *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + CARRIER_BYTES) as u64;
 
-        let header_bytes = packet.len();
-        let mut resent_bytes = 0;
         if has_data {
-            resent_bytes = self.outbox.fill(now, &mut packet, MAX_PACKET_BYTES - header_bytes);
+            traffic.resent += self.outbox.fill(now, &mut packet, repeated) as u64 - repeated;
+            traffic.redundant += repeated;
         } else if is_numbered {
             self.outbox.record_ping(now);
         }
-        let cost = packet.len() + CARRIER_BYTES;
-        self.sent_bytes += cost as u64;
-        self.pace.pacer.charge(now, cost);
+        if is_guarded && fresh < self.outbox.fresh_offset() {
+            self.guard.cover(now, fresh..self.outbox.fresh_offset());
+        }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
-            self.pulse.expect(now + (self.rtt.longest() + held_for + self.pace.crossing(cost)));
-        }
-        if !self.local {
-            uplink.charge(now, cost);
-            let overhead = if has_data { &mut traffic.headers } else { &mut traffic.keepalive };
-            *overhead += (header_bytes + CARRIER_BYTES) as u64;
-            traffic.resent += resent_bytes as u64;
-        }
-        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
-            self.pace.note_backlog();
+            self.pulse.expect(now + (self.rtt.longest() + held_for + self.pace.crossing(packet.len() + CARRIER_BYTES)));
         }
         Some(packet)
     }

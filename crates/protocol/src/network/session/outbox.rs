@@ -5,7 +5,8 @@
 
 use super::Lane;
 use super::inbox::MAX_AHEAD_BYTES;
-use crate::network::wire::{Ack, CARRIER_BYTES, put_number};
+use super::parity::{Group, REPEATED_BYTES, fold};
+use crate::network::wire::{Ack, CARRIER_BYTES, MAX_PACKET_BYTES, put_number};
 use crate::time::Time;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -100,10 +101,11 @@ impl Outbox {
         self.last_number + 1
     }
 
-    /// Appends bytes from [`Self::next_offset`] to a packet. Returns how many of them had been sent before.
-    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, space: usize) -> usize {
+    /// Appends `repeated` bytes from before [`Self::next_offset`] to a packet, and then as many as fit from there on.
+    /// Returns how many in all had been sent before.
+    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, repeated: u64) -> usize {
         let (start, was_fresh) = (self.next_offset(), self.fresh);
-        let mut end = self.end().min(start + space as u64);
+        let mut end = self.end().min(start - repeated + (MAX_PACKET_BYTES - packet.len()) as u64);
         if start < was_fresh {
             let lost = &mut self.lost[0];
             if lost.end < was_fresh {
@@ -118,15 +120,31 @@ impl Outbox {
         self.last_number += 1;
         self.flight.push_back(Sent { number: self.last_number, at: now, bytes: start..end });
         self.flight_bytes += end - start;
-        self.copy(start..end, packet);
-        (end.min(was_fresh) - start) as usize
+        self.slices(start - repeated..end).into_iter().for_each(|bytes| packet.extend_from_slice(bytes));
+        (repeated + end.min(was_fresh) - start) as usize
     }
 
-    fn copy(&self, bytes: Range<u64>, packet: &mut Vec<u8>) {
+    /// How many bytes before [`Self::next_offset`] are worth sending again with the next packet.
+    pub fn repeatable_bytes(&self) -> u64 {
+        let last = self.flight.back().filter(|last| last.bytes.end == self.fresh && self.lost.is_empty());
+        let length = last.map_or(0, |last| self.fresh - last.bytes.start.max(self.through));
+        if length <= REPEATED_BYTES { length } else { 0 }
+    }
+
+    /// The stretch of the group that is not yet acknowledged, and its columns.
+    pub fn parity(&self, group: &Group) -> Option<(Range<u64>, Vec<u8>)> {
+        let bytes = Some(group.bytes.start.max(self.through)..group.bytes.end).filter(|bytes| !bytes.is_empty())?;
+        let (mut columns, [front, back]) = (vec![0; group.width], self.slices(bytes.clone()));
+        fold(&mut columns, 0, front);
+        fold(&mut columns, front.len(), back);
+        Some((bytes, columns))
+    }
+
+    fn slices(&self, bytes: Range<u64>) -> [&[u8]; 2] {
         let (start, end) = ((bytes.start - self.through) as usize, (bytes.end - self.through) as usize);
         let (front, back) = self.buffer.as_slices();
-        packet.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
-        packet.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
+        let split = front.len();
+        [&front[start.min(split)..end.min(split)], &back[start.saturating_sub(split)..end.saturating_sub(split)]]
     }
 
     pub fn record_ping(&mut self, now: Time) {

@@ -15,8 +15,9 @@ const BURST_MICROS: u64 = 100_000;
 const MAX_BURST_BYTES: u64 = 64 << 10;
 /// A longer wait than this in the link's queue means that we send too fast.
 const QUEUE_LIMIT_MICROS: u64 = 200_000;
-/// With no backlog of ours, a shorter wait than this is probably the other direction's doing.
-const FOREIGN_QUEUE_LIMIT_MICROS: u64 = 1_000_000;
+/// With no backlog of ours, a wait is probably the other direction's doing, or a slow disk's, unless it is this long and
+/// packets are lost too.
+const FULL_QUEUE_MICROS: u64 = 1_000_000;
 const SHORTEST_ROUND_MICROS: u64 = 100_000;
 /// A route can get longer for good, so the lowest round trip is forgotten after one or two of these.
 const BASE_RTT_MEMORY: Duration = Duration::from_secs(60);
@@ -154,6 +155,11 @@ impl Pace {
         self.round.was_backlogged = true;
     }
 
+    /// A transfer has filled the link for more than a round trip.
+    pub fn is_in_bulk(&self) -> bool {
+        self.was_backlogged_before && self.round.was_backlogged
+    }
+
     /// What an outage swallowed says nothing about the link's rate.
     pub fn forget_round(&mut self, now: Time) {
         (self.round, self.lossy_rounds) = (Round { began: now, ..Round::default() }, 0);
@@ -186,8 +192,8 @@ impl Pace {
         let is_lossy = round.lost_packets >= 4 && 2 * round.lost_packets > round.delivered_packets;
         self.lossy_rounds = if is_lossy { self.lossy_rounds + 1 } else { 0 };
 
-        let queue_limit_micros = if round.was_backlogged { QUEUE_LIMIT_MICROS } else { FOREIGN_QUEUE_LIMIT_MICROS };
-        let next = if queue_micros > queue_limit_micros {
+        let is_overflowing = queue_micros > FULL_QUEUE_MICROS && round.lost_packets > 0;
+        let next = if is_overflowing || (round.was_backlogged && queue_micros > QUEUE_LIMIT_MICROS) {
             // A backlog that began during the round makes the link look slower than it is.
             (delivered.min(rate) * 9 / 10).max(if self.was_backlogged_before { rate / 16 } else { rate / 2 })
         } else if round.was_backlogged && self.lossy_rounds >= 2 {

@@ -9,7 +9,6 @@ use crate::network::wire::MAX_PACKET_BYTES;
 use crate::time::Time;
 use std::time::Duration;
 
-const ADAPTS: bool = false;
 const SECOND_MICROS: u64 = 1_000_000;
 /// Credit that builds up while nothing is sent, so that small batches leave at once.
 const BURST_MICROS: u64 = 100_000;
@@ -142,7 +141,7 @@ impl Pace {
 
     /// The most that may be in flight. It only binds when acknowledgements are late.
     pub fn window_bytes(&self, rtt: &Rtt, ack_delay: Duration) -> u64 {
-        let micros = rtt.base_micros() * 5 / 4 + ack_delay.as_micros() as u64;
+        let micros = rtt.base_micros() * 3 / 2 + ack_delay.as_micros() as u64 + QUEUE_LIMIT_MICROS;
         self.pacer.bytes_per_second.saturating_mul(micros) / SECOND_MICROS + 2 * MAX_PACKET_BYTES as u64
     }
 
@@ -177,9 +176,7 @@ impl Pace {
         }
         let micros = now.micros.saturating_sub(round.began.micros);
         if micros >= SHORTEST_ROUND_MICROS && progress.sent_at.is_some_and(|sent_at| sent_at >= round.began) {
-            if ADAPTS {
-                self.adapt(micros, rtt);
-            }
+            self.adapt(micros, rtt);
             self.was_backlogged_before = self.round.was_backlogged;
             self.round = Round { began: now, last_rtt_micros: self.round.last_rtt_micros, ..Round::default() };
         }

@@ -27,7 +27,7 @@ use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use session::{Garbled, Lane};
+use session::{Garbled, Lane, Reader};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -199,10 +199,11 @@ impl Network {
             Lane::Payload => self.events.push_back(Event::Message { link: id, bytes }),
             Lane::Routed | Lane::Tree => for_us.push((lane, bytes)),
         };
+        let reader = &mut Reader { max_message_bytes, deliver };
         link.session.received_bytes += (length + CARRIER_BYTES) as u64;
         let mut result = match packet {
-            Packet::Segment(segment) => link.session.receive(now, segment, max_message_bytes, deliver),
-            Packet::Parity(parity) => link.session.repair(now, parity, max_message_bytes, deliver).map(|filled| {
+            Packet::Segment(segment) => link.session.receive(now, segment, reader),
+            Packet::Parity(parity) => link.session.repair(now, parity, reader).map(|filled| {
                 if filled {
                     self.counts.bump("packet rebuilt from a parity")
                 }

@@ -18,6 +18,12 @@ const REORDER_MEMORY: u64 = 256;
 #[derive(Debug)]
 pub struct Garbled;
 
+/// Whoever takes the messages.
+pub struct Reader<'a> {
+    pub max_message_bytes: usize,
+    pub deliver: &'a mut dyn FnMut(Lane, Vec<u8>),
+}
+
 pub struct Inbox {
     through: u64,
     /// Bytes beyond a gap, by offset. They never touch each other.
@@ -49,13 +55,7 @@ impl Inbox {
         }
     }
 
-    pub fn receive(
-        &mut self,
-        now: Time,
-        data: &Data<'_>,
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<(), Garbled> {
+    pub fn receive(&mut self, now: Time, data: &Data<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let skipped = data.number > self.newest + 1;
         if data.number > self.newest {
             (self.newest, self.newest_at) = (data.number, now);
@@ -66,14 +66,14 @@ impl Inbox {
         if end > self.through + MAX_AHEAD_BYTES {
             return Err(Garbled);
         } else if data.offset > self.through {
-            if end <= self.through + max_message_bytes as u64 {
+            if end <= self.through + reader.max_message_bytes as u64 {
                 self.strand(data.offset, data.bytes);
             }
         } else {
-            self.accept(data.offset, data.bytes, max_message_bytes, deliver)?;
+            self.accept(data.offset, data.bytes, reader)?;
             while self.islands.first().is_some_and(|&(offset, _)| offset <= self.through) {
                 let (offset, bytes) = self.islands.remove(0);
-                self.accept(offset, &bytes, max_message_bytes, deliver)?;
+                self.accept(offset, &bytes, reader)?;
             }
         }
 
@@ -91,32 +91,20 @@ impl Inbox {
     }
 
     /// Fills the first gap, if the parity can. Returns whether it did.
-    pub fn repair(
-        &mut self,
-        now: Time,
-        parity: &Parity<'_>,
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<bool, Garbled> {
+    pub fn repair(&mut self, now: Time, parity: &Parity<'_>, reader: &mut Reader<'_>) -> Result<bool, Garbled> {
         let recent = self.recent.get_or_insert_default();
         let Some(bytes) = recent.rebuild(parity, self.through, self.islands.first()) else { return Ok(false) };
         let data = Data { urgency: Urgency::Ordinary, number: self.newest, offset: self.through, bytes: &bytes };
-        self.receive(now, &data, max_message_bytes, deliver).map(|()| true)
+        self.receive(now, &data, reader).map(|()| true)
     }
 
-    fn accept(
-        &mut self,
-        offset: u64,
-        bytes: &[u8],
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<(), Garbled> {
+    fn accept(&mut self, offset: u64, bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let fresh = bytes.get((self.through - offset) as usize..).unwrap_or_default();
         self.through += fresh.len() as u64;
         if let Some(recent) = &mut self.recent {
             recent.push(fresh);
         }
-        self.framer.feed(fresh, max_message_bytes, deliver)
+        self.framer.feed(fresh, reader)
     }
 
     /// Keeps bytes that lie beyond a gap. If there are too many gaps they are dropped, and will be sent again.
@@ -170,12 +158,7 @@ struct Framer {
 }
 
 impl Framer {
-    fn feed(
-        &mut self,
-        mut bytes: &[u8],
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<(), Garbled> {
+    fn feed(&mut self, mut bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
         loop {
             if let Some((lane, length)) = self.awaited {
                 let (part, rest) = bytes.split_at(bytes.len().min(length - self.message.len()));
@@ -183,7 +166,7 @@ impl Framer {
                 if self.message.len() < length {
                     return Ok(());
                 }
-                deliver(lane, mem::take(&mut self.message));
+                (reader.deliver)(lane, mem::take(&mut self.message));
                 (self.awaited, bytes) = (None, rest);
             }
             let Some((&byte, rest)) = bytes.split_first() else { return Ok(()) };
@@ -193,7 +176,7 @@ impl Framer {
             if byte < 0x80 {
                 self.header_bits = 0;
                 let header = Lane::of_header(mem::take(&mut self.header));
-                self.awaited = Some(header.filter(|&(_, length)| length <= max_message_bytes).ok_or(Garbled)?);
+                self.awaited = Some(header.filter(|&(_, length)| length <= reader.max_message_bytes).ok_or(Garbled)?);
             } else if self.header_bits >= 28 {
                 return Err(Garbled);
             }

@@ -9,7 +9,7 @@ mod pace;
 mod parity;
 mod pulse;
 
-pub use inbox::Garbled;
+pub use inbox::{Garbled, Reader};
 pub use pace::Pacer;
 
 use super::Traffic;
@@ -192,13 +192,7 @@ impl Session {
         if self.has_room() { (rate / 5).clamp(QUEUE_BYTES.0, QUEUE_BYTES.1) as usize } else { 0 }
     }
 
-    pub fn receive(
-        &mut self,
-        now: Time,
-        segment: &Segment<'_>,
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<(), Garbled> {
+    pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let was_stalled = self.pulse.is_stalled();
         let resumes = self.pulse.hear(now);
         if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
@@ -223,18 +217,12 @@ impl Session {
         if data.urgency == Urgency::Stalled {
             self.pulse.doubt(now);
         }
-        self.inbox.receive(now, data, max_message_bytes, deliver)
+        self.inbox.receive(now, data, reader)
     }
 
     /// Returns whether the parity filled a gap.
-    pub fn repair(
-        &mut self,
-        now: Time,
-        parity: &Parity<'_>,
-        max_message_bytes: usize,
-        deliver: &mut impl FnMut(Lane, Vec<u8>),
-    ) -> Result<bool, Garbled> {
-        self.inbox.repair(now, parity, max_message_bytes, deliver)
+    pub fn repair(&mut self, now: Time, parity: &Parity<'_>, reader: &mut Reader<'_>) -> Result<bool, Garbled> {
+        self.inbox.repair(now, parity, reader)
     }
 
     pub fn advance(&mut self, now: Time, counts: &mut Counts) {

@@ -192,7 +192,7 @@ impl Council {
     }
 
     pub fn deadline(&self) -> Time {
-        self.deadline
+        if self.ledger().is_some() { self.deadline } else { Time::NEVER }
     }
 
     /// To be routed over the tree. It may be lost, or late.

@@ -46,6 +46,7 @@ pub fn edit_id(number: u64) -> String {
 pub struct Backup {
     entrusted: Version,
     remembered: Version,
+    lacked: Version,
 }
 
 pub struct Record {
@@ -206,13 +207,13 @@ impl Record {
 
     /// What to pass to [`Record::lose_disk`] if a backup made now is ever restored.
     pub fn backup(&self) -> Backup {
-        Backup { entrusted: self.entrusted.clone(), remembered: self.remembered.clone() }
+        Backup { entrusted: self.entrusted.clone(), remembered: self.remembered.clone(), lacked: self.lacked.clone() }
     }
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
-    pub fn lose_disk(&mut self, Backup { entrusted, remembered }: Backup) {
+    pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked }: Backup) {
         self.on_lost_disks.merge(&self.entrusted);
-        (self.entrusted, self.remembered, self.lost_a_disk) = (entrusted, remembered, true);
+        (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
     }
 
     /// It is admitted again after a removal, and the other peers have never had more than `elsewhere`.

@@ -1,8 +1,9 @@
-//! One seed: a fleet, a few storms of faults with a calm after each, and the verdict.
+//! One seed: a fleet, a few storms of faults with a calm after each, perhaps a squall, and the verdict.
 //!
 //! Each storm switches on only some kinds of fault, at rates of its own. An even mix of everything would mostly test a
 //! fleet that can do nothing.
 
+use super::squall::Squall;
 use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
@@ -70,11 +71,16 @@ struct Storm {
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
     let mut storm = Storm::new(seed, trace);
-    for _ in 0..storm.rng.random_range(1..=3) {
+    let weathered = (0..storm.rng.random_range(1..=3)).all(|_| {
         storm.blow();
-        if !storm.calm() {
-            break;
-        }
+        storm.calm()
+    });
+    if weathered && storm.rng.random_bool(0.5) {
+        let Storm { rng, fleet, writers, documents, counts, .. } = &mut storm;
+        counts.extend(
+            Squall::new(rng, fleet, writers, documents).map(|mut squall| squall.blow()).map(|()| ("fuzz: squall", 1)),
+        );
+        storm.calm();
     }
     let Storm { mut fleet, mut counts, .. } = storm;
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));

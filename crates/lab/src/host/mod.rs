@@ -34,6 +34,9 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 /// So that a peer whose deadline stands still cannot stop the clock.
 const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
 
+/// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
+const SPINNING_POLLS: u32 = 2000;
+
 /// A copy of a disk's synced state.
 #[derive(Clone, Default)]
 pub struct Backup(MemoryDisk, check::Backup);
@@ -80,6 +83,7 @@ pub struct Host {
     rewound_micros: u64,
     deadline: Time,
     has_unpolled_input: bool,
+    futile_polls: u32,
     syncs: u64,
     disk_busy_until: Time,
     heap: Account,
@@ -112,6 +116,7 @@ impl Host {
             rewound_micros: 0,
             deadline: Time::NEVER,
             has_unpolled_input: false,
+            futile_polls: 0,
             syncs: 0,
             disk_busy_until: Time::default(),
             heap: Account::default(),
@@ -241,6 +246,10 @@ impl Host {
             self.disk_busy_until = self.disk_busy_until.max(now) + SYNC_TIME * (syncs - self.syncs) as u32;
             (self.syncs, self.peak_disk_bytes) = (syncs, self.peak_disk_bytes.max(self.disk.used_bytes()));
             self.meet_newcomers();
+        }
+        self.futile_polls = if timer <= now && self.outputs.is_empty() { self.futile_polls + 1 } else { 0 };
+        if self.futile_polls == SPINNING_POLLS {
+            self.record.fail(now, "spins: its deadline stands still");
         }
         self.release(now, listener);
         let waiting = self.errands.iter().filter(|errand| errand.request.is_none()).map(|errand| errand.due);

@@ -2,7 +2,7 @@
 
 use super::{Charter, Host};
 use driftline_protocol::api::RequestId;
-use driftline_protocol::ledger::{Ledger, Motion};
+use driftline_protocol::ledger::{Ledger, Motion, Policy};
 use driftline_protocol::time::Time;
 use std::time::Duration;
 
@@ -15,13 +15,14 @@ pub enum Order {
     Revoke(Vec<usize>),
     Invite(usize),
     SetVoters(Vec<usize>),
+    SetPolicy(Policy),
 }
 
 impl Order {
     fn removes(&self) -> &[usize] {
         match self {
             Order::Remove(peers) | Order::Revoke(peers) => peers,
-            Order::Invite(_) | Order::SetVoters(_) => &[],
+            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) => &[],
         }
     }
 
@@ -33,6 +34,7 @@ impl Order {
             Order::Remove(peers) => Motion::Remove { peers: ids(peers)?, reason: REASON.into() },
             Order::Revoke(peers) => Motion::Revoke { peers: ids(peers)?, reason: REASON.into() },
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
+            Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite { invitation: charter.invitation(*peer), uses: 1, expires, operator: true }

@@ -101,6 +101,8 @@ impl Drop for Curtain<'_> {
 impl Scheduler<'_, '_> {
     fn work(&self, thread: usize) {
         let _curtain = Curtain(&self.is_over);
+        // The Raft library gives each thread a generator on first use, which no peer's heap should pay for.
+        raft_rand::thread_rng();
         let (mut mail, mut turns) = (Vec::<Mail>::new(), 0);
         // The site that this thread has just run, its next event, and sometimes how long that took.
         let mut finished: Option<(usize, u64, Option<Duration>)> = None;

@@ -1,0 +1,127 @@
+//! Aims at the corners in which edits die: short meetings at sea, hasty removals, and visits that end too soon.
+//!
+//! A storm seldom gets there, because the courtesies keep members' edits alive and a stricken council decides little.
+//! Here the council is always at work, and waits for nobody after a removal. The others come and go.
+
+use super::writing::Writers;
+use crate::fleet::{Crash, Fleet, Weather};
+use crate::host::{Backup, Order};
+use driftline_protocol::ledger::Policy;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(100);
+const LONGEST_APPROACH_STEPS: usize = 400;
+
+pub struct Squall<'a> {
+    rng: &'a mut SmallRng,
+    fleet: &'a mut Fleet,
+    writers: &'a mut Writers,
+    documents: &'a [String],
+    council: Vec<usize>,
+    ships: Vec<usize>,
+    /// For each peer. Those in the same place reach each other, and the council is in place 0.
+    places: Vec<usize>,
+    backups: Vec<(usize, Backup)>,
+}
+
+impl<'a> Squall<'a> {
+    /// Takes a fleet at rest. None if it is too small, or will not seat the council.
+    pub fn new(
+        rng: &'a mut SmallRng,
+        fleet: &'a mut Fleet,
+        writers: &'a mut Writers,
+        documents: &'a [String],
+    ) -> Option<Self> {
+        let mut ships = Some(fleet.in_good_standing()).filter(|peers| peers.len() >= 3)?;
+        ships.shuffle(rng);
+        let seats = if ships.len() > 5 && rng.random() { 3 } else { 1 };
+        let mut council = ships.split_off(ships.len() - seats);
+        council.sort_unstable();
+        fleet.order(council[0], Order::SetPolicy(Policy { hand_in: Duration::ZERO, ..Policy::NEVER_REMOVE }));
+        fleet.order(council[0], Order::SetVoters(council.clone()));
+        let is_seated =
+            |voters: Vec<usize>| voters.len() == seats && voters.iter().all(|voter| council.contains(voter));
+        let is_ready =
+            |fleet: &mut Fleet| !fleet.has_errands(council[0]) && fleet.voters(council[0]).is_some_and(is_seated);
+        fleet.run_until(is_ready).then_some(())?;
+        fleet.settle();
+        fleet.weather = Weather { latency: Duration::from_millis(rng.random_range(20..500)), ..Weather::FAIR };
+        let (places, documents) = (vec![0; fleet.peers().len()], &documents[..rng.random_range(1..=documents.len())]);
+        Some(Squall { rng, fleet, writers, documents, council, ships, places, backups: Vec::new() })
+    }
+
+    pub fn blow(&mut self) {
+        for _ in 0..self.rng.random_range(20..70) {
+            let ship = *self.ships.choose(self.rng).expect("there are two or more");
+            match self.rng.random_range(0..20) {
+                0..3 => self.sail(ship, ship + 1),
+                3..7 => self.meet(ship),
+                7..11 => self.visit(ship),
+                11..13 => self.sail(ship, 0),
+                13..16 if self.places[ship] != 0 => self.fleet.order(self.council[0], Order::Remove(vec![ship])),
+                16 => self.backups.push((ship, self.fleet.backup(ship))),
+                17 => self.mishap(ship),
+                _ => {}
+            }
+            for _ in 0..self.rng.random_range(0..4) {
+                let peer = *[&self.ships[..], &self.council[..1]].concat().choose(self.rng).expect("not empty");
+                self.write(peer);
+            }
+            self.fleet.run_for(Duration::from_millis(self.rng.random_range(0..[2_000, 20_000, 70_000][ship % 3])));
+            if self.fleet.has_failed() {
+                return;
+            }
+        }
+    }
+
+    fn write(&mut self, peer: usize) {
+        let doc = self.documents.choose(self.rng).expect("not empty");
+        self.writers.write(self.rng, self.fleet, peer, doc);
+    }
+
+    fn sail(&mut self, ship: usize, place: usize) {
+        self.places[ship] = place;
+        self.fleet.isolate(&[ship]);
+        self.fleet.connect(&Vec::from_iter(self.fleet.peers().filter(|&peer| self.places[peer] == place)));
+    }
+
+    /// Joins another ship at sea, and edits what that one brought.
+    fn meet(&mut self, ship: usize) {
+        let at_sea: Vec<usize> =
+            self.ships.iter().map(|&other| self.places[other]).filter(|&place| place != 0).collect();
+        let place = at_sea.choose(self.rng).copied().unwrap_or(ship + 1);
+        self.sail(ship, place);
+        self.fleet.run_for(Duration::from_secs(self.rng.random_range(5..30)));
+        (0..2).for_each(|_| self.write(ship));
+    }
+
+    /// Calls on the council, and leaves in the middle of whatever follows.
+    fn visit(&mut self, ship: usize) {
+        let read = |fleet: &mut Fleet| fleet.inspect(ship, |inspector| inspector.ledger().map(|ledger| ledger.index()));
+        let before = read(self.fleet);
+        self.sail(ship, 0);
+        for _ in (0..LONGEST_APPROACH_STEPS).take_while(|_| before.is_some()) {
+            if read(self.fleet) != before {
+                break;
+            }
+            self.fleet.run_for(STEP);
+        }
+        let stay = self.fleet.weather.latency * 12 + Duration::from_secs(2);
+        self.fleet.run_for(stay.mul_f64(self.rng.random()));
+        self.sail(ship, ship + 1);
+    }
+
+    fn mishap(&mut self, ship: usize) {
+        match self.backups.iter().rfind(|(owner, _)| *owner == ship).filter(|_| self.rng.random()) {
+            Some((_, backup)) => {
+                self.fleet.restore(ship, backup);
+                self.writers.forget(ship);
+            }
+            None => self.fleet.crash(ship, Crash::PowerLoss),
+        }
+        self.fleet.start(ship);
+    }
+}

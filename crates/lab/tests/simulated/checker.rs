@@ -1,0 +1,132 @@
+//! The checker can fail: each way of breaking a promise is written into the evidence of a sound run, and is found.
+
+use driftline_lab::check::{Annals, Ask, Digest, LastLook, Record};
+use driftline_lab::fleet::Fleet;
+use driftline_lab::host::Order;
+use driftline_protocol::api::{Outcome, Rejection, Witness};
+use driftline_protocol::change::{Change, Index};
+use driftline_protocol::time::Time;
+use driftline_text::{Edit, Id, StreamId, Version};
+
+const BASE: usize = 0;
+const SHIP: usize = 3;
+
+struct Case<'a> {
+    annals: &'a Annals,
+    records: &'a mut [Record],
+    looks: Vec<&'a mut LastLook>,
+}
+
+impl Case<'_> {
+    fn show_everywhere(&mut self, text: &str) {
+        self.looks.iter_mut().for_each(|look| look.documents.get_mut(Fleet::LOG).unwrap().text = Digest::of(text));
+    }
+
+    /// The base issues a new change, which puts `text` at the start.
+    fn issue(&mut self, text: &str) -> Change {
+        let insert =
+            Edit::Insert { id: Id { stream: StreamId(7), counter: 0 }, anchor: None, clock: 999, text: text.into() };
+        let change = Change { basis: Index(1), edits: [insert].into() };
+        self.witness(Witness::Issued { doc: Fleet::LOG.into(), change: change.clone(), stranded: false });
+        change
+    }
+
+    fn ask(&mut self, text: &str) -> u64 {
+        self.records[BASE].ask(Ask { doc: Fleet::LOG.into(), inserted: text.into(), deleted: 0, has_base: false })
+    }
+
+    fn witness(&mut self, witness: Witness) {
+        self.records[BASE].witness(self.annals, Time::default(), &witness);
+    }
+}
+
+/// The failures in a run that ends with "wind! kn" after a ship's return, once its evidence is tampered with.
+fn failures(tamper: impl FnOnce(&mut Case)) -> String {
+    let (mut fleet, _) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
+    fleet.isolate(&[SHIP]);
+    fleet.insert_after(SHIP, "40", "!");
+    fleet.delete(BASE, " 40");
+    fleet.agree(BASE, Order::Remove(vec![SHIP]));
+    fleet.settle();
+    let report = fleet.judge_after(|annals, records, looks| {
+        tamper(&mut Case { annals, records, looks: looks.iter_mut().flatten().collect() });
+    });
+    report.failures.join("\n")
+}
+
+#[track_caller]
+fn finds(complaint: &str, tamper: impl FnOnce(&mut Case)) {
+    let failures = failures(tamper);
+    assert!(failures.contains(complaint), "{complaint:?} is not in {failures:?}");
+}
+
+#[test]
+fn the_run_itself_is_sound() {
+    assert_eq!(failures(|case| case.show_everywhere("wind! kn")), "");
+}
+
+#[test]
+fn text_must_be_right_and_not_merely_equal() {
+    for wrong in ["wind kn", "wind!! kn", "wind !kn", "wind 40! kn"] {
+        finds("for \"wind! kn\"", |case| case.show_everywhere(wrong));
+    }
+    finds("lacks the document", |case| case.looks[1].documents.clear());
+}
+
+#[test]
+fn a_saved_edit_must_be_what_was_asked_and_reach_everyone() {
+    let save = |case: &mut Case, asked, issued| {
+        let (number, change) = (case.ask(asked), case.issue(issued));
+        case.records[BASE].saved(Time::default(), number, change.span());
+    };
+    finds("lost: at the end peer-1 lacks", |case| save(case, "x", "x"));
+    finds("was asked for", |case| save(case, "x", "y"));
+    finds("rejected the valid edit", |case| {
+        let number = case.ask("x");
+        case.records[BASE].rejected(Time::default(), number, &Rejection::OutOfRange);
+    });
+}
+
+#[test]
+fn an_edit_that_no_client_is_waiting_for_is_invented() {
+    let spread = |case: &mut Case| {
+        let ids = case.issue("x").span();
+        case.looks.iter_mut().for_each(|look| look.have.insert(ids));
+        case.show_everywhere("xwind! kn");
+    };
+    finds("doubled or invented", spread);
+    let after_a_crash = failures(|case| {
+        case.ask("x");
+        spread(case);
+    });
+    assert_eq!(after_a_crash, "");
+}
+
+#[test]
+fn markers_go_neither_early_nor_never() {
+    let (checkpoint, epoch) = (Index(1000), 1);
+    finds("before peer-0 has it", |case| {
+        let cut = case.looks[BASE].have.clone().into();
+        case.witness(Witness::MayDiscard { checkpoint, cut, epoch });
+    });
+    finds("without leave", |case| case.witness(Witness::Discarded { doc: Fleet::LOG.into(), checkpoint }));
+    finds("behind an earlier one", |case| {
+        case.witness(Witness::Acknowledged { checkpoint, cut: Version::default().into() })
+    });
+    finds("still has 1 markers", |case| case.looks[2].markers = 1);
+}
+
+#[test]
+fn a_removal_is_asked_for_and_announced() {
+    finds("does not announce the removal of peer-3", |case| case.looks[1].removals.clear());
+    finds("peer-2 was removed, and nobody had asked", |case| case.looks[1].removals.push("peer-2".into()));
+}
+
+#[test]
+fn each_edit_that_the_fleet_lacked_has_one_true_report() {
+    finds("has no report", |case| case.looks[SHIP].reports.clear());
+    finds("twice", |case| case.looks[SHIP].reports.extend_from_within(..));
+    finds("with the wrong text", |case| case.looks[SHIP].reports[0].text.clear());
+    finds("under the wrong id", |case| case.looks[SHIP].reports[0].id.clear());
+    finds("never revoked", |case| case.looks[SHIP].reports[0].outcome = Outcome::Refused);
+}

@@ -1,0 +1,17 @@
+//! A fixed share of the fuzzer's seeds.
+
+use driftline_lab::fuzz;
+use std::sync::atomic::AtomicU64;
+
+const SEEDS: u64 = 600;
+
+#[test]
+fn the_first_seeds_pass() {
+    let tally = fuzz::run(0..SEEDS, &AtomicU64::new(0));
+    assert!(tally.failures.is_empty(), "{tally}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..10).for_each(|seed| assert_eq!(fuzz::run_seed(seed, false), fuzz::run_seed(seed, false)));
+}

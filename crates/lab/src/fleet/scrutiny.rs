@@ -1,10 +1,11 @@
 //! What is checked or noted after every poll.
 
-use super::Fleet;
+use super::{Fleet, Machine};
 use crate::host::Charter;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, State, Witness};
 use driftline_protocol::ledger::Event;
+use driftline_protocol::time::Time;
 use driftline_text::Version;
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -43,12 +44,20 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
-        let host = &mut self.machines[peer].host;
+        let Machine { host, client, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;
         }
         if !outputs.is_empty() {
             host.entrust_all();
+            let is_interim = |inspector: &mut Inspector| {
+                inspector.health().stranded > 0 || self.changes.keys().any(|doc| inspector.is_preview(doc))
+            };
+            if host.inspect(is_interim) == Some(true) {
+                client.last_upheaval = Some(Time::NEVER);
+            } else {
+                client.last_upheaval = client.last_upheaval.min(Some(self.now));
+            }
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

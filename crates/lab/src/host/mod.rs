@@ -2,6 +2,7 @@
 
 mod charter;
 mod disk;
+mod doubts;
 mod looks;
 mod operator;
 
@@ -39,7 +40,7 @@ const SPINNING_POLLS: u32 = 2000;
 
 /// A copy of a disk's synced state.
 #[derive(Clone, Default)]
-pub struct Backup(MemoryDisk, check::Backup);
+pub struct Backup(MemoryDisk, check::Backup, Vec<(Time, Witness)>);
 
 impl Backup {
     /// Whether this disk says that `peer` may decide without asking anyone: an operator made it the only voter, or all
@@ -93,6 +94,8 @@ pub struct Host {
     outputs: Vec<Output>,
     requests: u64,
     errands: Vec<Errand>,
+    /// What it did in a commit that failed.
+    doubts: Vec<(Time, Witness)>,
     epoch: Option<u64>,
 }
 
@@ -125,6 +128,7 @@ impl Host {
             outputs: Vec::new(),
             requests: 0,
             errands: Vec::new(),
+            doubts: Vec::new(),
             epoch: None,
         }
     }
@@ -158,6 +162,7 @@ impl Host {
             Ok(peer) => self.peer = Some(peer),
             Err(error) => self.fail(error),
         }
+        self.settle_doubts();
         self.wake_by(now);
     }
 
@@ -195,12 +200,12 @@ impl Host {
     }
 
     pub fn backup(&mut self) -> Backup {
-        Backup(self.disk.fork(), self.record.backup())
+        Backup(self.disk.fork(), self.record.backup(), self.doubts.clone())
     }
 
     /// Swaps the disk of a stopped peer. The default backup is an empty disk.
-    pub fn restore(&mut self, Backup(disk, entrusted): &Backup) {
-        self.disk = disk.fork();
+    pub fn restore(&mut self, Backup(disk, entrusted, doubts): &Backup) {
+        (self.disk, self.doubts) = (disk.fork(), doubts.clone());
         self.record.lose_disk(entrusted.clone());
     }
 
@@ -232,13 +237,7 @@ impl Host {
         let polled = self.heap.charge(|| peer.poll(local, wall, &mut self.outputs));
         let timer = Time { micros: peer.deadline().micros.saturating_sub(self.zero_micros) };
         if let Err(error) = polled {
-            // Its last write may have landed whole, so the checker must know what that was.
-            for output in &self.outputs {
-                if let Output::Witness(witness) = output {
-                    self.record.witness(&self.charter.annals, now, witness);
-                    listener.output(now, output, &mut self.record);
-                }
-            }
+            self.doubt(now, listener);
             return self.fail(error);
         }
         let syncs = self.disk.syncs();

@@ -72,8 +72,10 @@ impl History {
         let mut add = |author, entry: Entry| match entry.origin {
             Origin::Reissued { claim } => {
                 let ids = entry.span();
-                if history.reissues.entry(ids.start).or_default().insert(claim, entry.edits).is_some() {
-                    failures.push(format!("{} in {doc} was issued again twice under one claim", show(ids)));
+                // A restored disk may bear witness to the same version again.
+                let versions = history.reissues.entry(ids.start).or_default();
+                if *versions.entry(claim).or_insert_with(|| entry.edits.clone()) != entry.edits {
+                    failures.push(format!("{} in {doc} has two versions under one claim", show(ids)));
                 }
             }
             _ => history.originals.push(Original { author, ids: entry.span(), entry }),

@@ -39,6 +39,8 @@ pub(super) struct Client {
     after_own_edit: Option<String>,
     /// When the peer was last in a state in which characters can leave its text and come back.
     pub last_upheaval: Option<Time>,
+    /// How many previews it had shown by then.
+    pub previews: u64,
 }
 
 impl Client {

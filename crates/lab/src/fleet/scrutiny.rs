@@ -50,14 +50,18 @@ impl Fleet {
         }
         if !outputs.is_empty() {
             host.entrust_all();
-            let is_interim = |inspector: &mut Inspector| {
-                inspector.health().stranded > 0 || self.changes.keys().any(|doc| inspector.is_preview(doc))
-            };
-            if host.inspect(is_interim) == Some(true) {
-                client.last_upheaval = Some(Time::NEVER);
-            } else {
-                client.last_upheaval = client.last_upheaval.min(Some(self.now));
+            let interim = host.inspect(|inspector| {
+                let health = inspector.health();
+                let previews = health.counts.iter().find(|(name, _)| *name == "preview").map_or(0, |&(_, count)| count);
+                (health.stranded > 0 || self.changes.keys().any(|doc| inspector.is_preview(doc)), previews)
+            });
+            let (lasts, previews) = interim.unwrap_or_default();
+            if std::mem::replace(&mut client.previews, previews) != previews
+                || client.last_upheaval == Some(Time::NEVER)
+            {
+                client.last_upheaval = Some(self.now);
             }
+            client.last_upheaval = if lasts { Some(Time::NEVER) } else { client.last_upheaval };
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

@@ -24,30 +24,39 @@ impl Document {
     /// left in `old` that is live here, so a passage reads as it did. A delete keeps the targets that are here, except
     /// those with a delete in `settled`: any other rival may yet die.
     ///
+    /// `carried` names the characters of `old` that another replica may have issued again, perhaps somewhere else. One
+    /// that did move is followed only by what was typed after it.
+    ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
     pub fn reanchor(
         &mut self,
         old: &Document,
         stranded: &[Edit],
         settled: &Version,
+        carried: &Version,
     ) -> Result<Vec<(Edit, Outcome)>, Error> {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
         let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
-        let mut survivors = Survivors { ranks, live: BTreeMap::new() };
-        pieces.drain().filter(|piece| piece.is_live()).for_each(|piece| survivors.add(piece.span));
+        let mut survivors = Survivors { ranks, live: BTreeMap::new(), displaced: Version::default() };
+        survivors.add_in_order(pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span), carried);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
             new.check_room(edit.id(), edit.span().len, 0)?;
             match edit {
                 Edit::Insert { id, anchor, text, .. } => {
-                    let exact = anchor.is_none_or(|anchor| survivors.contains(anchor));
-                    let (anchor, clock) = (survivors.left_of(*id)?, new.clock + 1);
+                    let follows = anchor.filter(|&anchor| survivors.displaced.contains(anchor));
+                    let exact = follows.is_some() || anchor.is_none_or(|anchor| survivors.contains(anchor));
+                    let (anchor, clock) = (follows.or(survivors.left_of(*id)?), new.clock + 1);
                     let edit = Edit::Insert { id: *id, anchor, clock, text: text.clone() };
                     new.apply(&edit)?;
-                    survivors.add(edit.span());
+                    if follows.is_some() {
+                        survivors.displaced.insert(edit.span())
+                    } else {
+                        survivors.add(edit.span())
+                    }
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }
                 Edit::Delete { id, targets } => {
@@ -83,6 +92,8 @@ struct Survivors {
     ranks: Atlas,
     /// By the rank of the first character.
     live: BTreeMap<u64, Span>,
+    /// These are live too, but stand elsewhere than they did.
+    displaced: Version,
 }
 
 impl Survivors {
@@ -90,7 +101,31 @@ impl Survivors {
         self.live.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }
 
+    /// Takes the new copy's live characters as they stand. Only `carried` ones can be out of their old order.
+    fn add_in_order(&mut self, live: impl Iterator<Item = Span>, carried: &Version) {
+        let (mut doubtful, mut after) = (Vec::new(), 0);
+        let parts: Vec<_> = live.flat_map(|span| self.ranks.parts(span)).map(Some).chain([None]).collect();
+        for part in parts {
+            if let Some(part) = part.filter(|(span, _)| carried.touches(*span)) {
+                doubtful.push(part);
+                continue;
+            }
+            let before = part.map_or(u64::MAX, |(_, rank)| rank);
+            for (span, rank) in doubtful.drain(..).chain(part) {
+                if (after..=before).contains(&rank) || rank == before {
+                    self.live.insert(rank, span);
+                    after = rank + span.len;
+                } else {
+                    self.displaced.insert(span);
+                }
+            }
+        }
+    }
+
     fn remove(&mut self, span: Span) {
+        if self.displaced.touches(span) {
+            self.displaced = self.displaced.without(&Version::from_iter([span]));
+        }
         for (part, start) in self.ranks.parts(span) {
             let end = start + part.len;
             while let Some((&rank, &had)) =

@@ -2,9 +2,10 @@
 //!
 //! The text is kept as pieces that know whether the client sees them and whether this peer does. The unseen changes
 //! move along this peer's side, the patches along the client's. An insert stays by its left neighbour, and a delete
-//! takes only what the client saw.
+//! takes only what the client saw. Neither can follow a character that was re-anchored, so the client must read again.
 
 use super::view::Shift;
+use crate::api::Rejection;
 use driftline_text::Splice;
 
 const CLIENT: usize = 0;
@@ -14,6 +15,7 @@ const PEER: usize = 1;
 struct Piece {
     len: usize,
     seen_by: [bool; 2],
+    displaced: bool,
 }
 
 struct Pieces(Vec<Piece>);
@@ -38,25 +40,35 @@ impl Pieces {
     }
 }
 
-/// The patches as they apply to the current text of `len` code points. None if one is out of range.
-pub fn carry(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Option<Vec<Splice>> {
+/// The patches as they apply to the current text of `len` code points.
+pub fn carry(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Result<Vec<Splice>, Rejection> {
     let len_then = unseen.iter().rev().fold(len, |len, shift| len + shift.deleted as usize - shift.inserted as usize);
     if !fit(&patches, len_then) {
-        return None;
+        Err(Rejection::OutOfRange)
+    } else if unseen.is_empty() {
+        Ok(patches)
+    } else {
+        carry_over(patches, unseen, len_then).ok_or(Rejection::BaseTooOld)
     }
-    if unseen.is_empty() {
-        return Some(patches);
-    }
-    let mut pieces = Pieces(vec![Piece { len: len_then, seen_by: [true, true] }]);
+}
+
+fn carry_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option<Vec<Splice>> {
+    let mut pieces = Pieces(vec![Piece { len: len_then, seen_by: [true, true], displaced: false }]);
     for shift in unseen {
         let start = pieces.boundary(PEER, shift.position as usize)?;
         let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
-        pieces.0[start..end].iter_mut().for_each(|piece| piece.seen_by[PEER] = false);
-        pieces.0.insert(start, Piece { len: shift.inserted as usize, seen_by: [false, true] });
+        for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
+            (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
+        }
+        pieces.0.insert(start, Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false });
     }
     let mut carried = Vec::new();
     for Splice { position, deleted, inserted } in patches {
         let (start, end) = (pieces.boundary(CLIENT, position)?, pieces.boundary(CLIENT, position + deleted)?);
+        let neighbour = if inserted.is_empty() { start } else { start.saturating_sub(1) };
+        if pieces.0[neighbour..end].iter().any(|piece| piece.displaced && piece.seen_by[CLIENT]) {
+            return None;
+        }
         let place = pieces.peer_position(start);
         let mut position = place;
         for piece in &mut pieces.0[start..end] {
@@ -69,7 +81,7 @@ pub fn carry(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Option<Vec<S
                 piece.seen_by = [false, false];
             }
         }
-        pieces.0.insert(start, Piece { len: inserted.chars().count(), seen_by: [true, true] });
+        pieces.0.insert(start, Piece { len: inserted.chars().count(), seen_by: [true, true], displaced: false });
         carried.push(Splice { position: place, deleted: 0, inserted });
     }
     Some(carried)
@@ -94,11 +106,16 @@ mod tests {
         let mut text = base.to_string();
         let shift = |&(position, deleted, inserted): &Patch| {
             text.replace_range(position..position + deleted, inserted);
-            Shift { position: position as u32, deleted: deleted as u32, inserted: inserted.len() as u32 }
+            Shift {
+                position: position as u32,
+                deleted: deleted as u32,
+                inserted: inserted.len() as u32,
+                displaces: false,
+            }
         };
         let unseen: Vec<_> = unseen.iter().map(shift).collect();
         let splice = |&(position, deleted, inserted): &Patch| Splice { position, deleted, inserted: inserted.into() };
-        for patch in carry(patches.iter().map(splice).collect(), &unseen, text.len())? {
+        for patch in carry(patches.iter().map(splice).collect(), &unseen, text.len()).ok()? {
             text.replace_range(patch.position..patch.position + patch.deleted, &patch.inserted);
         }
         Some(text)
@@ -117,6 +134,18 @@ mod tests {
     #[test]
     fn later_patches_see_earlier_ones() {
         assert_eq!(merged("abc", &[(0, 2, "")], &[(2, 0, "123"), (3, 1, ""), (5, 0, "!")]).unwrap(), "13c!");
+    }
+
+    #[test]
+    fn a_patch_at_a_character_that_was_re_anchored_is_refused_rather_than_lost() {
+        let shift = |position, deleted, inserted| Shift { position, deleted, inserted, displaces: true };
+        let b_moves_to_the_end = [shift(1, 1, 0), shift(2, 0, 1)];
+        let carried = |position, deleted, inserted: &str| {
+            carry(vec![Splice { position, deleted, inserted: inserted.into() }], &b_moves_to_the_end, 3).map(drop)
+        };
+        assert_eq!(carried(1, 1, ""), Err(Rejection::BaseTooOld));
+        assert_eq!(carried(2, 0, "x"), Err(Rejection::BaseTooOld));
+        assert_eq!(carried(2, 1, ""), Ok(()));
     }
 
     #[test]

@@ -69,7 +69,7 @@ impl Library {
                 Some(base) if base != current => view.shifts_since(base, current).ok_or(Rejection::BaseTooOld)?,
                 _ => Vec::new(),
             };
-            carry(patches, &unseen, view.document.len()).ok_or(Rejection::OutOfRange)
+            carry(patches, &unseen, view.document.len())
         })
     }
 

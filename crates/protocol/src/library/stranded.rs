@@ -125,7 +125,7 @@ impl Library {
     pub(super) fn reanchor(&mut self, doc: DocId, copy: &mut Document, changes: Vec<Change>) -> Vec<Reanchored> {
         let (old, level) = (self.old_copy(doc), self.level(doc).clone());
         let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
-        let Ok(reissued) = copy.reanchor(&old, &edits, &level.cut) else {
+        let Ok(reissued) = copy.reanchor(&old, &edits, &level.cut, &self.stranded[&doc].ids) else {
             return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
         };
         let mut reissued = reissued.into_iter();

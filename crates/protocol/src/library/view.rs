@@ -19,6 +19,8 @@ pub struct Shift {
     pub position: u32,
     pub deleted: u32,
     pub inserted: u32,
+    /// What it deleted may stand elsewhere now, or come back: it was withdrawn, or issued again.
+    pub displaces: bool,
 }
 
 pub struct View {
@@ -54,7 +56,7 @@ impl View {
         }
         let [position, deleted, inserted] =
             [splice.position, splice.deleted, splice.inserted.chars().count()].map(|count| count as u32);
-        self.history.push_back((from, Shift { position, deleted, inserted }));
+        self.history.push_back((from, Shift { position, deleted, inserted, displaces: false }));
     }
 }
 
@@ -139,7 +141,8 @@ impl Library {
 
     /// The visible copy has changed as a whole. `base` saves loading it again.
     pub(super) fn replace_view(&mut self, doc: DocId, base: Option<Document>) {
-        let mut splices = Vec::new();
+        // A newer base only adds edits. Any other replacement may have withdrawn or moved some.
+        let (mut splices, displaces, from) = (Vec::new(), base.is_none(), self.entry(doc).revision);
         if let Some(mut view) = self.entry_mut(doc).view.take() {
             let document = match base {
                 Some(base) => self.with_journal(doc, base),
@@ -157,6 +160,8 @@ impl Library {
             self.with_journal(doc, preview);
         }
         self.announce(doc, splices, None, None);
+        let history = self.entry_mut(doc).view.iter_mut().flat_map(|view| view.history.iter_mut().rev());
+        history.take_while(|(revision, _)| *revision == from).for_each(|(_, shift)| shift.displaces = displaces);
     }
 
     /// Moves on to the next revision, and tells those who watch.

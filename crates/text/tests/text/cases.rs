@@ -136,7 +136,7 @@ fn a_stranded_passage_reads_the_same_after_its_anchor_has_gone() {
     new.purge(&settled);
 
     let before = new.clone();
-    let reissued = new.reanchor(&old, &stranded.map(Result::unwrap), &settled).unwrap();
+    let reissued = new.reanchor(&old, &stranded.map(Result::unwrap), &settled, &Version::default()).unwrap();
     assert_eq!(new.text(), "wind gusting, rising");
     let outcomes: Vec<Outcome> = reissued.iter().map(|(_, outcome)| *outcome).collect();
     assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact, Outcome::AlreadyGone]);
@@ -186,4 +186,22 @@ fn long_and_repetitive_texts_survive_a_snapshot() {
         document.insert(id(1, 0), 0, &text).unwrap();
         assert!(Document::from_snapshot(&document.snapshot()).unwrap().text() == text);
     }
+}
+
+#[test]
+fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
+    let id = |stream, counter| Id { stream: StreamId(stream), counter };
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind 40 kn").unwrap();
+    let mut old = new.clone();
+    let heading = old.insert(id(2, 0), 0, "# ").unwrap();
+    let passage = old.insert(id(3, 0), 0, "calm").unwrap();
+    let sequel = old.insert(id(4, 0), 4, " sea").unwrap();
+    assert_eq!(old.text(), "calm sea# wind 40 kn");
+
+    new.insert(passage.id(), 5, "calm").unwrap();
+    let carried = Version::from_iter([passage.span()]);
+    let reissued = new.reanchor(&old, &[heading, sequel], &Version::default(), &carried).unwrap();
+    assert_eq!(new.text(), "# wind calm sea40 kn");
+    assert!(reissued.iter().all(|(_, outcome)| *outcome == Outcome::Exact));
 }

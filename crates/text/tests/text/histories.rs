@@ -71,8 +71,9 @@ fn stranded_edits_are_reissued_as_the_model_does() {
         let settled = fleet.checkpoints[new.purged].cut.clone();
         // In two goes, so that the second finds some of its old neighbours re-issued already.
         for stranded in old.log[shared..].chunks(25) {
-            for (original, result) in
-                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &settled).unwrap())
+            for (original, result) in stranded
+                .iter()
+                .zip(new.document.reanchor(&old.document, stranded, &settled, &Version::default()).unwrap())
             {
                 check_reissue(&old.naive, &mut new.naive, &settled, original, result);
             }

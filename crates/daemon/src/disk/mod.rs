@@ -53,7 +53,7 @@ fn create(data: &Path) -> Result<(), DiskError> {
     let finish = || {
         File::create(draft.join(LOG))?.sync_all()?;
         let mut format = File::create(draft.join(FORMAT_FILE))?;
-        writeln!(format, "{FORMAT}")?;
+        writeln!(format, "{FORMAT} {FORMAT}")?;
         format.sync_all()?;
         File::open(&draft)?.sync_all()?;
         rename(&draft, data)
@@ -67,10 +67,12 @@ fn check(data: &Path) -> Result<(), DiskError> {
         ErrorKind::NotFound => damaged(FORMAT_FILE),
         _ => failure(error),
     })?;
-    match String::from_utf8_lossy(&format).trim().parse() {
-        Ok(FORMAT) => {}
-        Ok(found) => return Err(DiskError::Format { found, expected: FORMAT }),
-        Err(_) => return Err(damaged(FORMAT_FILE)),
+    // The number is there twice, so that a flipped bit does not pass for another version.
+    let format = String::from_utf8_lossy(&format);
+    match format.trim().split_once(' ').filter(|(first, second)| first == second).map(|(first, _)| first.parse()) {
+        Some(Ok(FORMAT)) => {}
+        Some(Ok(found)) => return Err(DiskError::Format { found, expected: FORMAT }),
+        _ => return Err(damaged(FORMAT_FILE)),
     }
     [LOG, BLOBS].into_iter().find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
 }

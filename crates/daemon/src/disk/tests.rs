@@ -81,6 +81,20 @@ fn no_blob_vanishes_unnoticed_from_a_damaged_file() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_format_file_does_not_pass_for_another_version() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("data");
+    drop(FileDisk::open(&data).unwrap());
+    let whole = fs::read(data.join(FORMAT_FILE)).unwrap();
+    for bit in 0..whole.len() * 8 {
+        let mut flipped = whole.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        fs::write(data.join(FORMAT_FILE), flipped).unwrap();
+        assert!(matches!(check(&data), Ok(()) | Err(DiskError::Damaged(_))), "bit {bit}");
+    }
+}
+
+#[test]
 fn a_missing_file_is_damage_and_not_an_empty_disk() {
     for file in [LOG, BLOBS, FORMAT_FILE] {
         let folder = tempfile::tempdir().unwrap();

@@ -190,7 +190,6 @@ fn long_and_repetitive_texts_survive_a_snapshot() {
 
 #[test]
 fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
-    let id = |stream, counter| Id { stream: StreamId(stream), counter };
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind 40 kn").unwrap();
     let mut old = new.clone();

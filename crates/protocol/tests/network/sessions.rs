@@ -61,6 +61,20 @@ fn most_losses_from_a_stream_are_made_good_without_a_round_trip() {
 }
 
 #[test]
+fn parities_rebuild_the_right_bytes_from_uneven_packets_in_any_order() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), Site::new(352, 700, 0.08).of(1)], Load::Idle);
+    fleet.jitter = ms(300);
+    for _ in 0..20_000 {
+        let (now, length, gap) = (fleet.now, fleet.rng.random_range(12..2000), fleet.rng.random_range(0..300));
+        if let Some(&link) = fleet.node(0).neighbours.keys().next() {
+            fleet.node_mut(0).send(now, link, length);
+        }
+        fleet.run(ms(gap));
+    }
+    assert!(fleet.node(1).network.counts().any(|(name, times)| name == "packet rebuilt from a parity" && times > 200));
+}
+
+#[test]
 fn a_link_that_loses_nothing_is_soon_spared_the_redundancy() {
     let mut fleet = Fleet::formed(1, &[BASE.of(1), Site::new(352, 700, 0.0).of(1)], PEAK);
     fleet.run(secs(450));

@@ -205,6 +205,14 @@ impl<'r> Facts<'r> {
         self.revoked.contains(&fate.edit.peer) && (fate.was("refused") || cannot_be_told)
     }
 
+    /// An edit that is issued again is first taken back out, wherever it had got to. But its author goes on seeing it,
+    /// and it is back everywhere by the last look.
+    pub fn may_be_withdrawn(&self, fate: &Fate, view: &View) -> bool {
+        (!fate.outcomes.is_empty() || self.lost_its_disk(fate))
+            && fate.edit.peer != view.peer
+            && self.settled.is_none_or(|settled| view.at < settled)
+    }
+
     /// Whether anything that was asked for before that moment would take the character away.
     pub fn may_be_gone(&self, character: CharNo, by: Moment) -> bool {
         self.characters[character].deleters.first().is_some_and(|&edit| self.edits[edit].sent < by)

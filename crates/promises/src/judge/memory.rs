@@ -1,6 +1,6 @@
 //! A peer never forgets. Once it has saved or shown an edit, all its later texts have that edit's inserts, unless
 //! somebody deleted them, and lack what it deleted. Only a lost disk lets it off, and then only until it says
-//! `confirmed`. Since the last texts are all the same, this also shows that every edit reached every member.
+//! `confirmed`. Another's edit that gets issued again may be out for a while. Since the last texts are all the same, this also shows that every edit reached every member.
 
 use super::Verdict;
 use super::facts::{CharNo, EditNo, Facts, Source, View};
@@ -99,6 +99,7 @@ impl Replay<'_, '_> {
             self.shown_at[character] = view.at;
             self.vouch(view.peer, facts.characters[character].edit, view.at);
         }
+        let may_be_out = |character: CharNo| facts.may_be_withdrawn(facts.origin(character), view);
         let (mut missing, mut back) = (Vec::new(), Vec::<CharNo>::new());
         match view.source {
             Source::Read { asked, got } => {
@@ -125,10 +126,10 @@ impl Replay<'_, '_> {
                 if view.text.len() + missing.len() > before.len() {
                     back.extend(view.text.iter().filter(|&&character| self.left.contains(&(opened, character))));
                 }
-                self.left.extend(missing.iter().map(|&character| (opened, character)));
+                self.left.extend(missing.iter().filter(|&&it| !may_be_out(it)).map(|&character| (opened, character)));
             }
         }
-        for character in missing {
+        for character in missing.into_iter().filter(|&character| !may_be_out(character)) {
             if facts.may_be_gone(character, view.at) {
                 let gone = &mut self.peers[view.peer].gone[character];
                 *gone = view.at.min(*gone);
@@ -140,6 +141,7 @@ impl Replay<'_, '_> {
             let deleters = || facts.characters[character].deleters.iter().map(|&edit| &facts.edits[edit]);
             if let Some(deleter) = deleters().next()
                 && !deleters().chain([facts.origin(character)]).any(|fate| facts.may_be_void(fate))
+                && !deleters().any(|fate| facts.may_be_withdrawn(fate, view))
             {
                 let evidence = format!("{} has {} again, after {deleter}", view.place(), facts.describe(character));
                 verdict.breach("deleted-stays", evidence);

@@ -62,16 +62,20 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         numbers.sort_unstable();
         numbers
     };
-    // Its neighbour is what stood to its left once it was saved, which its author may not have seen.
-    let lost_a_neighbour = || {
-        fate.made.is_none_or(|view| {
-            let mut pairs = facts.views[view].text.windows(2);
-            pairs.any(|pair| {
-                fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]) && facts.may_be_gone(pair[0], at)
-            })
-        })
-    };
     let was_gone = |&old: &usize| facts.characters[old].deleters.len() > 1 || facts.may_be_void(facts.origin(old));
+    // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
+    // something that a later patch of the same edit deleted.
+    let lost_a_neighbour = || {
+        edit.patches.len() > 1 && fate.deleted.iter().any(was_gone)
+            || fate.made.is_none_or(|view| {
+                let mut pairs = facts.views[view].text.windows(2);
+                pairs.any(|pair| {
+                    fate.inserted.contains(&pair[1])
+                        && !fate.inserted.contains(&pair[0])
+                        && facts.may_be_gone(pair[0], at)
+                })
+            })
+    };
     if report.doc != DOCS[edit.doc].0 {
         return Some("names another document");
     }

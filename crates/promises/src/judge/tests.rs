@@ -84,6 +84,17 @@ fn concurrent_inserts_have_one_order() {
 }
 
 #[test]
+fn a_reported_edit_may_be_out_for_a_while_but_not_on_its_author() {
+    let report =
+        json!({"id": "e0", "doc": "log.md", "outcome": "exact", "text": "abc", "position": 0, "stretches": [[0, 3]]});
+    let story = || Story::new().then(json!({"is": "reports", "peer": 0, "reports": [report]})).shows(1, "abc");
+    story().shows(1, "").shows(1, "abc").breaks(&[]);
+    story().shows(0, "").breaks(&["nothing-lost"]);
+    story().settles().shows(1, "").breaks(&["nothing-lost"]);
+    Story::new().shows(1, "abc").shows(1, "").shows(1, "abc").breaks(&["nothing-lost"]);
+}
+
+#[test]
 fn deleted_text_stays_away() {
     Story::new().saves(0, "e1", "", "b").shows(1, "ac").shows(1, "abc").breaks(&["deleted-stays"]);
 }

@@ -9,11 +9,10 @@ use anyhow::{Context, Result};
 use driftline::ids::Ids;
 use driftline::live::{FromClient, Wish};
 use driftline::testimony::{Reader, Testimony};
-use driftline_protocol::api::{State, Witness};
+use driftline_protocol::api::State;
 use driftline_protocol::time::Time;
-use driftline_text::{Id, Span};
+use driftline_text::Span;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashSet;
 
 /// A sampled pair, on its way from its author's thread to its receiver's.
 pub struct Awaited {
@@ -25,9 +24,6 @@ pub struct Awaited {
 pub struct Clerk {
     peer: usize,
     pub record: Record,
-    state: State,
-    /// Edits that are not answered yet. The peer's state may change again before they are.
-    issued_while_removed: FxHashSet<Id>,
     rng: SmallRng,
     pub save_seconds: Vec<f64>,
     /// An `await`'s tag is its place here.
@@ -39,8 +35,6 @@ impl Clerk {
         Clerk {
             peer,
             record: Record::new(peer, name),
-            state: State::Member,
-            issued_while_removed: FxHashSet::default(),
             rng: generator(seed, "pairs", peer),
             save_seconds: Vec::new(),
             awaited: Vec::new(),
@@ -53,13 +47,10 @@ impl Clerk {
         for (unix_micros, said) in testimony.read()? {
             match said {
                 Testimony::Witness(witness) => {
-                    if let (Witness::Issued { change, .. }, State::Removed) = (&witness, self.state) {
-                        self.issued_while_removed.insert(change.span().start);
-                    }
                     self.record.witness(&cast.annals, cast.clock.at_unix_micros(unix_micros), &witness);
                 }
                 Testimony::Standing { state, epoch } => {
-                    self.state = state;
+                    self.record.is_removed = state == State::Removed;
                     let Some((epoch, members)) = epoch else { continue };
                     let members = members.iter().map(|(name, admitted)| Ok((number(name)?, *admitted)));
                     cast.annals.epoch(epoch, members.collect::<Result<_>>()?);
@@ -71,7 +62,6 @@ impl Clerk {
 
     /// [`Clerk::read`] must come first.
     pub fn saved(&mut self, cast: &Cast, now: Time, edit: Unanswered, ids: Span) {
-        self.record.is_removed = self.issued_while_removed.remove(&ids.start);
         self.record.saved(now, edit.number, ids);
         self.save_seconds.push((now - edit.submitted).as_secs_f64());
         for pair in cast.sampler.sample(&mut self.rng, self.peer, edit.doc, now) {

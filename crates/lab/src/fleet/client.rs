@@ -110,6 +110,7 @@ impl Fleet {
                 Some(Reading { doc: doc.into(), text, revision, markers, confirmed, at: self.now })
             }
             [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
+            [Err(Rejection::Damaged)] if self.machines[peer].is_damaged => None,
             other => {
                 self.machines[peer].host.record.fail(self.now, format!("answered a read of {doc} with {other:?}"));
                 None

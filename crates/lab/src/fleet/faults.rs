@@ -3,7 +3,7 @@
 use super::{Fleet, Heard, Machine};
 use crate::host::{Backup, Order};
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::store::DiskError;
+use driftline_protocol::store::{DiskError, Kind};
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 
@@ -134,6 +134,13 @@ impl Fleet {
     pub fn fill_disk(&mut self, peer: usize) {
         self.say(format_args!("{peer}'s disk is full"));
         self.machines[peer].host.disk.set_full(true);
+    }
+
+    /// Flips a bit in the base of the peer's document with this number, if that has reached the disk.
+    pub fn damage_base(&mut self, peer: usize, number: u32) {
+        self.say(format_args!("{peer}'s base {number} is damaged"));
+        self.machines[peer].is_damaged = true;
+        self.machines[peer].host.disk.flip_bit(Kind::Base.slot(number).key(), &mut self.rng);
     }
 
     pub fn mend_disk(&mut self, peer: usize) {

@@ -84,6 +84,8 @@ struct Machine {
     client: Client,
     /// While it is paused, the packets that wait for it.
     frozen: Option<Vec<Packet>>,
+    /// A base on its disk has been damaged on purpose.
+    is_damaged: bool,
     /// What the trace last said of it.
     traced: trace::Traced,
 }
@@ -139,7 +141,13 @@ impl Fleet {
             if plan.policy.remove_after.is_some() {
                 host.record.removal_asked(&charter.profiles[peer].name);
             }
-            Machine { host, client: Client::default(), frozen: None, traced: trace::Traced::default() }
+            Machine {
+                host,
+                client: Client::default(),
+                frozen: None,
+                is_damaged: false,
+                traced: trace::Traced::default(),
+            }
         };
         let count = plan.sites.len();
         let mut fleet = Fleet {

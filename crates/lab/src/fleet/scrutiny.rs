@@ -44,7 +44,7 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
-        let Machine { host, client, .. } = &mut self.machines[peer];
+        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;
         }
@@ -67,7 +67,10 @@ impl Fleet {
             let unseen = |inspector: &mut Inspector| {
                 let mut all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
                 let unseen = all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids));
-                unseen.filter(|_| inspector.health().stranded == 0).map(|(_, ids)| ids)
+                let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);
+                unseen
+                    .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc))
+                    .map(|(_, ids)| ids)
             };
             if let Some(Some(ids)) = host.inspect(unseen) {
                 host.record

@@ -14,7 +14,7 @@ mod policy;
 mod roster;
 mod table;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod update;
 
 pub use claim::Claim;

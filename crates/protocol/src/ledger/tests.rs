@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 const TICKET: Invitation = Invitation([7; 16]);
 
-fn profile(number: u16) -> Profile {
+pub(crate) fn profile(number: u16) -> Profile {
     let mut key = Key([0; 32]);
     key.0[..2].copy_from_slice(&number.to_le_bytes());
     let kbit = if number < 20 { 10_000 } else { 352 };
@@ -15,7 +15,7 @@ fn profile(number: u16) -> Profile {
 }
 
 /// Only the first peer is an operator.
-fn found(peers: u16) -> Ledger {
+pub(crate) fn found(peers: u16) -> Ledger {
     let members = (0..peers).map(|number| (profile(number), number == 0)).collect();
     Ledger::found(1, members, Policy::default(), Version::default(), Wall::default())
 }
@@ -25,7 +25,7 @@ fn ids(author: u16, len: u64) -> Version {
 }
 
 impl Ledger {
-    fn record(&mut self, seconds_later: u32, record: Record) {
+    pub(crate) fn record(&mut self, seconds_later: u32, record: Record) {
         let age = Age { seconds: self.age().seconds + seconds_later };
         let entry = Entry { leader: PeerId(0), age, wall: Wall { unix_seconds: age.seconds.into() }, record };
         self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
@@ -38,7 +38,7 @@ impl Ledger {
         self.decision(from, token)
     }
 
-    fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
+    pub(crate) fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
         let (moved, gone) = Default::default();
         self.ask(by, by, Motion::Claim(Claim { by: PeerId(by), nonce: 0, ids, moved, gone }))
     }
@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     /// A checkpoint in which everyone has acknowledged the last.
-    fn all_in(&self, cut: &Version) -> Record {
+    pub(crate) fn all_in(&self, cut: &Version) -> Record {
         let rows = vec![self.newest.index; self.roster.len()];
         Record::Checkpoint(self.propose(cut, self.index(), &rows, &self.newest))
     }
@@ -58,7 +58,7 @@ fn invite(uses: u32) -> Motion {
     Motion::Invite { invitation: TICKET, uses, expires: Duration::from_secs(100), operator: false }
 }
 
-fn expel(peer: u16, for_good: bool) -> Motion {
+pub(crate) fn expel(peer: u16, for_good: bool) -> Motion {
     let (peers, reason) = (vec![PeerId(peer)], String::new());
     if for_good { Motion::Revoke { peers, reason } } else { Motion::Remove { peers, reason } }
 }

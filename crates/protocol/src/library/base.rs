@@ -7,7 +7,7 @@ use crate::api::Witness;
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
-use driftline_text::Document;
+use driftline_text::{Document, Version};
 
 /// What turns a document that holds `since` into the sender's base.
 pub struct NetChange {
@@ -35,6 +35,11 @@ impl Library {
     pub fn ahead(&self, doc: DocId) -> Option<&Checkpoint> {
         let at = self.entry(doc).base.at;
         (at > self.progress.held.index).then(|| self.progress.cuts.get(&at)).flatten()
+    }
+
+    /// Whether its base is sound, as far as is known, and no preview has come ahead of that.
+    pub fn is_whole(&self, doc: DocId) -> bool {
+        !self.entry(doc).damaged && self.preview(doc).is_none()
     }
 
     /// Whether the journal alone cannot bring a neighbour up from `level`.
@@ -96,8 +101,8 @@ impl Library {
         Some(base)
     }
 
-    /// For a neighbour whose copy holds `level`. None if the base is damaged.
-    pub fn net_change(&mut self, doc: DocId, level: &Checkpoint, haste: Haste) -> Option<NetChange> {
+    /// For a neighbour whose copy holds `level`, and the changes in `have`. None if the base is damaged.
+    pub fn net_change(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
         if let Some(at) = self.preview(doc) {
             return Some(self.pass_on_preview(doc, at.clone(), haste));
         }
@@ -109,7 +114,7 @@ impl Library {
         }
         // What was purged here can no longer be told as a change.
         let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
-        let preview = self.thin_out(doc, &base, &since.cut, haste);
+        let preview = self.thin_out(doc, &base, &since.cut, have, haste);
         let (preview, bytes) = (preview.is_some(), preview.unwrap_or_else(|| base.delta(&since.cut, &at.cut)));
         Some(NetChange { since, at, purged, preview, plain: false, bytes })
     }
@@ -118,6 +123,7 @@ impl Library {
     pub fn install(&mut self, doc: DocId, change: NetChange) -> Result<(), Unfit> {
         let NetChange { since, at, mut purged, preview, plain, bytes } = change;
         let purged_there = purged.index;
+        self.entry_mut(doc).needs_markers &= preview;
         let damaged = self.entry(doc).damaged;
         let known = if preview { self.shown(doc) } else { self.level(doc) };
         if at.index <= known.index && (preview || !damaged) {
@@ -147,8 +153,7 @@ impl Library {
             old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?
         };
         if preview {
-            self.install_preview(doc, base, since.index, &at);
-            return Ok(());
+            return self.install_preview(doc, base, since.index, &at);
         }
         self.counts.bump(if since.index > Index(0) { "base by net change" } else { "base by snapshot" });
 

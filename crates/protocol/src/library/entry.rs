@@ -32,6 +32,8 @@ pub struct Entry {
     pub base: BaseFacts,
     /// The base failed its checksum, and must come again from a neighbour.
     pub damaged: bool,
+    /// A preview would have hidden one of this peer's own changes, so the base must come with its markers.
+    pub needs_markers: bool,
     pub journal: Journal,
     pub view: Option<Box<View>>,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
@@ -104,6 +106,11 @@ impl Library {
         self.docs_where(|entry| entry.damaged)
     }
 
+    /// The documents that only a whole base will do for.
+    pub fn lost_docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(|entry| entry.damaged || entry.needs_markers)
+    }
+
     /// Adds or takes away one reason to fetch this document before others.
     pub fn want(&mut self, doc: DocId, wanted: bool) {
         let count = &mut self.entry_mut(doc).wanted;
@@ -149,6 +156,7 @@ impl Library {
             exists: false,
             base: BaseFacts::default(),
             damaged: false,
+            needs_markers: false,
             journal: Journal::default(),
             view: None,
             revision: Revision(self.rng.random::<u64>() >> 1),

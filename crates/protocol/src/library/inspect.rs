@@ -68,8 +68,7 @@ impl Library {
         if self.shows_old_copy(doc) {
             return self.stranded[&doc].shows(ids);
         }
-        let hidden = self.previews.get(&doc).is_some_and(|preview| preview.hidden.touches(ids));
-        self.holds(doc, ids) && !hidden && !self.entry(doc).damaged
+        self.holds(doc, ids) && !self.is_hidden(doc, ids) && !self.entry(doc).damaged
     }
 
     /// Every edit that the fleet's copy of this document includes, among those of other documents.

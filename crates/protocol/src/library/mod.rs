@@ -16,6 +16,8 @@ mod reports;
 mod requests;
 mod rescue;
 mod stranded;
+#[cfg(test)]
+mod tests;
 mod tidy;
 mod view;
 mod withdraw;
@@ -34,7 +36,7 @@ use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::store::{Kind, Store};
 use crate::time::{Time, Wall};
-use driftline_text::{Id, Version};
+use driftline_text::{Id, Span, Version};
 use entry::Entry;
 use progress::Progress;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -145,6 +147,10 @@ impl Library {
 
     pub fn me(&self) -> Option<PeerId> {
         self.me
+    }
+
+    fn is_ours(&self, ids: Span) -> bool {
+        Some(PeerId::author_of(ids.start.stream)) == self.me
     }
 
     /// What the council needs to keep its own records, and to vote.

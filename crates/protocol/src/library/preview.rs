@@ -58,12 +58,21 @@ impl Library {
     }
 
     /// `base` as a preview, if that is enough smaller than its net change.
-    pub(super) fn thin_out(&mut self, doc: DocId, base: &Document, since: &Version, haste: Haste) -> Option<Vec<u8>> {
+    pub(super) fn thin_out(
+        &mut self,
+        doc: DocId,
+        base: &Document,
+        since: &Version,
+        have: &Version,
+        haste: Haste,
+    ) -> Option<Vec<u8>> {
         let few = self.thresholds.preview_markers;
         if haste == Haste::None || base.markers() <= few {
             return None;
         }
         let (cut, mut kept) = (self.level(doc).cut.clone(), since.clone());
+        // The neighbour's user may have typed next to anything that it has.
+        kept.merge(have);
         for edit in self.changes(doc, |_| true).iter().flat_map(|change| &change.edits) {
             kept.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
         }
@@ -82,7 +91,18 @@ impl Library {
         NetChange { since, at, purged, preview: true, plain, bytes }
     }
 
-    pub(super) fn install_preview(&mut self, doc: DocId, preview: Document, since: Index, at: &Checkpoint) {
+    pub(super) fn install_preview(
+        &mut self,
+        doc: DocId,
+        preview: Document,
+        since: Index,
+        at: &Checkpoint,
+    ) -> Result<(), Unfit> {
+        if self.would_hide_own_change(doc, &preview, at) {
+            self.counts.bump("preview refused");
+            self.entry_mut(doc).needs_markers = true;
+            return Err(Unfit);
+        }
         self.news.push(News::Base(doc, self.shown(doc).clone()));
         self.ensure_exists(doc);
         let since = self.previews.get(&doc).map_or(since, |earlier| earlier.since.max(since));
@@ -90,6 +110,18 @@ impl Library {
         self.previews.insert(doc, Preview { at: at.clone(), since, hidden: Version::default() });
         self.counts.bump("preview");
         self.show_base(doc, preview);
+        Ok(())
+    }
+
+    /// A hidden change cannot be stranded, so one that no other peer has would be lost if it died.
+    fn would_hide_own_change(&mut self, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
+        let changes = self.changes(doc, |span| !at.cut.covers(span));
+        changes.iter().any(|change| self.is_ours(change.span()))
+            && apply_all_to_preview(&mut preview.clone(), &changes).spans().any(|span| self.is_ours(span))
+    }
+
+    pub(super) fn is_hidden(&self, doc: DocId, ids: Span) -> bool {
+        self.previews.get(&doc).is_some_and(|preview| preview.hidden.touches(ids))
     }
 
     /// A document's own base and journal can catch up with its preview.
@@ -116,6 +148,13 @@ impl Library {
         self.hold(checkpoint);
         Ok(())
     }
+}
+
+/// Returns the ids of those that stay hidden.
+pub fn apply_all_to_preview(preview: &mut Document, changes: &[Change]) -> Version {
+    let mut hidden = Version::default();
+    changes.iter().for_each(|change| apply_to_preview(preview, change, &mut hidden, &mut Vec::new()));
+    hidden
 }
 
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.

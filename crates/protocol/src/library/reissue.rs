@@ -16,6 +16,8 @@ use std::time::Duration;
 pub struct Claiming {
     /// Something has happened that may let stranded changes move on.
     look: bool,
+    /// The documents that only wait to be fresh. A link can make them so just by being heard again.
+    stale: Vec<DocId>,
     /// When to claim whatever can be claimed by then.
     at: Option<Time>,
     /// A claim is before the council.
@@ -31,7 +33,7 @@ impl Claiming {
 }
 
 impl Library {
-    pub fn stranded_may_move(&mut self) {
+    pub(super) fn stranded_may_move(&mut self) {
         self.claiming.look = !self.stranded.is_empty();
     }
 
@@ -54,9 +56,11 @@ impl Library {
     /// Lets go of what the fleet has again, and issues what this peer may. Returns a claim for the rest, if one is due.
     pub fn advance_stranded(&mut self, ledger: &Ledger, is_fresh: impl Fn(DocId) -> bool) -> Option<Claim> {
         let due = self.claiming.deadline() <= self.now;
-        if !std::mem::take(&mut self.claiming.look) && !due {
+        let freshened = self.claiming.stale.iter().any(|&doc| is_fresh(doc));
+        if !std::mem::take(&mut self.claiming.look) && !due && !freshened {
             return None;
         }
+        self.claiming.stale.clear();
         let me = self.me.and_then(|me| ledger.roster().get(me))?;
         let mut unclaimed = Vec::new();
         for doc in self.stranded.keys().copied().collect::<Vec<_>>() {
@@ -65,19 +69,21 @@ impl Library {
                 continue;
             }
             let Some(waiting) = self.waiting(doc, ledger) else { continue };
-            let current = self.level(doc).index >= self.progress.stable && self.preview(doc).is_none() && is_fresh(doc);
-            let ready = current && me.is_member();
+            let current = self.is_whole(doc) && self.level(doc).index >= self.progress.stable && me.is_member();
+            let ready = current && is_fresh(doc);
             if waiting.is_empty() || (ready && self.may_issue.includes(&waiting)) {
                 self.reissue(doc, &waiting);
             } else if ready {
                 unclaimed.push((doc, waiting));
+            } else if current {
+                self.claiming.stale.push(doc);
             }
         }
         if unclaimed.is_empty() || due {
             self.claiming.at = None;
         }
         if due && !unclaimed.is_empty() {
-            return Some(self.claim(me.id, unclaimed));
+            return self.claim(me.id, unclaimed);
         }
         if !unclaimed.is_empty() && self.claiming.at.is_none() {
             // Hundreds of peers may hold the same dead change, so its author goes first and the others one by one.
@@ -98,17 +104,20 @@ impl Library {
         let refused: Version = lacking.spans().filter(is_revoked).collect();
         // A change carried before its author was revoked may be alive, and then what names it must keep doing so.
         let mut recent_claims = ledger.claims_after(self.progress.stable);
-        let coming =
-            ledger.newest().cut.overlaps(&lacking) || recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused));
+        let hidden = self.stranded[&doc].ids.spans().any(|span| self.is_hidden(doc, span));
+        let coming = hidden
+            || ledger.newest().cut.overlaps(&lacking)
+            || recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused));
         (!coming).then(|| lacking.without(&refused))
     }
 
-    fn claim(&mut self, by: PeerId, unclaimed: Vec<(DocId, Version)>) -> Claim {
+    /// None if every base turns out to be damaged.
+    fn claim(&mut self, by: PeerId, unclaimed: Vec<(DocId, Version)>) -> Option<Claim> {
         let (ids, moved, gone) = Default::default();
         let mut claim = Claim { by, nonce: self.rng.random(), ids, moved, gone };
         for (doc, waiting) in unclaimed {
             // A rehearsal, so that authors who return later can read in the claim what became of their edits.
-            let mut copy = self.fleet_copy(doc).unwrap_or_default();
+            let Some(mut copy) = self.fleet_copy(doc) else { continue };
             let mut changes = self.stranded_changes(doc);
             changes.retain(|change| waiting.touches(change.span()));
             for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes) {
@@ -124,9 +133,9 @@ impl Library {
                 }
             }
         }
+        self.claiming.pending = !claim.ids.is_empty();
         self.claiming.nonces.push(claim.nonce);
-        self.claiming.pending = true;
-        claim
+        self.claiming.pending.then_some(claim)
     }
 
     /// Issues `waiting`, reports, and swaps the old copy for the fleet's, all in one commit.
@@ -136,7 +145,7 @@ impl Library {
         let changes = stranded.iter().filter(|change| waiting.touches(change.span())).cloned().collect();
         for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes) {
             let (span, claim) = (change.span(), self.progress.read);
-            let ours = Some(PeerId::author_of(span.start.stream)) == self.me;
+            let ours = self.is_ours(span);
             self.counts.bump(if ours { "issued again" } else { "carried for another" });
             self.outcomes.note(span, if self.stranded[&doc].moved.touches(span) { Outcome::Moved } else { outcome });
             self.witness(|library| Witness::Reissued { doc: library.name(doc).clone(), change: change.clone(), claim });

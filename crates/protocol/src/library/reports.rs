@@ -113,7 +113,7 @@ impl Library {
         copy: &Document,
         outcome: impl Fn(&Outcomes, Span) -> Outcome,
     ) {
-        changes.retain(|change| Some(PeerId::author_of(change.span().start.stream)) == self.me);
+        changes.retain(|change| self.is_ours(change.span()));
         let receipts = self.receipts.of(&mut self.store, &changes.iter().map(Change::span).collect());
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
         for change in changes {

@@ -5,9 +5,8 @@
 
 use super::Library;
 use super::base::apply;
-use crate::change::{Change, DocId};
+use crate::change::DocId;
 use crate::config::Config;
-use crate::identity::PeerId;
 use crate::store::{Disk, DiskError, Kind, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Edit};
@@ -44,16 +43,20 @@ pub fn rescue(damaged: Box<dyn Disk>, empty: Box<dyn Disk>, config: &Config) -> 
 
 impl Library {
     fn strand_own_changes(&mut self, doc: DocId) {
-        let (me, cut) = (self.me, self.shown(doc).cut.clone());
-        let is_ours = |change: &Change| Some(PeerId::author_of(change.span().start.stream)) == me;
-        let mut changes = self.changes(doc, |_| true);
-        if !changes.iter().any(|change| is_ours(change) && !cut.covers(change.span())) {
+        let (mut changes, cut) = (self.changes(doc, |_| true), self.shown(doc).cut.clone());
+        if !self.stranded.contains_key(&doc) {
+            // Stranded changes whose old copy is damaged need a new one.
+            let orphans = self.stranded_changes(doc);
+            changes.extend(orphans.into_iter().filter(|change| !self.holds(doc, change.span())));
+        }
+        let is_rescued = |library: &Library, span| library.is_ours(span) && !cut.covers(span);
+        if !changes.iter().any(|change| is_rescued(self, change.span())) {
             return;
         }
         let base = if self.preview(doc).is_some() { Some(self.load_preview(doc)) } else { self.load_base(doc) };
         let mut copy = base.unwrap_or_default();
         changes.retain(|change| {
-            let rescued = is_ours(change) && !cut.covers(change.span());
+            let rescued = is_rescued(self, change.span());
             if rescued {
                 change.edits.iter().for_each(|edit| place(&mut copy, edit))
             } else {

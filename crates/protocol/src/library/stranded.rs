@@ -81,8 +81,9 @@ impl Library {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved = earlier.moved.clone();
-            let (held, waiting) =
-                self.stranded_changes(doc).into_iter().partition(|change| self.holds(doc, change.span()));
+            let changes = self.stranded_changes(doc);
+            let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
+            let (held, waiting) = changes.into_iter().partition(|change| is_back(change.span()));
             self.report_reissued(doc, held, &copy);
             for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, waiting) {
                 moved.extend((outcome == Outcome::Moved).then(|| change.span()));

@@ -2,12 +2,12 @@
 
 use super::Library;
 use super::base::apply;
-use super::preview::apply_to_preview;
+use super::preview::{apply_all_to_preview, apply_to_preview};
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::store::{self, Kind};
 use crate::time::Time;
-use driftline_text::{Document, PurgeCursor, Span, Splice, Version};
+use driftline_text::{Document, PurgeCursor, Span, Splice};
 use std::collections::VecDeque;
 
 /// How many splices back a client's `base` may lie: most of a minute on the busiest documents.
@@ -96,8 +96,7 @@ impl Library {
 
     fn with_journal(&mut self, doc: DocId, mut document: Document) -> Document {
         if let Some(at) = self.preview(doc).cloned() {
-            let (changes, mut hidden) = (self.changes(doc, |span| !at.cut.covers(span)), Version::default());
-            changes.iter().for_each(|change| apply_to_preview(&mut document, change, &mut hidden, &mut Vec::new()));
+            let hidden = apply_all_to_preview(&mut document, &self.changes(doc, |span| !at.cut.covers(span)));
             self.previews.entry(doc).and_modify(|preview| preview.hidden = hidden);
             return document;
         }

@@ -6,7 +6,7 @@ use crate::change::{Change, DocId};
 use crate::ledger::Ledger;
 use crate::store::Kind;
 use driftline_rules::Rule;
-use driftline_text::Version;
+use driftline_text::{Edit, Version};
 
 impl Library {
     /// Withdraws what has died since the ledger was last read.
@@ -44,9 +44,10 @@ impl Library {
         let ids: Version = dead.iter().map(Change::span).collect();
         self.counts.add("changes withdrawn", dead.len() as u64);
         let copy = self.fleet_copy_or_fail(doc);
-        // A change that was never shown has no place in the old copy. Whoever sent it can carry it.
-        let hidden = self.previews.get(&doc).map(|preview| &preview.hidden);
-        dead.retain(|change| hidden.is_none_or(|hidden| !hidden.touches(change.span())));
+        // A change that was never shown, being hidden or garbage, has no place in the old copy. Its sender can carry it.
+        let has_place = |edit: &Edit| matches!(edit, Edit::Delete { .. }) || copy.position_of(edit.id()).is_some();
+        let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
+        dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
         self.strand(doc, copy, dead);
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);

@@ -149,8 +149,17 @@ impl Inspector<'_> {
     }
 
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
+    /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {
-        self.0.library.find(doc).is_some_and(|doc| self.0.is_fresh(doc) && !self.0.library.shows_old_copy(doc))
+        let caught_up = |doc| self.0.is_fresh(doc) && !self.0.library.shows_old_copy(doc);
+        self.0.library.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
+    }
+
+    /// The fleet has members at other sites, and none of them is in contact.
+    fn is_site_cut_off(&self) -> bool {
+        let members = self.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+        let mut elsewhere = members.filter(|member| member.profile.site != self.0.config.profile.site).peekable();
+        elsewhere.peek().is_some() && !elsewhere.any(|member| self.0.network.contact().contains(member.id))
     }
 
     pub fn reports(&mut self) -> Vec<Report> {

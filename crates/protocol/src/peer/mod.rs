@@ -7,6 +7,8 @@ mod founding;
 mod inspector;
 mod motions;
 mod requests;
+#[cfg(test)]
+mod tests;
 
 pub use founding::{Founding, found};
 pub use inspector::Inspector;

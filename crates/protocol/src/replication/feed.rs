@@ -136,8 +136,9 @@ impl Feed {
         }
     }
 
-    /// Changes read from a journal may have died since, so they are read again.
+    /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
     pub fn reread(&mut self) {
+        self.unpark();
         for lane in &mut self.transfers {
             let stale = lane.take_if(|transfer| matches!(transfer.cargo, Cargo::Changes(_)));
             self.wanted_queue.extend(stale.map(|transfer| transfer.doc));

@@ -41,11 +41,11 @@ impl Link {
             Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
             Message::Join { profile, invitation } => return Ok(Some(Ask::Join(profile, invitation))),
             Message::Return => return Ok(Some(Ask::Return)),
-            Message::Denied(denial) => return Ok(self.known.then_some(Ask::Denied(denial))),
+            Message::Denied(denial) => return Ok(self.trusted.then_some(Ask::Denied(denial))),
             Message::Ledger { newest, stable, rest } => {
                 let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
                 self.outbox.share(&newest);
-                return Ok(self.known.then(|| Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
+                return Ok(self.trusted.then(|| Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
             Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,
             Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
@@ -71,7 +71,6 @@ impl Link {
             }
             Message::Owed { count, fresh } if fed => {
                 self.intake.freshness.update(count, fresh.iter().filter_map(|name| library.find(name)).collect());
-                library.stranded_may_move();
             }
             Message::Piece { .. } | Message::Owed { .. } => {}
         }
@@ -87,6 +86,10 @@ impl Link {
         // Only a peer that has subscribed is sent changes, and it subscribes only to members.
         if self.intake.serial == 0 {
             return Err(Garbage);
+        }
+        // A revoked key is never fed from again, so its codec need not be kept in step.
+        if !self.trusted {
+            return Ok(());
         }
         let mut names = Ok(());
         let doc_of = |name: &str| intern(library, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
@@ -135,8 +138,10 @@ impl Link {
     }
 
     fn hear_wish(&mut self, name: &str, wanted: bool, library: &mut Library) -> Result<(), Garbage> {
-        let heeded = !self.upward && (self.wanted.len() < MAX_WANTED || !wanted);
-        let Some(doc) = self.doc_of(name, library)?.filter(|_| heeded) else { return Ok(()) };
+        if self.upward || (wanted && self.wanted.len() >= MAX_WANTED) {
+            return Ok(());
+        }
+        let Some(doc) = (if wanted { self.doc_of(name, library)? } else { library.find(name) }) else { return Ok(()) };
         let is_news = if wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
         if is_news {
             library.want(doc, wanted);
@@ -145,9 +150,9 @@ impl Link {
         Ok(())
     }
 
-    /// A stranger cannot add names to the catalogue.
+    /// Neither a stranger nor a revoked key can add names to the catalogue.
     fn doc_of(&self, name: &str, library: &mut Library) -> Result<Option<DocId>, Garbage> {
-        if self.known { intern(library, name).map(Some) } else { Ok(library.find(name)) }
+        if self.trusted { intern(library, name).map(Some) } else { Ok(library.find(name)) }
     }
 
     fn resolve(&mut self, mention: Mention) -> Result<Checkpoint, Garbage> {

@@ -27,8 +27,10 @@ pub struct Link {
     /// Whether it leads to this peer's parent, and whether it stays within the site.
     pub upward: bool,
     pub local: bool,
-    /// The neighbour is in the roster or is a contact, so the ledger may pass.
-    pub(super) known: bool,
+    /// The neighbour is in the roster or is a contact, so it may be told the ledger.
+    known: bool,
+    /// It is known and not revoked, so it may be believed. Whoever holds a revoked key may lie.
+    pub(super) trusted: bool,
     /// Both ends are members, so documents may pass.
     syncing: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
@@ -50,6 +52,7 @@ impl Link {
             upward,
             local,
             known: false,
+            trusted: false,
             syncing: false,
             their_read: None,
             wanted: BTreeSet::new(),
@@ -80,12 +83,13 @@ impl Link {
         let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
         let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
+        self.trusted = self.known && theirs != Some(Standing::Revoked);
         self.syncing = ours == Some(Standing::Member) && theirs == Some(Standing::Member);
         if !self.syncing {
             self.intake.reset();
         }
         match (ours, config.invitation) {
-            (None, Some(invitation)) if self.known => {
+            (None, Some(invitation)) if self.trusted => {
                 self.send(&Message::Join { profile: config.profile.clone(), invitation }, cx);
             }
             (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => self.send(&Message::Return, cx),
@@ -202,7 +206,7 @@ impl Link {
             have: encode_version(library.have(), &library.held().cut),
             ahead: self.by_checkpoint(library, Library::ahead),
             previews: self.by_checkpoint(library, Library::preview),
-            lost: library.damaged_docs().map(|doc| library.name(doc).to_string()).collect(),
+            lost: library.lost_docs().map(|doc| library.name(doc).to_string()).collect(),
         };
         self.send(&Message::Subscribe(subscription), cx);
     }

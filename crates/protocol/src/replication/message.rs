@@ -90,6 +90,6 @@ pub struct Subscription {
     /// The documents whose bases are ahead of it, and those that have previews.
     pub ahead: Vec<(Mention, Vec<String>)>,
     pub previews: Vec<(Mention, Vec<String>)>,
-    /// The documents whose bases are damaged.
+    /// The documents that only a whole base will do for, such as those whose own is damaged.
     pub lost: Vec<String>,
 }

@@ -73,8 +73,9 @@ impl Feed {
             return self.begin_markers(lane, doc, turn);
         }
         if self.theirs.lost.contains(&doc) {
-            let able = library.level(doc).index >= self.theirs.held.index && library.preview(doc).is_none();
-            let change = able.then(|| library.net_change(doc, &Checkpoint::default(), unhurried)).flatten();
+            let able = library.level(doc).index >= self.whole_level(doc).index && library.is_whole(doc);
+            let change =
+                able.then(|| library.net_change(doc, &Checkpoint::default(), &self.theirs.have, unhurried)).flatten();
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
@@ -83,7 +84,7 @@ impl Feed {
             // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
             let ours = library.shown(doc);
             let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();
-            if foldable <= library.thresholds.replay_changes || library.preview(doc).is_some() {
+            if foldable <= library.thresholds.replay_changes || !library.is_whole(doc) {
                 return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: ours.clone() });
             }
         }
@@ -92,7 +93,7 @@ impl Feed {
             (true, false) => Haste::Some,
             (true, true) => Haste::Much,
         };
-        let change = library.net_change(doc, self.whole_level(doc), haste);
+        let change = library.net_change(doc, self.whole_level(doc), &self.theirs.have, haste);
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -107,8 +108,9 @@ impl Feed {
             return None;
         }
         let (unhurried, library) = (turn.unhurried(), &mut *turn.cx.library);
-        let able = library.level(doc).index >= needed && library.preview(doc).is_none();
-        let change = able.then(|| library.net_change(doc, self.whole_level(doc), unhurried)).flatten();
+        let able = library.level(doc).index >= needed && library.is_whole(doc);
+        let change =
+            able.then(|| library.net_change(doc, self.whole_level(doc), &self.theirs.have, unhurried)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 

@@ -1,0 +1,136 @@
+//! What a peer shows while it is cut off, behind, or damaged.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_protocol::config::Thresholds;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rayon::prelude::*;
+use std::time::Duration;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn is_fresh(fleet: &mut Fleet, peer: usize) -> bool {
+    fleet.inspect(peer, |inspector| inspector.is_fresh(Fleet::LOG)) == Some(true)
+}
+
+#[test]
+fn nobody_on_a_cut_off_ship_calls_a_document_fresh() {
+    let (mut fleet, [station, _, _, captain, mate]) = Fleet::with_text([0, 1, 2, 3, 3], "ice");
+    fleet.run_for(MINUTE);
+    assert!(is_fresh(&mut fleet, captain) && is_fresh(&mut fleet, mate));
+
+    fleet.isolate(&[captain, mate]);
+    fleet.run_for(2 * MINUTE);
+    assert!(is_fresh(&mut fleet, station));
+    assert!(!is_fresh(&mut fleet, captain) && !is_fresh(&mut fleet, mate));
+
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| is_fresh(fleet, captain) && is_fresh(fleet, mate)));
+}
+
+#[test]
+fn a_fleet_at_one_site_is_fresh() {
+    let (mut fleet, peers) = Fleet::with_text([0, 0], "ice");
+    assert!(peers.into_iter().all(|peer| is_fresh(&mut fleet, peer)));
+}
+
+#[test]
+fn a_preview_shows_an_own_edit_whose_neighbour_came_and_went() {
+    let (station, ship) = (0, 3);
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3], "ice") });
+    fleet.settle();
+    fleet.append(station, " floe");
+    fleet.run_to_the_moment(|fleet| fleet.text(ship) == "ice floe");
+    fleet.isolate(&[ship]);
+    fleet.stop(ship);
+    fleet.start(ship);
+    fleet.insert_after(ship, "flo", "!");
+    fleet.append(station, " berg");
+    fleet.delete(station, " floe berg");
+    fleet.append(station, " shelf");
+    fleet.settle();
+
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.text(ship).contains("shelf"));
+    assert!(fleet.text(ship).contains('!'));
+    let counts = fleet.counts();
+    assert!(counts.contains_key("preview") && !counts.contains_key("preview refused"), "{counts:?}");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn peers_with_damaged_bases_hand_their_journals_to_the_one_that_can_repair_them() {
+    let mut fleet =
+        Fleet::new(Plan { thresholds: Thresholds::TINY, audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "ice") });
+    fleet.settle();
+    fleet.isolate(&[0]);
+    fleet.run_for(2 * MINUTE);
+    fleet.toggle_watch(1, Fleet::LOG, true);
+    [1, 2].into_iter().for_each(|peer| fleet.damage_base(peer, 0));
+    ["a", "b", "c", "d", "e"].into_iter().for_each(|letter| fleet.append(1, letter));
+    fleet.settle();
+
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.read(2, Fleet::LOG).is_some_and(|now| now.text == "iceabcde")));
+    fleet.assert_promises_kept();
+}
+
+/// Nothing can repair a base whose every copy is damaged.
+fn first_peer_has_every_base_of(fleet: &mut Fleet, peer: usize) -> bool {
+    let newest = fleet.inspect(peer, |inspector| inspector.ledger().map(|ledger| ledger.newest().index)).flatten();
+    fleet.inspect(0, |inspector| inspector.health().held) >= newest
+}
+
+/// Edits, partitions, crashes, and damage to any base but the first peer's. Returns how many bases were found damaged.
+fn storm_of_damage(seed: u64) -> u64 {
+    let (mut rng, docs) = (SmallRng::seed_from_u64(seed), ["log", "ice"]);
+    let sites: Vec<usize> = (0..rng.random_range(2..=6)).map(|_| rng.random_range(0..6)).collect();
+    let mut fleet = Fleet::new(Plan {
+        seed,
+        documents: docs.map(|doc| (doc.to_owned(), String::new())).into(),
+        thresholds: if rng.random_bool(0.7) { Thresholds::TINY } else { Thresholds::USUAL },
+        memory_budget_bytes: rng.random_range(0..2) << 20,
+        audit_chance: 0.0,
+        ..Plan::new(&sites, "")
+    });
+    for letter in ('一'..).take(150) {
+        let peer = rng.random_range(fleet.peers());
+        match rng.random_range(0..12) {
+            0 | 1 if peer > 0 && first_peer_has_every_base_of(&mut fleet, peer) => {
+                fleet.damage_base(peer, rng.random_range(0..2))
+            }
+            2 => fleet.isolate(&[peer]),
+            3 => fleet.heal(),
+            4 => fleet.crash(peer, *Crash::ALL.choose(&mut rng).unwrap()),
+            5 => fleet.stop(peer),
+            _ => {
+                let Some(now) = fleet.read(peer, docs.choose(&mut rng).unwrap()) else { continue };
+                let len = now.text.chars().count();
+                let position = rng.random_range(0..=len);
+                let (deleted, inserted) = (rng.random_range(0..=1.min(len - position)), letter.to_string().into());
+                fleet.edit(peer, &now, vec![driftline_text::Splice { position, deleted, inserted }]);
+            }
+        }
+        fleet.start(peer);
+        fleet.run_for(Duration::from_millis(*[10, 500, 3_000, 30_000].choose(&mut rng).unwrap()));
+    }
+    // Damage is only found by reading, and only without a view.
+    fleet.heal();
+    for peer in fleet.peers() {
+        fleet.stop(peer);
+        fleet.start(peer);
+    }
+    let reads_all =
+        |fleet: &mut Fleet| fleet.peers().all(|peer| docs.iter().all(|doc| fleet.read(peer, doc).is_some()));
+    assert!(fleet.run_until(reads_all), "seed {seed}: a base was never repaired");
+    let found = fleet.counts().get("damaged base").copied().unwrap_or(0);
+    let report = fleet.judge();
+    assert!(report.passed, "seed {seed}: {:?}", report.failures);
+    found
+}
+
+#[test]
+fn damaged_bases_are_fetched_again_and_nothing_is_lost() {
+    let seeds = std::env::var("DAMAGE_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    assert!((0..seeds).into_par_iter().map(storm_of_damage).sum::<u64>() > seeds);
+}

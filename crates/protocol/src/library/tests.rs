@@ -1,0 +1,142 @@
+//! One library and a ledger, at moments that a whole fleet seldom reaches.
+
+use super::*;
+use crate::api::Reply;
+use crate::ledger::tests::{found, profile};
+use crate::ledger::{Claim, Ledger};
+use crate::store::MemoryDisk;
+use driftline_text::{Document, Edit};
+use std::time::Duration;
+
+const ME: PeerId = PeerId(1);
+const OTHER: PeerId = PeerId(2);
+const LOG: DocId = DocId(0);
+
+struct Shelf {
+    library: Library,
+    ledger: Ledger,
+    disk: MemoryDisk,
+}
+
+fn config() -> Config {
+    Config::new(profile(ME.0))
+}
+
+fn text_by(author: PeerId, text: &str) -> Document {
+    let mut document = Document::new();
+    document.insert(Id { stream: author.stream(0), counter: 0 }, 0, text).unwrap();
+    document
+}
+
+impl Shelf {
+    /// A member whose one document reads "ice".
+    fn on(disk: MemoryDisk) -> Shelf {
+        let (store, ledger) = (Store::open(Box::new(disk.clone()), 0).unwrap(), found(3));
+        let mut library = Library::open(store, &config(), 0, Time::default(), Wall::default());
+        library.read_ledger(&ledger, Some(ME));
+        library.found_document("log", &text_by(PeerId(0), "ice"), ledger.index());
+        library.hold(ledger.newest().clone());
+        Shelf { library, ledger, disk }
+    }
+
+    fn new() -> Shelf {
+        Shelf::on(MemoryDisk::new())
+    }
+
+    fn append(&mut self, text: &str) -> Span {
+        let Ok(Reply::Saved { ids, .. }) = self.library.append(LOG, text.into(), text.into()) else { panic!() };
+        ids
+    }
+
+    /// Another member claims these ids, and is never heard of again.
+    fn kill(&mut self, ids: Span) {
+        assert_eq!(self.ledger.ask_claim(OTHER.0, Version::from_iter([ids])), Some(Ok(())));
+        self.library.read_ledger(&self.ledger, Some(ME));
+    }
+
+    fn damage(&mut self, kind: Kind) {
+        self.library.store.want_flush();
+        self.library.store.commit().unwrap();
+        self.disk.flip_bit(kind.slot(LOG.0).key(), &mut SmallRng::seed_from_u64(0));
+    }
+
+    fn rescued(self) -> Shelf {
+        let empty = MemoryDisk::new();
+        assert_eq!(rescue(Box::new(self.disk), Box::new(empty.clone()), &config()), Ok(1));
+        Shelf::on(empty)
+    }
+
+    /// What it claims in the next two minutes.
+    fn claim(&mut self, is_fresh: bool) -> Option<Claim> {
+        (0..120).find_map(|_| {
+            self.library.now = self.library.now + Duration::from_secs(1);
+            self.library.advance_stranded(&self.ledger, |_| is_fresh)
+        })
+    }
+}
+
+#[test]
+fn a_stranded_change_moves_on_when_a_silent_link_is_heard_again() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.kill(ids);
+    assert_eq!(shelf.claim(false), None);
+    assert!(shelf.claim(true).is_some_and(|claim| claim.ids.covers(ids)));
+}
+
+#[test]
+fn garbage_that_dies_does_not_stop_the_peers_that_hold_it() {
+    let mut shelf = Shelf::new();
+    let id = Id { stream: OTHER.stream(0), counter: 0 };
+    let edit = Edit::Insert { id, anchor: Some(id.plus(99)), clock: 9, text: "?".into() };
+    let garbage = Change { basis: shelf.ledger.index(), edits: [edit].into() };
+    assert_eq!(shelf.library.receive(LOG, &garbage), Arrival::New);
+    shelf.kill(garbage.span());
+    assert_eq!(shelf.claim(true), None);
+    assert_eq!((shelf.library.store.commit(), shelf.library.stranded_count()), (Ok(()), 0));
+}
+
+#[test]
+fn a_claim_waits_for_a_damaged_base_instead_of_calling_everything_moved() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.kill(ids);
+    shelf.damage(Kind::Base);
+    assert_eq!(shelf.claim(true), None);
+
+    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(PeerId(0), "ice").snapshot_fast());
+    let (since, purged) = Default::default();
+    shelf.library.install(LOG, NetChange { since, at, purged, preview: false, plain: true, bytes }).unwrap();
+    assert!(shelf.claim(true).is_some_and(|claim| claim.ids.covers(ids) && claim.moved.is_empty()));
+}
+
+#[test]
+fn a_preview_that_would_hide_an_own_edit_is_refused() {
+    let mut shelf = Shelf::new();
+    shelf.append(" floe");
+    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
+    shelf.library.read_ledger(&shelf.ledger, Some(ME));
+
+    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast());
+    let (since, purged) = Default::default();
+    assert!(shelf.library.install(LOG, NetChange { since, at, purged, preview: true, plain: true, bytes }).is_err());
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "ice floe");
+    assert!(shelf.library.lost_docs().eq([LOG]));
+}
+
+#[test]
+fn a_rescued_edit_that_lost_its_place_is_called_moved() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.damage(Kind::Base);
+    assert!(shelf.rescued().claim(true).is_some_and(|claim| claim.moved.covers(ids)));
+}
+
+#[test]
+fn stranded_edits_are_rescued_without_their_old_copy() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.kill(ids);
+    shelf.damage(Kind::OldCopy);
+    assert_eq!(shelf.rescued().library.peek(LOG).unwrap(), "ice floe");
+}

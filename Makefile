@@ -12,6 +12,7 @@ test: toolchain page
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
 	$(MAKE) --no-print-directory --jobs=2 real-smoke real-every-fault
+	$(MAKE) --no-print-directory promises-short
 	$(MAKE) --no-print-directory test-page
 
 # The check from outside: see docs/promises.md.

@@ -36,13 +36,17 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
             let [left, text, right] = [&insert.left, &insert.text, &insert.right].map(|part| facts.numbers(part));
             // An edit that is carried over a deletion can only keep its place among what is left.
             let answered = fate.saved.unwrap_or(Moment::MAX);
+            let was_there = |character: &CharNo| {
+                !facts.may_be_gone(*character, answered)
+                    || fate.made.is_some_and(|view| facts.views[view].text.contains(character))
+            };
             let meant = left.iter().chain(&text).chain(&right).copied();
-            precedence.add(meant.filter(|&it| is_steady[it] && !facts.may_be_gone(it, answered)), fate.sent);
+            precedence.add(meant.filter(|it| is_steady[*it] && was_there(it)), fate.sent);
 
             let neighbours = [left.last(), right.first()];
             let binds = |character: &CharNo| {
                 let stayed = || !may_have_moved(edit) && !may_have_moved(facts.characters[*character].edit);
-                is_steady[*character] || neighbours.contains(&Some(character)) && stayed()
+                was_there(character) && (is_steady[*character] || neighbours.contains(&Some(character)) && stayed())
             };
             let [left, right] = [&left, &right].map(|side| side.iter().copied().filter(binds).collect::<Vec<_>>());
             for (nth, &character) in text.iter().enumerate() {

@@ -2,6 +2,7 @@
 
 use crate::atlas::Atlas;
 use crate::local::push_span;
+use crate::pieces::Pieces;
 use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -38,9 +39,7 @@ impl Document {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
-        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
-        let mut survivors = Survivors { ranks, live: BTreeMap::new(), displaced: Version::default() };
-        survivors.add_in_order(pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span), carried);
+        let mut survivors = Survivors::find(old, pieces, carried);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -73,6 +72,11 @@ impl Document {
         Ok(reissued)
     }
 
+    /// The `carried` characters that are live here, but not among the neighbours that they had in `old`.
+    pub fn displaced(&self, old: &Document, carried: &Version) -> Version {
+        Survivors::find(old, self.outline().pieces, carried).displaced
+    }
+
     fn still_needed(&mut self, targets: &[Span], moot: &Version) -> SmallVec<[Span; 1]> {
         let mut needed = SmallVec::new();
         for &target in targets {
@@ -97,6 +101,13 @@ struct Survivors {
 }
 
 impl Survivors {
+    fn find(old: &Document, new: Pieces, carried: &Version) -> Survivors {
+        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
+        let mut survivors = Survivors { ranks, live: BTreeMap::new(), displaced: Version::default() };
+        survivors.add_in_order(new.drain().filter(|piece| piece.is_live()).map(|piece| piece.span), carried);
+        survivors
+    }
+
     fn add(&mut self, span: Span) {
         self.live.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }

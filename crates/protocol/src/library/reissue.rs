@@ -142,6 +142,13 @@ impl Library {
     fn reissue(&mut self, doc: DocId, waiting: &Version) {
         let Some(mut copy) = self.fleet_copy(doc) else { return };
         let stranded = self.stranded_changes(doc);
+        // Another carrier never saw all of this old copy, so only here does it show that it changed their order.
+        let carried = self.stranded[&doc].ids.without(waiting);
+        if !carried.is_empty() {
+            let displaced = copy.displaced(&self.old_copy(doc), &carried).intersection(&carried);
+            self.counts.add("displaced by a carrier", displaced.spans().count() as u64);
+            displaced.spans().for_each(|span| self.outcomes.note(span, Outcome::Moved));
+        }
         let changes = stranded.iter().filter(|change| waiting.touches(change.span())).cloned().collect();
         for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes) {
             let (span, claim) = (change.span(), self.progress.read);

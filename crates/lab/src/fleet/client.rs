@@ -17,7 +17,6 @@ pub struct Reading {
     pub revision: Revision,
     pub markers: u64,
     pub confirmed: bool,
-    at: Time,
 }
 
 /// An edit that can be sent again.
@@ -37,10 +36,6 @@ pub(super) struct Client {
     sent: Vec<Sent>,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
-    /// When the peer was last in a state in which characters can leave its text and come back.
-    pub last_upheaval: Option<Time>,
-    /// How many previews it had shown by then.
-    pub previews: u64,
 }
 
 impl Client {
@@ -107,7 +102,7 @@ impl Fleet {
         }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
             [Ok(Reply::Text { text, revision, markers, confirmed })] => {
-                Some(Reading { doc: doc.into(), text, revision, markers, confirmed, at: self.now })
+                Some(Reading { doc: doc.into(), text, revision, markers, confirmed })
             }
             [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
             [Err(Rejection::Damaged)] if self.machines[peer].is_damaged => None,
@@ -152,18 +147,7 @@ impl Fleet {
         let rest = before.text.replace(&doomed[..], "");
         let neighbour = base.text.chars().take(patch.position).last().filter(|&left| rest.contains(left));
         let (inserted, in_place) = (patch.inserted.clone(), String::from_iter(neighbour) + &patch.inserted);
-        // A character that has left and come back is new text to this edit, which spares it and does not follow it.
-        let may_be_new = self.machines[peer].client.last_upheaval >= Some(base.at);
-        let is_right = |text: &str| {
-            let others = text.replacen(inserted.as_str(), "", 1);
-            let spares =
-                others.replace(&doomed[..], "") == rest && others.chars().all(|kept| before.text.contains(kept));
-            if may_be_new {
-                text.contains(inserted.as_str()) && spares
-            } else {
-                text.contains(&in_place) && others == rest
-            }
-        };
+        let is_right = |text: &str| text.contains(&in_place) && text.replacen(inserted.as_str(), "", 1) == rest;
         self.submit(peer, &base.doc, Some(base.revision), vec![patch], is_right)
     }
 

@@ -5,7 +5,6 @@ use crate::host::Charter;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, State, Witness};
 use driftline_protocol::ledger::Event;
-use driftline_protocol::time::Time;
 use driftline_text::Version;
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -44,24 +43,12 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
-        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
+        let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;
         }
         if !outputs.is_empty() {
             host.entrust_all();
-            let interim = host.inspect(|inspector| {
-                let health = inspector.health();
-                let previews = health.counts.iter().find(|(name, _)| *name == "preview").map_or(0, |&(_, count)| count);
-                (health.stranded > 0 || self.changes.keys().any(|doc| inspector.is_preview(doc)), previews)
-            });
-            let (lasts, previews) = interim.unwrap_or_default();
-            if std::mem::replace(&mut client.previews, previews) != previews
-                || client.last_upheaval == Some(Time::NEVER)
-            {
-                client.last_upheaval = Some(self.now);
-            }
-            client.last_upheaval = if lasts { Some(Time::NEVER) } else { client.last_upheaval };
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

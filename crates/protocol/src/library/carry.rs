@@ -60,6 +60,10 @@ fn carry_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option
         for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
             (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
         }
+        if shift.displaces && shift.inserted > 0 {
+            // This may be deleted text coming back, because its delete was withdrawn.
+            pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
+        }
         pieces.0.insert(start, Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false });
     }
     let mut carried = Vec::new();

@@ -140,8 +140,9 @@ impl Library {
 
     /// The visible copy has changed as a whole. `base` saves loading it again.
     pub(super) fn replace_view(&mut self, doc: DocId, base: Option<Document>) {
-        // A newer base only adds edits. Any other replacement may have withdrawn or moved some.
-        let (mut splices, displaces, from) = (Vec::new(), base.is_none(), self.entry(doc).revision);
+        // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
+        let displaces = base.is_none() || self.preview(doc).is_some();
+        let (mut splices, from) = (Vec::new(), self.entry(doc).revision);
         if let Some(mut view) = self.entry_mut(doc).view.take() {
             let document = match base {
                 Some(base) => self.with_journal(doc, base),

@@ -69,3 +69,7 @@ The fuzzer found two cases that the network's own random tests could not, becaus
   now carry the roster's epoch, and a newer one that disowns the caller always wins.
 - A peer with most of the fleet beneath it leaves a parent that the plan puts below it. With an old roster it did so the moment
   it had joined, before the ledger could cross, a thousand times over. It now stays for a minute.
+
+The network's own test found a third, in one history of 29,500 (seed 7589). The only way between two trees was a peer with no
+address, which knocked every few minutes, and the single knock back was lost nearly every time on a 35 kbit/s link that was
+overflowing. A caller from a better tree is now called back for 15 s, and probes on very thin links are spaced out.

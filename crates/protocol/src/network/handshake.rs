@@ -94,6 +94,8 @@ impl Network {
         }
         if is_tempting && self.atlas.may_be_parent(&from) && !self.offers.has_heard(now, &from) {
             self.knock(now, from);
+            self.scout.note_caller(now, from);
+            self.think_at = now;
         }
         if let Some(parent) = self.parent.filter(|_| shares_our_parent).and_then(|id| self.links.get_mut(id)) {
             parent.session.doubt(now);

@@ -17,6 +17,7 @@ const MATES_FIRST_MILLIS: u64 = 50;
 const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
+const CALL_BACK_FOR: Duration = Duration::from_secs(15);
 /// Prime, and larger than any roster, so that steps of this size visit every member.
 const STRIDE: usize = 65_537;
 
@@ -66,6 +67,9 @@ pub struct Scout {
     /// Asks again after an offer that waits to be taken.
     recheck: Errand,
     spare_key: Option<Key>,
+    /// Who last knocked from a better tree, and when.
+    caller: Option<(Key, Time)>,
+    call_back: Errand,
     /// The search's position among the members.
     cursor: usize,
     /// When this peer last took a parent.
@@ -84,6 +88,13 @@ impl Scout {
         self.placed_at = now;
     }
 
+    /// The caller may not knock again for minutes, and may be our only way, so one lost packet must not end the matter.
+    pub fn note_caller(&mut self, now: Time, key: Key) {
+        if self.caller.is_none_or(|(caller, _)| caller != key) {
+            self.caller = Some((key, now));
+        }
+    }
+
     /// Adds the peers to knock at now, and returns when to call again if nothing changes.
     pub fn plan(&mut self, now: Time, place: &Place<'_>, offers: &Offers, knocks: &mut Vec<Key>) -> Time {
         let mut round = Round { now, place, knocks, wake_at: Time::NEVER };
@@ -100,6 +111,12 @@ impl Scout {
             None => {}
         }
         self.search_absent(&mut round, offers.adrift_since());
+        self.caller = self.caller.filter(|&(_, at)| now - at < CALL_BACK_FOR && at >= self.placed_at);
+        if let Some((key, at)) = self.caller
+            && round.is_due(&mut self.call_back, rhythm(at, 1000, 1000, 2000))
+        {
+            round.knocks.push(key);
+        }
         if let Some((heard, _)) = offers.best(now, place)
             && round.is_due(&mut self.recheck, rhythm(heard.first_at, 400, 400, 400))
         {

@@ -92,7 +92,7 @@ impl Session {
             guard: Guard::default(),
             pace: Pace::new(now, terms.kbit),
             rtt: Rtt::new(terms.rtt),
-            pulse: Pulse::new(now, terms.dials, terms.local),
+            pulse: Pulse::new(now, terms.dials, terms.local, terms.kbit),
             window_bytes: 0,
             sent_bytes: 0,
             received_bytes: 0,

@@ -20,6 +20,8 @@ const STREAMING_GAP_MICROS: u64 = 300_000;
 /// With shorter gaps than this, people are likely to be waiting when the link comes back.
 const BUSY_GAP_MICROS: u64 = 3_000_000;
 const BRISK_PROBE: Duration = Duration::from_millis(200);
+/// On a very thin link, probes are spaced to take about a fortieth of it: the site's other sessions may still need it.
+const PROBE_AT_ONE_KBIT: Duration = Duration::from_secs(30);
 const BRISK_FOR: Duration = Duration::from_secs(3600);
 const STEADY_PROBE: Duration = Duration::from_secs(1);
 /// The end that did not dial joins in for the length of a stall. After that it only checks that it is still wanted.
@@ -51,6 +53,7 @@ pub struct Pulse {
     /// This end has to notice a failure, and get through again afterwards.
     dials: bool,
     keepalive: Duration,
+    brisk_probe: Duration,
     heard_at: Time,
     mean_gap_micros: u64,
     /// A steady stream of packets has stopped. That is known a round trip before any acknowledgement is late.
@@ -62,12 +65,13 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub fn new(now: Time, dials: bool, local: bool) -> Pulse {
+    pub fn new(now: Time, dials: bool, local: bool, kbit: u32) -> Pulse {
         let keepalive = if local { LOCAL_KEEPALIVE } else { KEEPALIVE };
         Pulse {
             state: State::Alive,
             dials,
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
+            brisk_probe: (PROBE_AT_ONE_KBIT / kbit.max(1)).clamp(BRISK_PROBE, STEADY_PROBE),
             heard_at: now,
             mean_gap_micros: BUSY_GAP_MICROS / 2,
             is_hushed: false,
@@ -186,7 +190,7 @@ impl Pulse {
         if !self.dials && stalled_for > ACCEPTOR_PROBES_FOR {
             RARE_PROBE
         } else if self.is_busy() && stalled_for < BRISK_FOR {
-            BRISK_PROBE
+            self.brisk_probe
         } else if self.is_stalled() {
             STEADY_PROBE
         } else {

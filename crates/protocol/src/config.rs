@@ -27,7 +27,7 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
-    /// How much may gather for a congested link before documents become owed. Wanted ones may gather twice this.
+    /// How much may gather for a congested thin link before documents become owed. Wanted ones may gather twice this.
     pub batch_bytes: usize,
 }
 

@@ -6,6 +6,7 @@ use crate::change::{Change, DocId};
 use crate::codec::{read_change, skim_change, write_change};
 use crate::store::{self, Kind};
 use driftline_text::{Edit, Id, Span, Version};
+use rustc_hash::FxHashSet;
 
 /// What stays in memory about a journal.
 #[derive(Default)]
@@ -63,6 +64,14 @@ impl Library {
     /// Whether the journal has anything that `known` lacks.
     pub fn has_news_for(&self, doc: DocId, known: impl Fn(Id) -> bool) -> bool {
         !self.entry(doc).journal.tips.iter().all(|&tip| known(tip))
+    }
+
+    /// The journal's changes that are not `known`.
+    pub fn news_for(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Vec<Change> {
+        // Usually only the last few streams have any, and this spares looking up the rest.
+        let unknown_tips = self.entry(doc).journal.tips.iter().filter(|&&tip| !known(tip));
+        let streams: FxHashSet<_> = unknown_tips.map(|tip| tip.stream).collect();
+        self.changes(doc, |span| streams.contains(&span.start.stream) && !known(span.start))
     }
 
     /// The journal's changes that pass `wanted`.

@@ -135,7 +135,7 @@ impl Link {
         if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
             return;
         }
-        let (batched, limit) = (self.outbox.batch_bytes(), cx.library.thresholds.batch_bytes);
+        let (batched, limit) = (self.outbox.batch_bytes(), self.outbox.capacity(cx.library.thresholds.batch_bytes));
         let has_room = batched < limit || (batched < 2 * limit && self.wanted.contains(&doc));
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };

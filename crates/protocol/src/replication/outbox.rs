@@ -17,6 +17,8 @@ const SHARED_MENTIONED: usize = 3;
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
 const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+/// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
+const FAST_LINK_BATCHES: usize = 32;
 const FAST_LINK_KBIT: u32 = 5_000;
 
 pub struct Outbox {
@@ -43,6 +45,11 @@ impl Outbox {
 
     pub fn batch_bytes(&self) -> usize {
         if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
+    }
+
+    /// How much may gather before documents become owed, given that limit for a thin link.
+    pub fn capacity(&self, thin_bytes: usize) -> usize {
+        if self.thin { thin_bytes } else { thin_bytes * FAST_LINK_BATCHES }
     }
 
     pub fn batch_due(&self) -> Time {

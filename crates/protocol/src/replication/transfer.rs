@@ -80,7 +80,7 @@ impl Feed {
         }
         let level = self.level(doc);
         if !library.needs_base(doc, level.index) {
-            let changes = library.changes(doc, |span| !self.has(span) && !level.cut.covers(span));
+            let changes = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
             let ours = library.shown(doc);
             let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();

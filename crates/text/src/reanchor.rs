@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Exact,
-    /// An insert whose anchor is no longer live. It went after the nearest character to the left that is.
+    /// An insert whose anchor is no longer live, so it went after the nearest character to the left that is. Or its
+    /// anchor has moved, and it followed.
     Moved,
     /// A delete that found nothing left to remove.
     AlreadyGone,
@@ -47,7 +48,7 @@ impl Document {
             match edit {
                 Edit::Insert { id, anchor, text, .. } => {
                     let follows = anchor.filter(|&anchor| survivors.displaced.contains(anchor));
-                    let exact = follows.is_some() || anchor.is_none_or(|anchor| survivors.contains(anchor));
+                    let exact = anchor.is_none_or(|anchor| survivors.contains(anchor));
                     let (anchor, clock) = (follows.or(survivors.left_of(*id)?), new.clock + 1);
                     let edit = Edit::Insert { id: *id, anchor, clock, text: text.clone() };
                     new.apply(&edit)?;

@@ -69,8 +69,10 @@ fn carry_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option
     let mut carried = Vec::new();
     for Splice { position, deleted, inserted } in patches {
         let (start, end) = (pieces.boundary(CLIENT, position)?, pieces.boundary(CLIENT, position + deleted)?);
-        let neighbour = if inserted.is_empty() { start } else { start.saturating_sub(1) };
-        if pieces.0[neighbour..end].iter().any(|piece| piece.displaced && piece.seen_by[CLIENT]) {
+        // An insert counts on the character to its left, and on the next that the client sees to its right.
+        let right = pieces.0[end..].iter().find(|piece| piece.seen_by[CLIENT] && piece.len > 0);
+        let neighbours = pieces.0[..start].last().into_iter().chain(right).filter(|_| !inserted.is_empty());
+        if pieces.0[start..end].iter().chain(neighbours).any(|piece| piece.displaced && piece.seen_by[CLIENT]) {
             return None;
         }
         let place = pieces.peer_position(start);
@@ -149,6 +151,7 @@ mod tests {
         };
         assert_eq!(carried(1, 1, ""), Err(Rejection::BaseTooOld));
         assert_eq!(carried(2, 0, "x"), Err(Rejection::BaseTooOld));
+        assert_eq!(carried(1, 0, "x"), Err(Rejection::BaseTooOld));
         assert_eq!(carried(2, 1, ""), Ok(()));
     }
 

@@ -203,5 +203,5 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
     assert_eq!(new.displaced(&old, &carried), carried);
     let reissued = new.reanchor(&old, &[heading, sequel], &Version::default(), &carried).unwrap();
     assert_eq!(new.text(), "# wind calm sea40 kn");
-    assert!(reissued.iter().all(|(_, outcome)| *outcome == Outcome::Exact));
+    assert_eq!(Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome)), [Outcome::Exact, Outcome::Moved]);
 }

@@ -11,7 +11,7 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The count in which a peer adds up the bytes that it sends to other sites for the sake of cleanup.
+/// The count in which a peer adds up the bytes of ledger updates that it sends to other sites.
 const STABILITY_BYTES: &str = "stability-bytes";
 
 /// A peer that is removed sooner than this after falling silent need not be named as a blocker yet.
@@ -59,12 +59,15 @@ fn save_p99(sites: &[Site]) -> Option<f64> {
 /// An ordinary site is the median one.
 fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     let run_seconds = (world.timeline.ends - START).as_secs_f64();
-    let (mut sent, mut both_ways, mut overflows) = (0, Vec::new(), 0);
+    let (mut sent, mut both_ways, mut overflows, mut routed) = (0, Vec::new(), 0, 0);
     let mut counts: BTreeMap<&str, u64> = BTreeMap::new();
     for (number, site) in sites.iter_mut().enumerate() {
         let traffic = site.post.fabric.site_traffic(number);
         (sent, overflows) = (sent + traffic.sent_bytes, overflows + traffic.overflows);
         both_ways.push((traffic.sent_bytes + traffic.received_bytes) as f64);
+        // Rows, votes and all else that the council sends or is sent.
+        let hosts = site.machines.iter_mut().map(|machine| &mut machine.host);
+        routed += hosts.filter_map(|host| host.inspect(|inspector| inspector.network().traffic().routed)).sum::<u64>();
         if traffic.oversized > 0 {
             report.fail(format!("{} sent packets too long for a link", world.timeline.layout.sites[number].name));
         }
@@ -76,7 +79,7 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     figures.set_bytes_per_edit(sent, sites.len());
     figures.site_bytes_per_day = percentile(&mut both_ways, 0.5).map(|bytes| bytes / run_seconds * 86_400.0);
     let stability = counts.get(STABILITY_BYTES).filter(|_| links > 0.0);
-    figures.stability_bytes_per_s = stability.map(|&bytes| bytes as f64 / links / run_seconds);
+    figures.stability_bytes_per_s = stability.map(|&bytes| (bytes + routed) as f64 / links / run_seconds);
     report.note("packets_that_met_a_full_queue", overflows);
     report.note("counts", counts);
 }

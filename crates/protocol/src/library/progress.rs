@@ -71,9 +71,10 @@ impl Library {
         self.withdraw_dead(ledger);
         if let Some(member) = me.and_then(|me| ledger.roster().get(me)).filter(|member| member.admitted > before.1) {
             // There may have been several removals since, and the first is the one at which the fleet had least.
-            let mut since = ledger.history().iter().filter(|epoch| epoch.index > before.1 && before.1 > Index(0));
-            if let Some(removal) = since.find(|epoch| epoch.event == Event::Removed && epoch.peers.contains(&member.id))
-            {
+            // It may share its entry with the admission before it.
+            let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&member.id));
+            let since = ours.take_while(|epoch| epoch.index > before.1 || epoch.event == Event::Removed);
+            if let Some(removal) = since.filter(|epoch| epoch.event == Event::Removed && before.1 > Index(0)).last() {
                 self.report_unharmed(&removal.held);
             }
             self.progress.admitted = member.admitted;

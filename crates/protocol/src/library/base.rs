@@ -53,6 +53,13 @@ impl Library {
         entry.journal.bytes / 4 + if entry.base.changed > level { entry.base.bytes / 2 } else { 0 }
     }
 
+    /// How many times over its text has been rewritten since the last purge, in quarters. The higher that is, the more
+    /// edits a preview stands for, byte for byte.
+    pub fn turnover(&self, doc: DocId) -> u64 {
+        let entry = self.entry(doc);
+        4 * (entry.base.markers + entry.journal.deleted) / entry.base.live_bytes.max(1)
+    }
+
     /// The newest checkpoint whose markers this document may lose.
     pub(super) fn purge_level(&self, doc: DocId) -> &Checkpoint {
         let purged = self.entry(doc).base.purged;

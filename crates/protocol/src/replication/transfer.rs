@@ -5,6 +5,7 @@ use super::message::{Lane, Message};
 use crate::change::{Change, DocId};
 use crate::ledger::Checkpoint;
 use crate::library::{Haste, NetChange};
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
@@ -57,9 +58,10 @@ impl Feed {
         if only_markers && !self.queue.is_empty() { Lane::Wanted } else { Lane::Ordinary }
     }
 
-    /// Of the wanted documents the cheapest goes first, which keeps the fewest waiting.
+    /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest.
     fn next_doc(&mut self, turn: &Turn) -> Option<DocId> {
-        let cost = |doc| turn.cx.library.cost_from(doc, self.level(doc).index);
+        let library = &*turn.cx.library;
+        let cost = |doc| (Reverse(library.turnover(doc)), library.cost_from(doc, self.level(doc).index));
         match (0..self.wanted_queue.len()).min_by_key(|&at| cost(self.wanted_queue[at])) {
             Some(at) => Some(self.wanted_queue.swap_remove(at)),
             None => self.queue.pop_front().or_else(|| self.marker_queue.pop_front()),

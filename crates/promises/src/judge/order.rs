@@ -5,7 +5,8 @@
 //! stay between the characters that their author saw around them.
 
 use super::Verdict;
-use super::facts::{CharNo, EditNo, Facts};
+use super::facts::{CharNo, EditNo, Facts, Fate};
+use crate::layout::FOUNDERS;
 use crate::record::Moment;
 use std::cmp::Ordering;
 
@@ -30,6 +31,7 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
     for view in &facts.views {
         precedence.add(view.text.iter().copied().filter(|&character| is_steady[character]), view.at);
     }
+    let known_to_all = known_to_all(facts);
     let mut bounds = vec![Bounds::default(); facts.characters.len()];
     for (edit, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
         for insert in &fate.edit.inserts {
@@ -45,8 +47,12 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
 
             let neighbours = [left.last(), right.first()];
             let binds = |character: &CharNo| {
-                let stayed = || !may_have_moved(edit) && !may_have_moved(facts.characters[*character].edit);
-                was_there(character) && (is_steady[*character] || neighbours.contains(&Some(character)) && stayed())
+                let is_neighbour = neighbours.contains(&Some(character)) && !may_have_moved(edit);
+                // Whoever carries this edit places it by the characters that it has, which may be fewer.
+                let is_landmark = is_steady[text[0]] || known_to_all[*character] < fate.sent;
+                was_there(character)
+                    && (is_steady[*character] && is_landmark
+                        || is_neighbour && !may_have_moved(facts.characters[*character].edit))
             };
             let [left, right] = [&left, &right].map(|side| side.iter().copied().filter(binds).collect::<Vec<_>>());
             for (nth, &character) in text.iter().enumerate() {
@@ -61,6 +67,26 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
         verdict
             .breach("one-order", format!("a circle of {}: {}", steps.len(), steps[..steps.len().min(12)].join(", ")));
     }
+}
+
+/// For each character, by when every founder had shown it.
+fn known_to_all(facts: &Facts) -> Vec<Moment> {
+    let mut first_shown = vec![[Moment::MAX; FOUNDERS.end]; facts.characters.len()];
+    for view in facts.views.iter().rev().filter(|view| FOUNDERS.contains(&view.peer)) {
+        view.text.iter().for_each(|&character| first_shown[character][view.peer] = view.at);
+    }
+    first_shown.into_iter().map(|moments| moments.into_iter().fold(0, Moment::max)).collect()
+}
+
+/// Whether any two texts have a character of this edit on different sides of another.
+pub fn was_reordered(facts: &Facts, fate: &Fate) -> bool {
+    fate.inserted.iter().any(|character| {
+        let mut is_left = vec![None; facts.characters.len()];
+        facts.views.iter().filter(|view| view.doc == fate.edit.doc).any(|view| {
+            let Some(place) = view.text.iter().position(|other| other == character) else { return false };
+            view.text.iter().zip(0..).any(|(&other, at)| *is_left[other].get_or_insert(at < place) != (at < place))
+        })
+    })
 }
 
 fn check_bounds(facts: &Facts, bounds: &[Bounds], verdict: &mut Verdict) {

@@ -2,6 +2,7 @@
 
 use super::Verdict;
 use super::facts::{Facts, Fate};
+use super::order::was_reordered;
 use crate::layout::{DOCS, name};
 use crate::record::{Event, Moment, PeerNo, Report};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -84,7 +85,8 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
     }
     match report.outcome.as_str() {
         "exact" => None,
-        "moved" => (!lost_a_neighbour()).then_some("says moved, and nobody deleted its neighbour"),
+        "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate))
+            .then_some("says moved, and it kept its neighbour and its order"),
         "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),

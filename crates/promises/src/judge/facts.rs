@@ -213,6 +213,15 @@ impl<'r> Facts<'r> {
             && self.settled.is_none_or(|settled| view.at < settled)
     }
 
+    /// An edit with an old base leaves alone what another has deleted meanwhile, and the two may travel apart.
+    pub fn surely_deleted(&self, fate: &Fate, character: CharNo) -> bool {
+        self.characters[character].deleters.len() == 1
+            || fate.made.is_some_and(|made| match self.views[made].source {
+                Source::Change { previous, .. } => self.views[previous].text.contains(&character),
+                Source::Read { .. } => false,
+            })
+    }
+
     /// Whether anything that was asked for before that moment would take the character away.
     pub fn may_be_gone(&self, character: CharNo, by: Moment) -> bool {
         self.characters[character].deleters.first().is_some_and(|&edit| self.edits[edit].sent < by)

@@ -89,7 +89,11 @@ impl Replay<'_, '_> {
         if memory.holds[edit] == NEVER {
             memory.holds[edit] = at;
             fate.inserted.iter().for_each(|&character| memory.typed[character] = at);
-            fate.deleted.iter().for_each(|&character| memory.gone[character] = memory.gone[character].min(at));
+            for &character in &fate.deleted {
+                if peer == fate.edit.peer || self.facts.surely_deleted(fate, character) {
+                    memory.gone[character] = memory.gone[character].min(at);
+                }
+            }
         }
     }
 

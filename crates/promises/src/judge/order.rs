@@ -49,7 +49,8 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
             let binds = |character: &CharNo| {
                 let is_neighbour = neighbours.contains(&Some(character)) && !may_have_moved(edit);
                 // Whoever carries this edit places it by the characters that it has, which may be fewer.
-                let is_landmark = is_steady[text[0]] || known_to_all[*character] < fate.sent;
+                let is_landmark =
+                    is_steady[text[0]] || known_to_all[*character] < fate.sent && !facts.lost_its_disk(fate);
                 was_there(character)
                     && (is_steady[*character] && is_landmark
                         || is_neighbour && !may_have_moved(facts.characters[*character].edit))

@@ -73,7 +73,7 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
                 pairs.any(|pair| {
                     fate.inserted.contains(&pair[1])
                         && !fate.inserted.contains(&pair[0])
-                        && facts.may_be_gone(pair[0], at)
+                        && (facts.may_be_gone(pair[0], at) || facts.origin(pair[0]).was("moved"))
                 })
             })
     };

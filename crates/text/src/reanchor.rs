@@ -40,7 +40,8 @@ impl Document {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
-        let mut survivors = Survivors::find(old, pieces, carried);
+        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
+        let mut survivors = Survivors::find(ranks, pieces, carried);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -73,9 +74,11 @@ impl Document {
         Ok(reissued)
     }
 
-    /// The `carried` characters that are live here, but not among the neighbours that they had in `old`.
+    /// The `carried` characters that are live in both copies, but not in the same order among the others that are.
     pub fn displaced(&self, old: &Document, carried: &Version) -> Version {
-        Survivors::find(old, self.outline().pieces, carried).displaced
+        let ranks =
+            Atlas::counting(old.outline().pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span));
+        Survivors::find(ranks, self.outline().pieces, carried).displaced
     }
 
     fn still_needed(&mut self, targets: &[Span], moot: &Version) -> SmallVec<[Span; 1]> {
@@ -102,8 +105,7 @@ struct Survivors {
 }
 
 impl Survivors {
-    fn find(old: &Document, new: Pieces, carried: &Version) -> Survivors {
-        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
+    fn find(ranks: Atlas, new: Pieces, carried: &Version) -> Survivors {
         let mut survivors = Survivors { ranks, live: BTreeMap::new(), displaced: Version::default() };
         survivors.add_in_order(new.drain().filter(|piece| piece.is_live()).map(|piece| piece.span), carried);
         survivors

@@ -5,7 +5,7 @@
 
 use super::Library;
 use super::base::apply;
-use crate::change::DocId;
+use crate::change::{Change, DocId};
 use crate::config::Config;
 use crate::store::{Disk, DiskError, Kind, Store};
 use crate::time::{Time, Wall};

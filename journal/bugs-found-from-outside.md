@@ -1,0 +1,54 @@
+# Bugs found from outside
+
+[The check](../docs/promises.md) was written from the documents alone, once real peers
+ran. Its first five runs already broke a promise. [Every run is listed.](../docs/promise-runs.md)
+
+## In the system
+
+| | What a client saw | Cause | Fixed in | Kept out by | The fuzzer |
+|--:|---|---|---|---|---|
+| 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `ed202aa` | The short form. | Could find it, and has not been taught. |
+| 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `12a1442` | The short form. | Cannot: the daemon works it out. |
+| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | `ce7a1c3`, `35dd5ee` | A case in `crates/text`. | Does not see it. |
+| 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4d844a1` | A test of the daemon's disk. | Cannot: it has no such file. |
+| 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `ce7a1c3`, `35dd5ee` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `8af07a1`. |
+| 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | **In part**: `ef043c9` reports it as `moved`. | A case in `crates/text`. | Does not see it. |
+| 7 | `moved`, for an edit that had not. | The fix of 6 marked too much. | `7bd8e5c` | The full check only. | Does not see it. |
+| 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `7bd8e5c` | The full check only. | Has not been taught. |
+
+What is left of 6 is in [the protocol](../docs/protocol.md#removal-and-return): an edit that is issued again passes whatever
+*someone else* had typed just before it, and neither is told. The check still counts that as a breach. Anchoring at the
+right end of the gap between the old copy's neighbours should cure it, and has not been tried.
+
+The fuzzer misses 3, 6 and 7 for one reason. Its replica is fed the peers' own re-issued edits, so it agrees with them on
+the order. Only what the author saw shows that a place is wrong.
+
+## In the check
+
+Each of these failed runs that had kept every documented promise. After each change the records of the real bugs were
+judged again, and still failed.
+
+| It demanded | Why that was wrong | It now demands |
+|---|---|---|
+| At most 4 times the text and 16 KiB, for a document at rest. | The 16 KiB was a guess, and the scenario format says 256 KiB. Documents of 0.3 to 2 KB took 26 to 54 KB. | 256 KiB. |
+| That an insert keeps its order with every character that its author saw. | An edit with an old base may be carried over the deletion of its neighbours. Then it has no place relative to them. This showed as circles in the order, and once when a revoked peer's delete was taken back. | Its order with those that were still there when the peer took it. |
+| That `moved` has a deleted neighbour in the text just after the edit. | A later patch of the same edit may have deleted that neighbour. | That, or a deleted character that another edit deleted too. |
+| That no edit ever leaves a peer's text. | A dead or claimed edit is taken back out until it is issued again. Only its author is sure to keep the old copy. | That it leaves only if it is reported, never on its author, and is back by the last look. |
+| That an insert which is issued again keeps its order with six characters on each side. | A carrier places it by its own old copy, which may lack some of them. Only the two neighbours are promised. | The two neighbours, and those others that every peer had shown before. |
+| That `moved` always has a deleted neighbour. | Since the fix of 6 it also means "in another order". | That, or a moved neighbour, or two texts that disagree on its order. |
+| That a text with an edit's insert lacks all that the edit asked to delete. | If another edit had deleted that first, this one left it alone. | It, for the characters that the edit surely deleted. |
+
+One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
+of it, so a deleted character could have come back once unnoticed.
+
+## The design of the check
+
+**Every character is typed once.** The alternative was a reference CRDT fed with the peers' own edits, as in the lab. That
+needs the witness file and shares the design's blind spots. With unique characters a plain text is its own history.
+The cost is that the load is not prose, so it says nothing of compression.
+
+**Memory per peer, rather than a set of edits that must survive.** Working out which edits a lost disk may take with it
+needs to know who held what, which a client cannot. But "no peer forgets what it showed" and "all end alike" imply it.
+
+**Wrong guess:** that power cuts and lost voters would find the bugs. No run lost a saved insert, or forked the history.
+Six of the eight lie in the last steps of a rejoin, and the other two came from flipped bits.

@@ -145,7 +145,7 @@ impl Library {
         // Another carrier never saw all of this old copy, so only here does it show that it changed their order.
         let carried = self.stranded[&doc].ids.without(waiting);
         if !carried.is_empty() {
-            let displaced = copy.displaced(&self.old_copy(doc), &carried).intersection(&carried);
+            let displaced = copy.displaced(&self.old_copy(doc), &carried).intersection(&self.outcomes.claimed);
             self.counts.add("displaced by a carrier", displaced.spans().count() as u64);
             displaced.spans().for_each(|span| self.outcomes.note(span, Outcome::Moved));
         }

@@ -15,6 +15,8 @@ const REPORTS: Slot = Kind::Reports.slot(0);
 #[derive(Default)]
 pub struct Outcomes {
     read: Index,
+    /// All that anyone has claimed. No other edit can have changed its place.
+    pub claimed: Version,
     moved: Version,
     gone: Version,
     /// What was last reported after a revocation, so that it is not written again at every checkpoint.
@@ -25,6 +27,7 @@ impl Outcomes {
     pub fn read(&mut self, ledger: &Ledger, me: Option<PeerId>) {
         let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
         for (_, claim) in ledger.claims_after(self.read) {
+            self.claimed.extend(claim.ids.spans().filter(is_ours));
             self.moved.extend(claim.moved.spans().filter(is_ours));
             self.gone = self.gone.without(&claim.ids);
             self.gone.extend(claim.gone.spans().filter(is_ours));

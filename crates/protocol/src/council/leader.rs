@@ -85,7 +85,9 @@ impl Leader {
         }
 
         let judges = turn.now - quorum_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
-        let overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
+        let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
+        // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
+        overdue.retain(|&peer| peer != turn.me);
         if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
             if self.undecided.is_empty() {
                 turn.counts.bump("voters-changed");

@@ -159,8 +159,9 @@ impl Network {
             if (peer, self.atlas.me()) != (link.peer, was_me) {
                 link.teller.start_over();
             }
-            link.peer = peer;
-            if !(if link.upward { self.atlas.may_be_parent(&link.key) } else { self.atlas.me().is_some() }) {
+            let has_left = std::mem::replace(&mut link.peer, peer).is_some() && peer.is_none();
+            if !(if link.upward { self.atlas.may_be_parent(&link.key) && !has_left } else { self.atlas.me().is_some() })
+            {
                 unfit.push(link.id);
             }
         }

@@ -31,6 +31,8 @@ pub struct Atlas {
     members: Vec<Entry>,
     /// A position in `members`, or `None` for a peer that was removed or revoked.
     by_key: FxHashMap<Key, Option<usize>>,
+    /// Removed and not revoked, so they may have returned since this roster was read.
+    removed: Vec<Key>,
     site: usize,
     hubs: usize,
     /// The members at this site, best first, without this peer.
@@ -57,6 +59,7 @@ impl Atlas {
             me: None,
             members: Vec::new(),
             by_key: FxHashMap::default(),
+            removed: Vec::new(),
             site: 0,
             hubs: 0,
             mates: Vec::new(),
@@ -102,6 +105,8 @@ impl Atlas {
         self.by_key = roster.iter().map(|peer| (peer.profile.key, None)).collect();
         self.by_key.extend(self.members.iter().enumerate().map(|(at, member)| (member.key, Some(at))));
         self.epoch = roster.iter().map(|peer| peer.epoch).max().unwrap_or(0);
+        let removed = roster.iter().filter(|peer| peer.standing == Standing::Removed).map(|peer| peer.profile.key);
+        self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.me = self.member(&self.profile.key).copied();
 
         let sites: Vec<Site> = crews.iter().map(|(_, crew)| crew.link).collect();
@@ -160,8 +165,13 @@ impl Atlas {
         self.contacts.iter().copied().filter(|key| !self.by_key.contains_key(key))
     }
 
+    pub fn removed(&self) -> &[Key] {
+        &self.removed
+    }
+
     pub fn may_be_parent(&self, key: &Key) -> bool {
-        *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), Option::is_some)
+        let is_fit = |place: &Option<usize>| place.is_some() || self.removed.contains(key);
+        *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)
     }
 
     pub fn is_mate(&self, member: &Entry) -> bool {

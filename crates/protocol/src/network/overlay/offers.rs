@@ -126,7 +126,9 @@ impl Offers {
         let is_adrift = self.adrift_since.is_some();
         let has_waited = now - self.attached_at > GUEST_PATIENCE;
         let is_stranger = lineage.path.is_empty() || place.atlas.member(&heard.key).is_none();
-        let wait = if place.atlas.me().is_none() {
+        let wait = if heard.offer.epoch <= place.atlas.epoch() && place.atlas.removed().contains(&heard.key) {
+            return None;
+        } else if place.atlas.me().is_none() {
             let may_move = is_adrift || (ours.lacks_majority && has_waited);
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
         } else if is_stranger && heard.offer.epoch > place.atlas.epoch() {

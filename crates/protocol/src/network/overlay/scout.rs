@@ -235,6 +235,10 @@ impl Scout {
         }
         // A contact that the roster lacks is a sign that the roster is old.
         round.knock_in_turn(atlas.strange_contacts(), 1, self.search.turn);
+        // Every member that it knows may be gone, and a removed peer back.
+        if is_root && place.branch.minority_since().is_some() {
+            round.knock_in_turn(atlas.removed().iter().copied(), 1, self.search.turn);
+        }
         // Those that the gateway has failed to reach are still the likeliest way out.
         let planned = atlas.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
         let steps = (0..members.len()).map(|_| {

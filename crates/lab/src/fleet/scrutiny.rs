@@ -21,6 +21,7 @@ impl Fleet {
         });
         let Some(Some((epochs, returned))) = news else { return };
         self.epochs_read = epochs;
+        self.machines[reader].host.entrust_all();
         for peer in returned {
             let others = self.machines.iter().filter(|machine| machine.host.number != peer);
             let elsewhere = others.flat_map(|machine| machine.host.record.ever_held()).collect();

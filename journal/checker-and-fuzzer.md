@@ -41,6 +41,9 @@ which most took 40 ms. So the wait became part of the fleet's policy, and the fu
 - A peer with an old ledger would not believe a contact that had joined since.
 - The old disk of a lone voter forked the ledger.
 - A restored disk that had missed a return made no reports for it.
+- A return and the next removal in one ledger entry left that removal's edits unreported: about one seed in 4,000.
+- Two voters traded the seat for ever, because the policy found the leader silent: one seed in 100,000.
+- A peer whose roster showed every present member as removed never asked any of them.
 - A joining peer polled without pause. No promise covers that; the fuzzer's own profile gave it away. It is now a check.
 
 ## Where the checker was wrong
@@ -51,3 +54,8 @@ which most took 40 ms. So the wait became part of the fleet's policy, and the fu
   and also wants one for every edit that only its author had on returning.
 - It compared an edit with the next read, but other changes may follow in the same commit. It now compares at the edit's
   own change, and holds the read against all of them.
+- It counted an edit as lacked by the fleet when the reader of its author's return had got it in that same commit.
+
+Once we blamed the checker wrongly. A delete on an old `base` did nothing, because its character had been withdrawn and
+had come back. We called that new text, and excused it. But the user's delete was lost, so the peer now refuses such a
+base, and the excuse is gone.

@@ -1,7 +1,7 @@
 # Bugs found from outside
 
-[The check](../docs/promises.md) was written from the documents alone, once real peers
-ran. Its first five runs already broke a promise. [Every run is listed.](../docs/promise-runs.md)
+[The check](../docs/promises.md) was written from the documents alone, once real peers ran. Its first five runs
+already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 
 ## In the system
 
@@ -9,12 +9,15 @@ ran. Its first five runs already broke a promise. [Every run is listed.](../docs
 |--:|---|---|---|---|---|
 | 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `ed202aa` | The short form. | Could find it, and has not been taught. |
 | 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `12a1442` | The short form. | Cannot: the daemon works it out. |
-| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | `ce7a1c3`, `35dd5ee` | A case in `crates/text`. | Does not see it. |
+| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | **In part**: `ce7a1c3`, `35dd5ee` | A case in `crates/text`. | Does not see it. |
 | 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4d844a1` | A test of the daemon's disk. | Cannot: it has no such file. |
 | 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `ce7a1c3`, `35dd5ee` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `8af07a1`. |
 | 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | **In part**: `ef043c9` reports it as `moved`. | A case in `crates/text`. | Does not see it. |
-| 7 | `moved`, for an edit that had not. | The fix of 6 marked too much. | `7bd8e5c` | The full check only. | Does not see it. |
+| 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `7bd8e5c`, `2f70fcd` | The full check only. | Does not see it. |
 | 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `7bd8e5c` | The full check only. | Has not been taught. |
+
+**3 is still open.** Seed 2170 showed it again after both fixes: an insert typed at the start ended for good some 20
+characters on, reported `exact`, behind a passage that had been stranded twice. Nothing was lost.
 
 What is left of 6 is in [the protocol](../docs/protocol.md#removal-and-return): an edit that is issued again passes whatever
 *someone else* had typed just before it, and neither is told. The check still counts that as a breach. Anchoring at the
@@ -37,6 +40,9 @@ judged again, and still failed.
 | That an insert which is issued again keeps its order with six characters on each side. | A carrier places it by its own old copy, which may lack some of them. Only the two neighbours are promised. | The two neighbours, and those others that every peer had shown before. |
 | That `moved` always has a deleted neighbour. | Since the fix of 6 it also means "in another order". | That, or a moved neighbour, or two texts that disagree on its order. |
 | That a text with an edit's insert lacks all that the edit asked to delete. | If another edit had deleted that first, this one left it alone. | It, for the characters that the edit surely deleted. |
+| That a withdrawn edit is back on every peer at the end. | A revoked peer gets nothing more. | That it is back on every member. |
+| That a confirmed peer has all that all others had shown. | One of them showed it from an old copy, which it cannot pass on. | All but edits that were issued again. |
+| That a moved insert passes no character that every peer had. | Its carrier may know of a deletion that another peer has yet to see. | That it passes none that is never deleted. |
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.

@@ -206,11 +206,11 @@ impl<'r> Facts<'r> {
     }
 
     /// An edit that is issued again is first taken back out, wherever it had got to. But its author goes on seeing it,
-    /// and it is back everywhere by the last look.
+    /// and it is back on every member by the last look.
     pub fn may_be_withdrawn(&self, fate: &Fate, view: &View) -> bool {
         (!fate.outcomes.is_empty() || self.lost_its_disk(fate))
             && fate.edit.peer != view.peer
-            && self.settled.is_none_or(|settled| view.at < settled)
+            && (self.settled.is_none_or(|settled| view.at < settled) || self.revoked.contains(&view.peer))
     }
 
     /// An edit with an old base leaves alone what another has deleted meanwhile, and the two may travel apart.

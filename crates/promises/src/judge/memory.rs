@@ -117,6 +117,8 @@ impl Replay<'_, '_> {
                         && asked > memory.started
                         && memory.is_owed[facts.characters[character].edit]
                         && !facts.may_be_gone(character, view.at)
+                        // The others may have shown it from an old copy, which they cannot pass on.
+                        && facts.origin(character).outcomes.is_empty()
                     {
                         let evidence = format!("{} is confirmed without {}", view.place(), facts.describe(character));
                         verdict.breach("catches-up-first", evidence);

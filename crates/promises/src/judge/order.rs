@@ -51,7 +51,10 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
                 // Whoever carries this edit places it by the characters that it has, which may be fewer.
                 let is_landmark =
                     is_steady[text[0]] || known_to_all[*character] < fate.sent && !facts.lost_its_disk(fate);
+                // A moved edit passes what its carrier knew to be deleted, which another peer may still show.
+                let may_be_passed = fate.was("moved") && !facts.characters[*character].deleters.is_empty();
                 was_there(character)
+                    && !may_be_passed
                     && (is_steady[*character] && is_landmark
                         || is_neighbour && !may_have_moved(facts.characters[*character].edit))
             };

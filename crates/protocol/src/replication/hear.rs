@@ -45,6 +45,7 @@ impl Link {
             Message::Ledger { newest, stable, rest } => {
                 let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
                 self.outbox.share(&newest);
+                self.ignored_update |= !self.trusted;
                 return Ok(self.trusted.then(|| Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
             Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,

@@ -31,6 +31,8 @@ pub struct Link {
     known: bool,
     /// It is known and not revoked, so it may be believed. Whoever holds a revoked key may lie.
     pub(super) trusted: bool,
+    /// It sent a ledger update before it was trusted, and believes that this peer has read it.
+    pub(super) ignored_update: bool,
     /// Both ends are members, so documents may pass.
     syncing: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
@@ -52,6 +54,7 @@ impl Link {
             upward,
             local,
             known: false,
+            ignored_update: false,
             trusted: false,
             syncing: false,
             their_read: None,
@@ -84,6 +87,10 @@ impl Link {
         let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
         self.trusted = self.known && theirs != Some(Standing::Revoked);
+        if self.trusted && std::mem::take(&mut self.ignored_update) {
+            // Only a new greeting makes it send that again.
+            return cx.network.drop_link(cx.now, self.id());
+        }
         self.syncing = ours == Some(Standing::Member) && theirs == Some(Standing::Member);
         if !self.syncing {
             self.intake.reset();

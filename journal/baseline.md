@@ -37,3 +37,20 @@ showed one real fault, which `slow-disk-slow-link.md` describes.
 One earlier run, on nearly the same code and with the scenario's own `settle` of two minutes, **failed**: some 850,000
 markers were left on each peer at the end. It had `delay_p99` 69.5 s and `save_p99` 2.3 s. The fleet was still catching up
 90 s after the load had stopped, and 600 peers need another minute and a half to tidy their documents on one disk.
+
+## Since then, on the same shared machine
+
+| peak-short, 600 real processes | d96c655 | With the true packet times | 1bcb9e0 |
+|---|--:|--:|--:|
+| `settle` | 6 min | 4 min | 2 min, as written |
+| Cores that the peers got in the surge | 4 | 7 to 10 | 9 |
+| Correctness gates | passed | passed | passed |
+| `delay_p99` | 77.5 s | 59.9 s | 5.1 s |
+| `steady_p99` | 77.8 s | 60.0 s | 5.0 s |
+| `all_p99` | 2.7 min | 97 s | 16.7 s |
+| `save_p99` | 617 ms | 1,145 ms | 408 ms |
+| `bytes_per_edit` | 4.54 | 4.92 | 3.76 |
+| `peak_memory`, resident | 88.9 MiB | 109.7 MiB | 70.5 MiB |
+
+Each is one run, and the machine was least crowded for the last, so these do not say how much of the gain is the code's.
+`save_p99` misses its goal of 50 ms in all three. The median save in the last took 2.3 ms.

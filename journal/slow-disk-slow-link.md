@@ -36,7 +36,7 @@ We built the third. In the next run, looked at during the surge and after it, ev
 | Backlog cleared, after the load ends at 240 s | at about 335 s | at about 285 s |
 
 These are single runs, on a machine whose other work differed between them. In the surge the peers got 4 cores between
-them in the first and 7 in the second, with hundreds waiting to run, and a hub gets no more turns than a leaf. So the
+them in the first and 7 to 10 in the second, with hundreds waiting to run, and a hub gets no more turns than a leaf. So the
 remaining minute says little about laptops that each have their own processor. `baseline.md` has what we know of that.
 
 ## Wrong guesses
@@ -50,5 +50,5 @@ remaining minute says little about laptops that each have their own processor. `
 
 At 1,000 edits/s a leaf uses about 1% of a core and a hub about 10%. In a profile of the surge, nothing stands out but
 looking streams up in versions, at 17%, which is cache misses: 600 processes take turns on 32 cores. When the fleet falls
-quiet each peer rewrites nearly every document, about 70 MB, and 600 doing so on one disk take 80 to 110 s. That is why
-markers outlast a `settle` of two minutes here, and not in the simulator.
+quiet each peer rewrites nearly every document, about 70 MB, and 600 doing so on one disk take 50 to 110 s. So on a
+crowded machine, markers can outlast a `settle` of two minutes.

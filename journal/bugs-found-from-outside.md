@@ -17,7 +17,8 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `7bd8e5c` | The full check only. | Has not been taught. |
 
 **3 is still open.** Seed 2170 showed it again after both fixes: an insert typed at the start ended for good some 20
-characters on, reported `exact`, behind a passage that had been stranded twice. Nothing was lost.
+characters on, reported `exact`, behind a passage that had been stranded twice. Seed 2142, on the final code, has the
+same shape: its author was removed again in mid-rejoin. Nothing was lost in either.
 
 What is left of 6 is in [the protocol](../docs/protocol.md#removal-and-return): an edit that is issued again passes whatever
 *someone else* had typed just before it, and neither is told. The check still counts that as a breach. Anchoring at the

@@ -32,6 +32,9 @@ up: 99% of its wakes and packets were under 18 ms late. Set-up took 27 s, and re
 So the real delays are an upper bound, and the simulator's a lower one, since there computing takes no time. The gap
 showed one real fault, which `slow-disk-slow-link.md` describes.
 
+On a machine that ran nothing else, three runs of the baseline had `delay_p99` of 4.15, 4.28 and 4.38 s, and passed with
+the scenario's own `settle`. Compare later versions with [those](../docs/performance.md#real).
+
 ## The run before it
 
 One earlier run, on nearly the same code and with the scenario's own `settle` of two minutes, **failed**: some 850,000

@@ -5,10 +5,16 @@ edits a second arrive. A search of 2,000 documents answers in under 300 ms. `mak
 percentile, which for opening and searching is the worst run.
 
 All figures are real: real peers, fresh random text, and headless Chromium drawing without a GPU. They were taken on 32
-cores that other work had overloaded, and the load average is given with each. **None is from a quiet machine yet.**
+cores that other work had overloaded, and the load average is given with each. Only the next section is from a quiet one.
 A key's *work* is its wait for the main thread, its handling, and the frame that draws it.
 
-## Where it stands
+## On a quiet machine
+
+At cb12cdb, opening 1 MB and typing both pass. With colour by author, a key's work was 5.9 ms at the median and 9.4 ms at
+the 99th percentile. **Search misses in its worst runs.** In two sets of 30, the median was 220 and 215 ms, and the worst
+328 and 399 ms. Every search reads all 41 MB again on the peer's thread, and there is no index.
+
+## Under load
 
 Two runs of the release build, in milliseconds. The second had a raised priority, which made no difference.
 

@@ -43,7 +43,7 @@ markers were left on each peer at the end. It had `delay_p99` 69.5 s and `save_p
 
 ## Since then, on the same shared machine
 
-| peak-short, 600 real processes | d96c655 | With the true packet times | 1bcb9e0 |
+| peak-short, 600 real processes | d96c655 | With the true packet times | 0b66762 |
 |---|--:|--:|--:|
 | `settle` | 6 min | 4 min | 2 min, as written |
 | Cores that the peers got in the surge | 4 | 7 to 10 | 9 |

@@ -7,14 +7,14 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 
 | | What a client saw | Cause | Fixed in | Kept out by | The fuzzer |
 |--:|---|---|---|---|---|
-| 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `ed202aa` | The short form. | Could find it, and has not been taught. |
-| 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `12a1442` | The short form. | Cannot: the daemon works it out. |
-| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | **In part**: `ce7a1c3`, `35dd5ee` | A case in `crates/text`. | Does not see it. |
-| 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4d844a1` | A test of the daemon's disk. | Cannot: it has no such file. |
-| 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `ce7a1c3`, `35dd5ee` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `8af07a1`. |
-| 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | **In part**: `ef043c9` reports it as `moved`. | A case in `crates/text`. | Does not see it. |
-| 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `7bd8e5c`, `2f70fcd` | The full check only. | Does not see it. |
-| 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `7bd8e5c` | The full check only. | Has not been taught. |
+| 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `0dc2aab` | The short form. | Could find it, and has not been taught. |
+| 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `c215579` | The short form. | Cannot: the daemon works it out. |
+| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | **In part**: `09c960f`, `e63e8b0` | A case in `crates/text`. | Does not see it. |
+| 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4cf3074` | A test of the daemon's disk. | Cannot: it has no such file. |
+| 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `09c960f`, `e63e8b0` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `febac09`. |
+| 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | **In part**: `bd5e8ce` reports it as `moved`. | A case in `crates/text`. | Does not see it. |
+| 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `166e482`, `c1638f9` | The full check only. | Does not see it. |
+| 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | The full check only. | Has not been taught. |
 
 **3 is still open.** Seed 2170 showed it again after both fixes: an insert typed at the start ended for good some 20
 characters on, reported `exact`, behind a passage that had been stranded twice. Seed 2142, on the final code, has the

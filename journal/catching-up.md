@@ -13,10 +13,10 @@ outage are shown alone.
 
 | | Code | Median | 99th percentile | `all_p99` | Bytes an edit |
 |---|---|--:|--:|--:|--:|
-| Replay the edits, open documents first | a5326f7 | 12.9 s | 30.2 s | 87 s | 3.80 |
-| Net change, markers and all | 3425c6f | 12.6 s | 26.9 s | 85 s | 3.75 |
+| Replay the edits, open documents first | 36f912e | 12.9 s | 30.2 s | 87 s | 3.80 |
+| Net change, markers and all | f22a009 | 12.6 s | 26.9 s | 85 s | 3.75 |
 | Preview first, markers later | 89c4019 | 6.1 s | 8.2 s | 60 s | 3.87 |
-| The same, most rewritten document first | 9d9b101 | 3.1 s | 7.5 s | 72 s | |
+| The same, most rewritten document first | 27b8798 | 3.1 s | 7.5 s | 72 s | |
 
 The last row has three minutes less load, and parity packets, which cost a tenth more bytes. On `peak.toml` cut to 23
 minutes, previews took `delay_p99` from 7.0 s to 3.9 s. Cut to 22 minutes, the order of documents took it from 4.4 s to
@@ -38,7 +38,7 @@ good deal of care: see below.
   times larger and arrive in lumps, the surge overran it, and documents fell from live to owed and back all the time.
   Delays hardly moved, because the simulator charges nothing for processor time. We noticed only because the surge took
   eight times as long to simulate, for four times the edits: three quarters of a profile was reading journals again. A larger limit on fast links
-  cut the processor time of a 300-peer run from 425 s to 274 s (89d91cc).
+  cut the processor time of a 300-peer run from 425 s to 274 s (df43e74).
 
 ## Two smaller choices
 

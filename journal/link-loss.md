@@ -8,13 +8,13 @@ a hundred meets a loss, and `steady_p99` (goal 2 s) is simply the cost of one. T
 
 ## Options
 
-- **Resend** only (commit 29514a0).
+- **Resend** only (commit 03d5b35).
 - **Repeat**: a packet with at most 64 bytes of data is also carried by the next. That covers a ship's own typing, where the
   headers are most of the packet anyway.
 - **Parity**: repeat, and after every few larger packets, one that can stand in for any of them.
 - **Everything twice**: repeat with no limit.
 
-The last three are commit fd245f4 with other values of `REPEATED_BYTES` and `GROUP_SPAN`. All figures are simulated, one
+The last three are commit 4352a6b with other values of `REPEATED_BYTES` and `GROUP_SPAN`. All figures are simulated, one
 run each.
 
 One hop, from a hub to a ship with 1% loss: five messages a second, of 600 bytes down and 12 up (`delay_of_a_stream`, on a

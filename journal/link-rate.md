@@ -10,7 +10,7 @@ satellite link often delivers less than it was sold as, and then its two-second 
 
 Both pace at the configured rate from the first packet.
 
-- **Fixed**: a window of 1.25 round trips, plus the time that an acknowledgement may be held (commit c6554d7).
+- **Fixed**: a window of 1.25 round trips, plus the time that an acknowledgement may be held (commit 27d1336).
 - **Adaptive**: when our packets wait over 200 ms in a queue, or a third are lost twice running, drop to what was delivered;
   otherwise gain an eighth each round trip, up to the configured rate.
 
@@ -42,5 +42,5 @@ apart, and we did not run both there.
 - A session first noted its backlog before the shared uplink had been charged, so with a shared uplink it never saw one, and
   never slowed down.
 - On 600 real processes, a slow disk passed for a slow link, and hub links fell to their lowest rate. The daemon now takes
-  arrival times from the kernel (9050eaf), and a session with no backlog slows down only if packets are lost as well. The
+  arrival times from the kernel (56086ec), and a session with no backlog slows down only if packets are lost as well. The
   simulator could not have shown this, since its peers are never busy.

@@ -10,7 +10,7 @@ A key's *work* is its wait for the main thread, its handling, and the frame that
 
 ## On a quiet machine
 
-At cb12cdb, opening 1 MB and typing both pass. With colour by author, a key's work was 5.9 ms at the median and 9.4 ms at
+At 0bc3413, opening 1 MB and typing both pass. With colour by author, a key's work was 5.9 ms at the median and 9.4 ms at
 the 99th percentile. **Search misses in its worst runs.** In two sets of 30, the median was 220 and 215 ms, and the worst
 328 and 399 ms. Every search reads all 41 MB again on the peer's thread, and there is no index.
 

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod checker;
+mod council;
 mod fuzzer;
 mod promises;
 mod rules;

@@ -35,7 +35,9 @@ pub struct Joining {
 impl Network {
     pub(super) fn handle_call(&mut self, now: Time, from: Key, call: Call) {
         match call {
-            Call::Knock { sent_micros, tree, adrift } => self.answer(now, from, sent_micros, tree, adrift),
+            Call::Knock { sent_micros, tree, epoch, adrift } => {
+                self.answer(now, from, sent_micros, tree, epoch, adrift)
+            }
             Call::Answer { sent_micros, offer } => {
                 let rtt = now - Time { micros: sent_micros };
                 if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP && self.atlas.may_be_parent(&from) {
@@ -71,17 +73,20 @@ impl Network {
     pub(super) fn knock(&mut self, now: Time, key: Key) {
         let place = self.place();
         let (tree, adrift) = (self.atlas.me().map(|_| place.lineage().tree), place.is_adrift());
-        self.call(key, &Call::Knock { sent_micros: now.micros, tree, adrift });
+        self.call(key, &Call::Knock { sent_micros: now.micros, tree, epoch: self.atlas.epoch(), adrift });
     }
 
-    fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, adrift: bool) {
+    fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, epoch: u64, adrift: bool) {
         let (place, caller) = (self.place(), self.atlas.member(&from));
         let (ours, is_member) = (place.lineage().tree, self.atlas.me().is_some());
         // It may be able to dial us when we cannot dial it, so a knock is also an invitation to knock back.
-        let is_tempting = theirs.is_some_and(|theirs| if is_member { theirs.beats(ours) } else { place.is_adrift() });
+        let is_tempting = match is_member {
+            true => theirs.is_some_and(|theirs| theirs.beats(ours)),
+            false => place.is_adrift() && (theirs.is_some() || epoch > self.atlas.epoch()),
+        };
         let shares_our_parent =
             adrift && !place.is_gateway() && caller.is_some_and(|caller| self.atlas.is_mate(caller));
-        if is_member {
+        if is_member || (epoch < self.atlas.epoch() && self.atlas.may_be_told(&from)) {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let offer = Offer {
                 lineage: Lineage { tree: ours, path },
@@ -129,7 +134,8 @@ impl Network {
             Some(_) => end.site != self.end.site && !insists && self.is_full(),
             None => !self.make_space_for_guest(),
         };
-        if self.atlas.me().is_none() || makes_cycle || is_one_too_many {
+        let may_host = self.atlas.me().is_some() || self.atlas.may_be_told(&from);
+        if !may_host || makes_cycle || is_one_too_many {
             return None;
         }
         let session = SessionId(self.rng.random());

@@ -159,9 +159,12 @@ impl Network {
             if (peer, self.atlas.me()) != (link.peer, was_me) {
                 link.teller.start_over();
             }
-            let has_left = std::mem::replace(&mut link.peer, peer).is_some() && peer.is_none();
-            if !(if link.upward { self.atlas.may_be_parent(&link.key) && !has_left } else { self.atlas.me().is_some() })
-            {
+            link.peer = peer;
+            let is_fit = match link.upward {
+                true => peer.is_some() || self.atlas.strange_contacts().any(|key| key == link.key),
+                false => self.atlas.me().is_some(),
+            };
+            if !is_fit {
                 unfit.push(link.id);
             }
         }

@@ -92,6 +92,8 @@ pub enum Call {
         sent_micros: u64,
         /// The sender's own tree, if it is a member: the receiver may find it the better one.
         tree: Option<Tree>,
+        /// Of the sender's roster.
+        epoch: u64,
         /// The sender's parent has fallen silent.
         adrift: bool,
     },

@@ -4,7 +4,7 @@ use super::Peer;
 use crate::api::{Output, RequestId};
 use crate::council::MotionId;
 use crate::identity::{Invitation, Key, PeerId, Profile};
-use crate::ledger::{Claim, Denial, Motion};
+use crate::ledger::{Claim, Denial, Member, Motion};
 use crate::network::LinkId;
 use crate::replication::Surroundings;
 use crate::time::Time;
@@ -57,7 +57,9 @@ impl Peer {
 
     /// The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
     pub(super) fn pass_on_return(&mut self, link: LinkId, key: Key) {
-        if let Some(guest) = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)) {
+        let is_member = self.me().is_some_and(Member::is_member);
+        if let Some(guest) = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).filter(|_| is_member)
+        {
             self.put_once(Purpose::Guest(link), guest.id, Motion::Return);
         }
     }

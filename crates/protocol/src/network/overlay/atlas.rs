@@ -169,6 +169,12 @@ impl Atlas {
         &self.removed
     }
 
+    /// Whether a peer that is no member may show this one its roster. It may be the only peer that the other still knows,
+    /// and so its only way to learn who the members are now.
+    pub fn may_be_told(&self, key: &Key) -> bool {
+        self.member(key).is_some() || self.removed.contains(key)
+    }
+
     pub fn may_be_parent(&self, key: &Key) -> bool {
         let is_fit = |place: &Option<usize>| place.is_some() || self.removed.contains(key);
         *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)

@@ -9,23 +9,15 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 |--:|---|---|---|---|---|
 | 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `0dc2aab` | The short form. | Could find it, and has not been taught. |
 | 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `c215579` | The short form. | Cannot: the daemon works it out. |
-| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | **In part**: `09c960f`, `e63e8b0` | A case in `crates/text`. | Does not see it. |
+| 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | `09c960f`, `e63e8b0`, and [the rest](placing-a-reissued-edit.md) | Tests of the text and of the library. | Finds it now. |
 | 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4cf3074` | A test of the daemon's disk. | Cannot: it has no such file. |
 | 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `09c960f`, `e63e8b0` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `febac09`. |
-| 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | **In part**: `bd5e8ce` reports it as `moved`. | A case in `crates/text`. | Does not see it. |
+| 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | `bd5e8ce`, and [the rest](placing-a-reissued-edit.md) | Tests of the text and of the library. | Finds it now. |
 | 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `166e482`, `c1638f9` | The full check only. | Does not see it. |
 | 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | The full check only. | Has not been taught. |
 
-**3 is still open.** Seed 2170 showed it again after both fixes: an insert typed at the start ended for good some 20
-characters on, reported `exact`, behind a passage that had been stranded twice. Seed 2142, on the final code, has the
-same shape: its author was removed again in mid-rejoin. Nothing was lost in either.
-
-What is left of 6 is in [the protocol](../docs/protocol.md#removal-and-return): an edit that is issued again passes whatever
-*someone else* had typed just before it, and neither is told. The check still counts that as a breach. Anchoring at the
-right end of the gap between the old copy's neighbours should cure it, and has not been tried.
-
-The fuzzer misses 3, 6 and 7 for one reason. Its replica is fed the peers' own re-issued edits, so it agrees with them on
-the order. Only what the author saw shows that a place is wrong.
+3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
+because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
 
 ## In the check
 

@@ -45,6 +45,6 @@ pub use edit::{Edit, Splice};
 pub use error::Error;
 pub use id::{Id, Span, StreamId};
 pub use purge::PurgeCursor;
-pub use reanchor::Outcome;
+pub use reanchor::{Carrying, Outcome};
 pub use version::Version;
 pub use withdraw::Undo;

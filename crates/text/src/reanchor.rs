@@ -19,23 +19,31 @@ pub enum Outcome {
     AlreadyGone,
 }
 
+/// What a carrier knows of the edits that it issues again.
+#[derive(Default)]
+pub struct Carrying {
+    /// Deletes that can never die. Any other rival of a stranded delete may yet.
+    pub settled: Version,
+    /// The characters of the old copy that another replica may have issued again, perhaps somewhere else.
+    pub carried: Version,
+    /// The stranded inserts that others may have seen, and typed just before.
+    pub seen: Version,
+}
+
 impl Document {
     /// Re-issues `stranded`, in order, and applies the new edits. Each keeps its ids and gets a fresh key.
     ///
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
-    /// left in `old` that is live here, so a passage reads as it did. A delete keeps the targets that are here, except
-    /// those with a delete in `settled`: any other rival may yet die.
-    ///
-    /// `carried` names the characters of `old` that another replica may have issued again, perhaps somewhere else. One
-    /// that did move is followed only by what was typed after it.
+    /// left in `old` that is live here, so a passage reads as it did. One that others have seen also passes what they
+    /// have put there since. A character that another carrier has moved is followed only by what was typed after it.
+    /// A delete keeps the targets that are here, except those with a settled delete.
     ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
     pub fn reanchor(
         &mut self,
         old: &Document,
         stranded: &[Edit],
-        settled: &Version,
-        carried: &Version,
+        Carrying { settled, carried, seen }: &Carrying,
     ) -> Result<Vec<(Edit, Outcome)>, Error> {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
@@ -50,8 +58,8 @@ impl Document {
                 Edit::Insert { id, anchor, text, .. } => {
                     let follows = anchor.filter(|&anchor| survivors.displaced.contains(anchor));
                     let exact = anchor.is_none_or(|anchor| survivors.contains(anchor));
-                    let (anchor, clock) = (follows.or(survivors.left_of(*id)?), new.clock + 1);
-                    let edit = Edit::Insert { id: *id, anchor, clock, text: text.clone() };
+                    let anchor = follows.or(survivors.left_of(*id, seen.contains(*id))?);
+                    let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
                     if follows.is_some() {
                         survivors.displaced.insert(edit.span())
@@ -74,11 +82,41 @@ impl Document {
         Ok(reissued)
     }
 
-    /// The `carried` characters that are live in both copies, but not in the same order among the others that are.
-    pub fn displaced(&self, old: &Document, carried: &Version) -> Version {
-        let ranks =
-            Atlas::counting(old.outline().pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span));
-        Survivors::find(ranks, self.outline().pieces, carried).displaced
+    /// The characters that have changed sides with another since `old`, among those that are live in both.
+    pub fn reordered(&self, old: &Document) -> Version {
+        let live = |document: &Document| {
+            document.outline().pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span)
+        };
+        let ranks = Atlas::counting(live(old));
+        let parts: Vec<_> = live(self).flat_map(|span| ranks.parts(span)).collect();
+        let (mut reordered, mut highest, mut lowest) = (Vec::new(), 0, u64::MAX);
+        for (&(early, early_rank), &(late, late_rank)) in parts.iter().zip(parts.iter().rev()) {
+            reordered.extend(
+                (early_rank < highest).then_some(early).into_iter().chain((late_rank > lowest).then_some(late)),
+            );
+            (highest, lowest) = (highest.max(early_rank), lowest.min(late_rank));
+        }
+        Version::from(reordered)
+    }
+
+    /// The live characters that stand before one of `dead`, with none of `settled` in between.
+    pub fn leaning_on(&self, dead: &Version, settled: &Version) -> Version {
+        let (mut leaning, mut stretch) = (Vec::new(), Vec::new());
+        for mut rest in self.outline().pieces.drain() {
+            while rest.span.len > 0 {
+                match rest.take_alike(dead) {
+                    (_, true) => leaning.append(&mut stretch),
+                    (piece, _) if piece.is_live() => {
+                        if settled.touches(piece.span) {
+                            stretch.clear();
+                        }
+                        stretch.extend(Version::from_iter([piece.span]).without(settled).spans());
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Version::from(leaning)
     }
 
     fn still_needed(&mut self, targets: &[Span], moot: &Version) -> SmallVec<[Span; 1]> {
@@ -102,13 +140,29 @@ struct Survivors {
     live: BTreeMap<u64, Span>,
     /// These are live too, but stand elsewhere than they did.
     displaced: Version,
+    /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
+    strangers: BTreeMap<u64, Id>,
 }
 
 impl Survivors {
     fn find(ranks: Atlas, new: Pieces, carried: &Version) -> Survivors {
-        let mut survivors = Survivors { ranks, live: BTreeMap::new(), displaced: Version::default() };
-        survivors.add_in_order(new.drain().filter(|piece| piece.is_live()).map(|piece| piece.span), carried);
+        let (live, displaced, strangers) = Default::default();
+        let mut survivors = Survivors { ranks, live, displaced, strangers };
+        let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
+        survivors.add_in_order(spans(), carried);
+        survivors.add_strangers(spans());
         survivors
+    }
+
+    fn add_strangers(&mut self, live: impl Iterator<Item = Span>) {
+        let mut before = 0;
+        for span in live {
+            let last = self.ranks.parts(span).filter(|(part, _)| !self.displaced.touches(*part)).last();
+            before = last.map_or(before, |(part, rank)| rank + part.len);
+            if self.rank(span.start.plus(span.len - 1)).is_none() {
+                self.strangers.insert(before, span.start.plus(span.len - 1));
+            }
+        }
     }
 
     fn add(&mut self, span: Span) {
@@ -169,7 +223,11 @@ impl Survivors {
         self.rank(id).is_some_and(|rank| self.below(rank + 1) == Some(id))
     }
 
-    fn left_of(&self, id: Id) -> Result<Option<Id>, Error> {
-        self.rank(id).map(|rank| self.below(rank)).ok_or(Error::UnknownTarget(id))
+    fn left_of(&self, id: Id, past_strangers: bool) -> Result<Option<Id>, Error> {
+        let rank = self.rank(id).ok_or(Error::UnknownTarget(id))?;
+        let left = self.below(rank);
+        let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
+        let stranger = self.strangers.range(after_left..=rank).next_back().filter(|_| past_strangers);
+        Ok(stranger.map(|(_, &last)| last).or(left))
     }
 }

@@ -175,6 +175,7 @@ impl Fleet {
         let (doc, read) = (ask.doc.clone(), Request::Read { doc: ask.doc.clone() });
         let number = self.machines[peer].host.record.ask(ask);
         let request = request(edit_id(number));
+        self.machines[peer].client.after_own_edit = None;
         self.say(format_args!("{peer} is asked {request:?}"));
         let replies = if self.machines[peer].client.watched.contains_key(&doc) {
             self.call(peer, [&request, &read])
@@ -190,7 +191,7 @@ impl Fleet {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
                 host.record.saved(self.now, number, ids);
                 sent.saved_as = Some(ids);
-                let after = client.after_own_edit.take();
+                let after = &client.after_own_edit;
                 if !after.as_deref().is_some_and(is_right) {
                     host.record.fail(self.now, format!("was asked {:?}, and made {after:?}", sent.request));
                 }
@@ -205,6 +206,11 @@ impl Fleet {
         let is_saved = sent.saved_as.is_some();
         client.sent.push(sent);
         is_saved
+    }
+
+    /// The text as the peer's latest edit left it.
+    pub fn after_own_edit(&self, peer: usize) -> Option<&str> {
+        self.machines[peer].client.after_own_edit.as_deref()
     }
 
     /// Sends again each edit that got no answer, and the last that did. Each must take effect once.

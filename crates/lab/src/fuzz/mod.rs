@@ -1,5 +1,6 @@
 //! Small fleets and their faults, drawn from a seed. A seed replays exactly.
 
+mod places;
 mod squall;
 mod storm;
 mod writing;

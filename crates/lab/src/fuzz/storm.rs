@@ -82,7 +82,8 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         );
         storm.calm();
     }
-    let Storm { mut fleet, mut counts, .. } = storm;
+    let Storm { mut fleet, mut counts, writers, .. } = storm;
+    let misplaced = writers.places.broken(&mut fleet);
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
     let report = fleet.judge();
     let figures = &report.figures;
@@ -93,7 +94,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         ("checker: edits refused", figures.refused),
         ("checker: edits destroyed with their only disks", figures.destroyed),
     ]);
-    (report.failures, counts)
+    ([report.failures, misplaced].concat(), counts)
 }
 
 impl Storm {

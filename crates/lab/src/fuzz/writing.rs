@@ -1,5 +1,6 @@
 //! The fuzzer's edits. No character is written twice, so each can be followed, and they crowd the same few places.
 
+use super::places::Places;
 use crate::fleet::{Fleet, Reading};
 use driftline_text::Splice;
 use rand::Rng;
@@ -25,6 +26,7 @@ pub struct Writers {
     last_place: usize,
     /// Readings to base later edits on.
     earlier: Vec<(usize, Reading)>,
+    pub places: Places,
 }
 
 impl Writers {
@@ -36,25 +38,31 @@ impl Writers {
     /// Forgets this peer's readings, which only the disk that gave them can vouch for.
     pub fn forget(&mut self, peer: usize) {
         self.earlier.retain(|(reader, _)| *reader != peer);
+        self.places.forget(peer);
     }
 
     /// One client request.
     pub fn write(&mut self, rng: &mut SmallRng, fleet: &mut Fleet, peer: usize, doc: &str) {
         let Some(now) = fleet.read(peer, doc) else { return fleet.create(peer, doc) };
-        let mut length = now.text.chars().count();
-        match rng.random_range(0..20) {
-            0 | 1 => _ = fleet.append_to(peer, &now, &self.fresh_text(rng.random_range(1..4))),
+        let (mut length, first) = (now.text.chars().count(), self.written);
+        let is_saved = match rng.random_range(0..20) {
+            0 | 1 => fleet.append_to(peer, &now, &self.fresh_text(rng.random_range(1..4))),
             2..5 => {
                 let own: Vec<_> =
                     self.earlier.iter().filter(|(reader, then)| *reader == peer && then.doc == now.doc).collect();
                 let base = own[own.len().saturating_sub(3)..].choose(rng).map_or(&now, |(_, then)| then).clone();
                 let patch = self.patch(rng, &mut base.text.chars().count());
-                fleet.edit_from(peer, &base, patch);
+                fleet.edit_from(peer, &base, patch)
             }
             kind => {
                 let patches = (0..if kind < 7 { 3 } else { 1 }).map(|_| self.patch(rng, &mut length)).collect();
-                fleet.edit(peer, &now, patches);
+                fleet.edit(peer, &now, patches)
             }
+        };
+        let fresh = Vec::from_iter((first..self.written).map(character));
+        self.places.typed(peer, fresh.iter().copied());
+        if let Some(text) = fleet.after_own_edit(peer).filter(|_| is_saved) {
+            self.places.saved(peer, &now.doc, &fresh, text);
         }
         self.earlier.push((peer, now));
     }

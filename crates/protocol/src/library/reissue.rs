@@ -120,7 +120,7 @@ impl Library {
             let Some(mut copy) = self.fleet_copy(doc) else { continue };
             let mut changes = self.stranded_changes(doc);
             changes.retain(|change| waiting.touches(change.span()));
-            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes) {
+            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes).0 {
                 let span = change.span();
                 if self.may_issue.covers(span) {
                     continue;
@@ -142,25 +142,19 @@ impl Library {
     fn reissue(&mut self, doc: DocId, waiting: &Version) {
         let Some(mut copy) = self.fleet_copy(doc) else { return };
         let stranded = self.stranded_changes(doc);
-        // Another carrier never saw all of this old copy, so only here does it show that it changed their order.
-        let carried = self.stranded[&doc].ids.without(waiting);
-        if !carried.is_empty() {
-            let displaced = copy.displaced(&self.old_copy(doc), &carried).intersection(&self.outcomes.claimed);
-            self.counts.add("displaced by a carrier", displaced.spans().count() as u64);
-            displaced.spans().for_each(|span| self.outcomes.note(span, Outcome::Moved));
-        }
         let changes = stranded.iter().filter(|change| waiting.touches(change.span())).cloned().collect();
-        for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, changes) {
+        let (reanchored, reordered) = self.reanchor(doc, &mut copy, changes);
+        for Reanchored { change, outcome } in reanchored {
             let (span, claim) = (change.span(), self.progress.read);
             let ours = self.is_ours(span);
             self.counts.bump(if ours { "issued again" } else { "carried for another" });
-            self.outcomes.note(span, if self.stranded[&doc].moved.touches(span) { Outcome::Moved } else { outcome });
+            self.outcomes.note(span, outcome);
             self.witness(|library| Witness::Reissued { doc: library.name(doc).clone(), change: change.clone(), claim });
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));
         }
         self.may_issue = self.may_issue.without(waiting);
-        self.report_reissued(doc, stranded, &copy);
+        self.report_carried(doc, stranded, &copy, &reordered);
         self.unstrand(doc);
         self.replace_view(doc, None);
         self.witness_growth(doc);

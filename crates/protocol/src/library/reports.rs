@@ -15,8 +15,8 @@ const REPORTS: Slot = Kind::Reports.slot(0);
 #[derive(Default)]
 pub struct Outcomes {
     read: Index,
-    /// All that anyone has claimed. No other edit can have changed its place.
-    pub claimed: Version,
+    /// All that anyone has claimed. No other edit can have changed its place, whatever a rescued copy suggests.
+    claimed: Version,
     moved: Version,
     gone: Version,
     /// What was last reported after a revocation, so that it is not written again at every checkpoint.
@@ -77,8 +77,17 @@ impl Library {
     }
 
     /// For changes that were stranded, and that `copy` holds again.
-    pub(super) fn report_reissued(&mut self, doc: DocId, changes: Vec<Change>, copy: &Document) {
-        self.report(doc, changes, copy, |outcomes, span| outcomes.of(span));
+    ///
+    /// Another carrier never saw all of this old copy, so only here does it show what it `reordered`.
+    pub(super) fn report_carried(&mut self, doc: DocId, changes: Vec<Change>, copy: &Document, reordered: &Version) {
+        for span in changes.iter().map(Change::span) {
+            let changed_sides = reordered.touches(span) && self.outcomes.claimed.touches(span);
+            self.counts.add("changed sides with other text", u64::from(changed_sides));
+            if changed_sides || self.stranded[&doc].moved.touches(span) {
+                self.outcomes.note(span, text::Outcome::Moved);
+            }
+        }
+        self.report(doc, changes, copy, Outcomes::of);
     }
 
     /// On being admitted again: for the changes that the fleet lacked and that are still alive.
@@ -89,7 +98,7 @@ impl Library {
         {
             let (changes, copy) = (self.changes(doc, lacked), self.fleet_copy(doc).unwrap_or_default());
             self.counts.add("returned unharmed", changes.len() as u64);
-            self.report_reissued(doc, changes, &copy);
+            self.report(doc, changes, &copy, Outcomes::of);
         }
     }
 

@@ -68,7 +68,7 @@ impl Library {
             }
             rescued
         });
-        self.strand(doc, copy, changes);
+        self.strand(doc, copy, changes, Version::default());
     }
 }
 

@@ -8,7 +8,7 @@ use super::base::apply;
 use crate::change::{Change, DocId};
 use crate::identity::PeerId;
 use crate::store::{self, Kind};
-use driftline_text::{Document, Outcome, Span, Version};
+use driftline_text::{Carrying, Document, Outcome, Span, Version};
 use serde::{Deserialize, Serialize};
 
 /// What stays in memory about one document's stranded changes.
@@ -18,6 +18,8 @@ pub struct Stranded {
     pub changes: usize,
     /// Those that lost their place when two old copies were made one.
     pub moved: Version,
+    /// Those that the fleet was showing, as opposed to a vessel on its own.
+    seen: Version,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     others: Version,
 }
@@ -34,6 +36,7 @@ struct OldCopy {
     /// How many of the stranded changes it holds. The later ones were made on it.
     changes: usize,
     moved: Version,
+    seen: Version,
     others: Version,
 }
 
@@ -75,24 +78,26 @@ impl Library {
     }
 
     /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
-    pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>) {
+    pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, mut seen: Version) {
         let mut moved = Version::default();
         if let Some(earlier) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved = earlier.moved.clone();
+            seen.merge(&earlier.seen);
             let changes = self.stranded_changes(doc);
             let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
             let (held, waiting) = changes.into_iter().partition(|change| is_back(change.span()));
-            self.report_reissued(doc, held, &copy);
-            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, waiting) {
+            let (reanchored, reordered) = self.reanchor(doc, &mut copy, waiting);
+            for Reanchored { change, outcome } in reanchored {
                 moved.extend((outcome == Outcome::Moved).then(|| change.span()));
                 dead.push(change);
             }
+            self.report_carried(doc, held, &copy, &reordered);
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, others };
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, seen, others };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
         self.set_stranded(doc, &dead, old);
@@ -105,7 +110,7 @@ impl Library {
         if !self.shows_old_copy(doc) {
             self.ensure_exists(doc);
             let copy = self.entry(doc).view.as_ref().expect("the change was made on it").document.clone();
-            self.strand(doc, copy, vec![change]);
+            self.strand(doc, copy, vec![change], Version::default());
             return self.replace_view(doc, None);
         }
         self.store.push(Kind::Stranded.slot(doc.0), &change);
@@ -123,16 +128,26 @@ impl Library {
     }
 
     /// Issues `changes` again on `copy`, each where it stood in the old copy.
-    pub(super) fn reanchor(&mut self, doc: DocId, copy: &mut Document, changes: Vec<Change>) -> Vec<Reanchored> {
+    ///
+    /// Also returns what now stands in another order than it did there, which only another carrier can have caused.
+    pub(super) fn reanchor(
+        &mut self,
+        doc: DocId,
+        copy: &mut Document,
+        changes: Vec<Change>,
+    ) -> (Vec<Reanchored>, Version) {
         let (old, level) = (self.old_copy(doc), self.level(doc).clone());
         let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
-        let Ok(reissued) = copy.reanchor(&old, &edits, &level.cut, &self.stranded[&doc].ids) else {
+        let Stranded { ids, seen, .. } = &self.stranded[&doc];
+        let carrying = Carrying { settled: Version::clone(&level.cut), carried: ids.clone(), seen: seen.clone() };
+        let Ok(reissued) = copy.reanchor(&old, &edits, &carrying) else {
             return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
         };
+        let reordered = copy.reordered(&old);
         let mut reissued = reissued.into_iter();
         let one = |change: &Change| {
             let (edits, outcomes): (_, Vec<_>) = reissued.by_ref().take(change.edits.len()).unzip();
-            let outcome = if outcomes.contains(&Outcome::Moved) {
+            let outcome = if outcomes.contains(&Outcome::Moved) || reordered.touches(change.span()) {
                 Outcome::Moved
             } else if outcomes.contains(&Outcome::Exact) {
                 Outcome::Exact
@@ -141,12 +156,12 @@ impl Library {
             };
             Reanchored { change: Change { basis: level.index, edits }, outcome }
         };
-        changes.iter().map(one).collect()
+        (changes.iter().map(one).collect(), reordered)
     }
 
-    fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, others, .. }: OldCopy) {
-        let stranded =
-            Stranded { ids: changes.iter().map(Change::span).collect(), changes: changes.len(), moved, others };
+    fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, seen, others, .. }: OldCopy) {
+        let ids = changes.iter().map(Change::span).collect();
+        let stranded = Stranded { ids, changes: changes.len(), moved, seen, others };
         if self.stranded.insert(doc, stranded).is_none() {
             self.want(doc, true);
         }

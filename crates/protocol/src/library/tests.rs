@@ -1,11 +1,11 @@
 //! One library and a ledger, at moments that a whole fleet seldom reaches.
 
 use super::*;
-use crate::api::Reply;
+use crate::api::{Outcome, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
 use crate::store::MemoryDisk;
-use driftline_text::{Document, Edit};
+use driftline_text::{Document, Edit, Splice};
 use std::time::Duration;
 
 const ME: PeerId = PeerId(1);
@@ -45,6 +45,21 @@ impl Shelf {
 
     fn append(&mut self, text: &str) -> Span {
         let Ok(Reply::Saved { ids, .. }) = self.library.append(LOG, text.into(), text.into()) else { panic!() };
+        ids
+    }
+
+    /// Another member's version of an insert arrives, anchored at that character of "ice", or else at the start.
+    fn receive(&mut self, id: Id, anchor: Option<u64>, text: &str) -> Span {
+        let anchor = anchor.map(|counter| Id { stream: PeerId(0).stream(0), counter });
+        let edit = Edit::Insert { id, anchor, clock: 99, text: text.into() };
+        let change = Change { basis: self.ledger.index(), edits: [edit].into() };
+        assert_eq!(self.library.receive(LOG, &change), Arrival::New);
+        change.span()
+    }
+
+    fn insert(&mut self, position: usize, text: &str) -> Span {
+        let patches = vec![Splice { position, deleted: 0, inserted: text.into() }];
+        let Ok(Reply::Saved { ids, .. }) = self.library.edit(LOG, text.into(), None, patches) else { panic!() };
         ids
     }
 
@@ -139,4 +154,41 @@ fn stranded_edits_are_rescued_without_their_old_copy() {
     shelf.kill(ids);
     shelf.damage(Kind::OldCopy);
     assert_eq!(shelf.rescued().library.peek(LOG).unwrap(), "ice floe");
+}
+
+#[test]
+fn an_edit_typed_just_before_dead_text_is_claimed_with_it() {
+    let mut shelf = Shelf::new();
+    let theirs = shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, None, "pack ");
+    let (elsewhere, ours) = (shelf.append(" floe"), shelf.insert(0, "thin "));
+    shelf.kill(theirs);
+    let claim = shelf.claim(true).unwrap();
+    assert!(claim.ids.covers(ours) && !claim.ids.touches(elsewhere));
+}
+
+#[test]
+fn edits_that_change_sides_between_two_withdrawals_are_called_moved() {
+    let mut shelf = Shelf::new();
+    let passage = shelf.append(" floe");
+    shelf.kill(passage);
+    let before_it = shelf.insert(3, "-free");
+
+    shelf.receive(passage.start, None, " floe");
+    shelf.kill(passage);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), " floeice-free");
+    shelf.library.may_issue.insert(passage);
+    assert_eq!(shelf.claim(true), None);
+    let outcomes = Vec::from_iter(shelf.library.reports().iter().map(|it| (it.ids, it.outcome)));
+    assert_eq!(outcomes, [(passage, Outcome::Moved), (before_it, Outcome::Moved)]);
+}
+
+#[test]
+fn an_edit_that_the_fleet_showed_stays_behind_what_was_typed_before_it() {
+    let mut shelf = Shelf::new();
+    let ours = shelf.append(" floe");
+    shelf.kill(ours);
+    shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, Some(2), "-free");
+    shelf.library.may_issue.insert(ours);
+    assert_eq!(shelf.claim(true), None);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "ice-free floe");
 }

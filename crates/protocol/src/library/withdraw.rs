@@ -2,11 +2,11 @@
 
 use super::{Library, News};
 use crate::api::Witness;
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::ledger::Ledger;
 use crate::store::Kind;
 use driftline_rules::Rule;
-use driftline_text::{Edit, Version};
+use driftline_text::{Document, Edit, Span, Version};
 
 impl Library {
     /// Withdraws what has died since the ledger was last read.
@@ -28,11 +28,22 @@ impl Library {
         if doomed.is_empty() {
             return;
         }
+        // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
+        let was_away = self.progress.read < ledger.stable().index;
+        let read_before = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= self.progress.read);
+        let reissued: Version = read_before.flat_map(|(_, claim)| claim.ids.spans()).collect();
         for doc in self.docs_where(|entry| !entry.journal.tips.is_empty()).collect::<Vec<_>>() {
-            let dead = with_dependents(self.changes(doc, |_| true), &doomed);
-            if !dead.is_empty() {
-                self.withdraw(doc, dead);
+            let journal = self.changes(doc, |_| true);
+            let dead: Version = with_dependents(&journal, &doomed).map(Change::span).collect();
+            if dead.is_empty() {
+                continue;
             }
+            let copy = self.fleet_copy_or_fail(doc);
+            let mut given_up = typed_before(&dead, &journal, &copy, &ledger.newest().cut);
+            self.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
+            given_up.merge(&dead);
+            let was_seen = |span| !was_away || reissued.touches(span) || !dead.touches(span);
+            self.withdraw(doc, copy, with_dependents(&journal, &given_up).cloned().collect(), was_seen);
         }
         // The journals are rewritten from folds that are not in the log, so both must reach the disk together.
         self.store.want_flush();
@@ -40,15 +51,15 @@ impl Library {
         self.news.push(News::Lost);
     }
 
-    fn withdraw(&mut self, doc: DocId, mut dead: Vec<Change>) {
+    fn withdraw(&mut self, doc: DocId, copy: Document, mut dead: Vec<Change>, was_seen: impl Fn(Span) -> bool) {
         let ids: Version = dead.iter().map(Change::span).collect();
         self.counts.add("changes withdrawn", dead.len() as u64);
-        let copy = self.fleet_copy_or_fail(doc);
         // A change that was never shown, being hidden or garbage, has no place in the old copy. Its sender can carry it.
         let has_place = |edit: &Edit| matches!(edit, Edit::Delete { .. }) || copy.position_of(edit.id()).is_some();
         let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
         dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
-        self.strand(doc, copy, dead);
+        let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
+        self.strand(doc, copy, dead, seen);
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);
@@ -63,10 +74,20 @@ impl Library {
     }
 }
 
+/// The uncut changes that may have been typed just before something `dead`.
+///
+/// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are given up
+/// and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any more.
+fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
+    let leaning = copy.leaning_on(dead, cut);
+    let later = journal.iter().map(Change::span).skip_while(|&span| !dead.touches(span));
+    later.filter(|&span| leaning.touches(span)).collect()
+}
+
 /// The changes of one journal that are `doomed`, or depend on one that is.
-fn with_dependents(mut journal: Vec<Change>, doomed: &Version) -> Vec<Change> {
+fn with_dependents<'a>(journal: &'a [Change], doomed: &'a Version) -> impl Iterator<Item = &'a Change> {
     let mut dead = Version::default();
-    journal.retain(|change| {
+    journal.iter().filter(move |change| {
         let span = change.span();
         let follows = !dead.ranges(span.start.stream).is_empty();
         let names = change.edits.iter().flat_map(|edit| edit.names()).any(|named| dead.touches(named));
@@ -75,6 +96,5 @@ fn with_dependents(mut journal: Vec<Change>, doomed: &Version) -> Vec<Change> {
             dead.insert(span);
         }
         dies
-    });
-    journal
+    })
 }

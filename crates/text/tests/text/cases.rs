@@ -2,7 +2,7 @@
 
 use crate::{id, spliced};
 use driftline_rules::Rule;
-use driftline_text::{Document, Edit, Error, Outcome, Span, Undo, Version};
+use driftline_text::{Carrying, Document, Edit, Error, Outcome, Span, Undo, Version};
 
 fn holding(edits: &[&Edit]) -> Document {
     let mut document = Document::new();
@@ -136,7 +136,8 @@ fn a_stranded_passage_reads_the_same_after_its_anchor_has_gone() {
     new.purge(&settled);
 
     let before = new.clone();
-    let reissued = new.reanchor(&old, &stranded.map(Result::unwrap), &settled, &Version::default()).unwrap();
+    let reissued =
+        new.reanchor(&old, &stranded.map(Result::unwrap), &Carrying { settled, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "wind gusting, rising");
     let outcomes: Vec<Outcome> = reissued.iter().map(|(_, outcome)| *outcome).collect();
     assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact, Outcome::AlreadyGone]);
@@ -200,8 +201,23 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
 
     new.insert(passage.id(), 5, "calm").unwrap();
     let carried = Version::from_iter([passage.span()]);
-    assert_eq!(new.displaced(&old, &carried), carried);
-    let reissued = new.reanchor(&old, &[heading, sequel], &Version::default(), &carried).unwrap();
+    assert!(new.reordered(&old).includes(&carried));
+    let reissued = new.reanchor(&old, &[heading, sequel], &Carrying { carried, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "# wind calm sea40 kn");
     assert_eq!(Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome)), [Outcome::Exact, Outcome::Moved]);
+}
+
+#[test]
+fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind kn").unwrap();
+    let mut old = new.clone();
+    let stranded = [old.insert(id(2, 0), 5, "40 ").unwrap()];
+    new.insert(id(3, 0), 5, "NW ").unwrap();
+
+    for (seen, text) in [(Version::default(), "wind 40 NW kn"), (version(&[&stranded[0]]), "wind NW 40 kn")] {
+        let mut new = new.clone();
+        let reissued = new.reanchor(&old, &stranded, &Carrying { seen, ..Carrying::default() }).unwrap();
+        assert_eq!((new.text().as_str(), reissued[0].1), (text, Outcome::Exact));
+    }
 }

@@ -49,7 +49,7 @@ one disk lost at a time, 12,200 seeds showed no fork.
 - **Waiting for removed peers too was a deadlock.** They cannot reach the council until it readmits them. So a peer
   whose old disk says that it is the last member, or the only voter by an operator's choice, still goes on after a
   minute, and forks if it was cut off (fuzz seed 1160). No rule can tell that disk from a current one.
-  The fuzzer no longer restores such disks, and the documents warn of them.
+  For a while the fuzzer did not restore such disks. [The backup of a lone voter](lone-voters-backup.md) takes it from there.
 - **A lone voter acted on a decision before it was on disk.** It acknowledged its own checkpoint in the commit that also
   saved it. Nothing left the peer, but after a crash the same index named another cut, and the checker had seen both
   (fuzz seeds 4522, 7679 and 9149). A peer now commits what its council has decided before it reads it.

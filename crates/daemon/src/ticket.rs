@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 const PREFIX: &str = "driftline";
-const FORMAT: char = '1';
+const FORMAT: char = '2';
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
     pub invitation: Invitation,
+    /// A member that has read the ledger this far has heard of the invitation.
+    pub issued: u64,
     pub contacts: Vec<Contact>,
 }
 
@@ -47,7 +49,7 @@ mod tests {
     #[test]
     fn a_ticket_survives_line_breaks_and_not_a_missing_letter() {
         let contact = Contact { key: Key([3; 32]), name: "ada".into(), address: Some("ada.example:7701".into()) };
-        let ticket = Ticket { invitation: Invitation([7; 16]), contacts: vec![contact] };
+        let ticket = Ticket { invitation: Invitation([7; 16]), issued: 300, contacts: vec![contact] };
         let text = ticket.to_string();
         assert_eq!(format!("{}\n  {}\n", &text[..60], &text[60..]).parse(), Ok(ticket));
         for at in 0..text.len() {

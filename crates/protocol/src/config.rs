@@ -9,6 +9,8 @@ pub struct Config {
     pub contacts: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
     pub invitation: Option<Invitation>,
+    /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
+    pub birthmark: u64,
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
@@ -54,6 +56,7 @@ impl Config {
             profile,
             contacts: Vec::new(),
             invitation: None,
+            birthmark: 0,
             memory_budget_bytes,
             witness: false,
             thresholds: Thresholds::USUAL,

@@ -190,14 +190,18 @@ pub struct Restore {
 pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> Result<()> {
     let fleet: Fleet = peer.get("/v1/fleet").await?;
     let missing = fleet.members.iter().filter(|member| member.voter && !member.in_contact);
-    let missing = list(&missing.map(|member| member.name.clone()).collect::<Vec<_>>());
+    let missing: Vec<_> = missing.map(|member| member.name.clone()).collect();
+    let warning = match missing.is_empty() {
+        true => {
+            "any peer that is out of contact, and has read more of the ledger than this one, will be shut out".into()
+        }
+        false => format!("out of contact among the voters: {}. If they are only cut off, wait", list(&missing)),
+    };
     ensure!(
         yes,
-        "out of contact among the voters: {missing}. If they are only cut off, wait: editing and delivery work without \
-         a council. If they are lost for good, read \"A lost council\" in docs/operating.md, and add --yes"
+        "{warning}. Editing and delivery work without a council. Read \"A lost council\" in docs/operating.md, and add --yes"
     );
     peer.post::<Agreed>(&wait.path("restore"), &operate::Restore { reason }).await?;
-    say(format!(
-        "This peer has begun a new council. Nobody was removed, so next revoke those that are lost: {missing}."
-    ))
+    let next = (!missing.is_empty()).then(|| format!(" Next, revoke those that are lost: {}.", list(&missing)));
+    say(format!("This peer has begun a new council. Nobody was removed.{}", next.unwrap_or_default()))
 }

@@ -38,6 +38,9 @@ pub struct Place {
 pub struct Join {
     /// From `driftline invite`
     ticket: String,
+    /// For a member that knows none of the present ones, as after restoring an early backup: trust those in the ticket
+    #[arg(long)]
+    find_again: bool,
     #[command(flatten)]
     place: Place,
 }
@@ -77,24 +80,27 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
     ))
 }
 
-pub fn join(folder: &Folder, Join { ticket, place }: Join, run_line: &str) -> Result<()> {
-    let Ticket { invitation, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line: &str) -> Result<()> {
+    let Ticket { invitation, issued, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+    let through = contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
     if folder.holds_a_peer() {
+        let (_lock, mut known) = (folder.lock()?, folder.contacts()?);
+        if known.invitation.is_none() {
+            let shown = folder.path().display();
+            ensure!(find_again, "{shown} already holds a member; run it, choose another --dir, or add --find-again");
+            known.peers.splice(..0, contacts);
+            // The roster on its disk is older than this news, and must not replace it.
+            folder.save_contacts(&Contacts { as_of: known.as_of + 1, ..known })?;
+            return say(format!("This member will also look for its fleet at {through}.\nNext: {run_line}"));
+        }
         // One that was never admitted may try again, with another ticket or name.
-        let shown = folder.path().display();
-        ensure!(
-            folder.contacts()?.invitation.is_some(),
-            "{shown} already holds a member; run it, or choose another --dir"
-        );
-        let _lock = folder.lock()?;
         settings = place.over(folder.settings()?);
         folder.save_settings(&settings)?;
     } else {
         settings = place.over(Settings::default());
         folder.create(&settings)?;
     }
-    let through = contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
-    folder.save_contacts(&Contacts { invitation: Some(invitation), peers: contacts, ..Contacts::default() })?;
+    folder.save_contacts(&Contacts { invitation: Some(invitation), as_of: issued, peers: contacts })?;
     say(format!("{} at {} is ready to join, through {through}.\nNext: {run_line}", settings.name, settings.site))
 }

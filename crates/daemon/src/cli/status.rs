@@ -49,6 +49,7 @@ async fn wait(peer: &Client) -> Result<()> {
         match (&status.catch_up, status.state, &status.problem) {
             (None, State::Member, _) if status.confirmed => break,
             (_, State::Revoked, _) => bail!("{}", standing(&status)),
+            (.., Some(problem)) if status.refused => bail!("{problem}"),
             (Some(catch_up), ..) => {
                 bar.set_message("Catching up");
                 bar.set_length(catch_up.total as u64);

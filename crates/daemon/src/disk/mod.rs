@@ -15,10 +15,10 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 const LOG: &str = "log";
-const BLOBS: &str = "blobs.redb";
+pub(crate) const BLOBS: &str = "blobs.redb";
 /// What was rescued from a damaged disk waits under this extension until that has been set aside.
 const RESCUED: &str = "rescued";
-const FORMAT_FILE: &str = "format";
+pub(crate) const FORMAT_FILE: &str = "format";
 /// How the files are laid out. What the protocol writes in them has a version of its own.
 const FORMAT: u32 = 1;
 
@@ -106,7 +106,7 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     File::open(to.parent().unwrap_or(to))?.sync_all()
 }
 
-fn failure(error: io::Error) -> DiskError {
+pub(crate) fn failure(error: io::Error) -> DiskError {
     match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => DiskError::Full,
         _ => DiskError::Failed(error.to_string()),

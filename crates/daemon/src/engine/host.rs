@@ -15,6 +15,7 @@ use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
+use std::io;
 use std::time::{Duration, Instant};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
@@ -180,8 +181,11 @@ impl Host {
         retry
     }
 
-    fn open_for_real(&self, clock: &Clock) -> Result<Peer, DiskError> {
-        let mut peer = self.open_on(FileDisk::open(&self.folder.data())?, clock)?;
+    fn open_for_real(&mut self, clock: &Clock) -> Result<Peer, DiskError> {
+        let disk = FileDisk::open(&self.folder.data())?;
+        let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
+        self.config.birthmark = self.folder.birthmark().map_err(failure)?;
+        let mut peer = self.open_on(disk, clock)?;
         if let Some(writer) = self.witness.clone() {
             peer.witness_with(Box::new(move |witness| writer.witness(witness)));
         }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 pub struct Contacts {
     /// Kept until this peer is a member.
     pub invitation: Option<Invitation>,
-    /// Where in the ledger the roster said this. A restored disk has an older one, which must not replace it.
+    /// Where in the ledger the roster or the ticket said this. A restored disk has an older one, which must not replace it.
     pub as_of: u64,
     /// The best to ask first.
     pub peers: Vec<Contact>,

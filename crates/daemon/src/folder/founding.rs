@@ -30,8 +30,9 @@ pub fn found_fleet(
     }
     let (first, others) = folders.split_first().context("a fleet needs a member")?;
     let fleet = u64::from_le_bytes(random());
-    let founding = Founding { fleet, members, policy, documents, wall: system_wall() };
-    found(Box::new(FileDisk::open(&first.data())?), founding)?;
+    let disk = FileDisk::open(&first.data())?;
+    let founding = Founding { fleet, members, policy, documents, wall: system_wall(), birthmark: first.birthmark()? };
+    found(Box::new(disk), founding)?;
     FileDisk::open(&first.data())?.compact()?;
     thread::scope(|scope| {
         let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));

@@ -1,6 +1,7 @@
 //! A peer's folder. Its key, settings and contacts lie apart from its `data`, so that a peer that has lost its data is
 //! still itself, and knows whom to ask.
 
+mod birthmark;
 mod contacts;
 mod founding;
 mod settings;

@@ -11,6 +11,7 @@ pub mod search;
 pub mod sign_in;
 mod socket;
 pub mod status;
+mod trouble;
 
 pub use guard::{Guard, admit};
 

@@ -1,7 +1,7 @@
 //! What operators ask of the council. It is the ledger that judges who may ask, not this.
 
 use super::fleet::{Cost, Policy, ledger};
-use super::{Answer, App, Body, cleanup};
+use super::{Answer, App, Body, cleanup, trouble};
 use crate::engine::Scene;
 use crate::folder::Contact;
 use crate::problem::{Code, Problem};
@@ -33,11 +33,12 @@ async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), app.engine.submit(motion)).await {
         return decision.map(|()| Json(Agreed {}));
     }
-    let awaited = app.engine.inspect(|scene| Ok(scene.names_of(&cleanup::awaited_voters(scene, ledger(scene)?))));
-    let why = match awaited.await?.join(", ") {
-        nobody if nobody.is_empty() => "ask again".into(),
-        voters => format!("it waits for voters that are out of contact: {voters}"),
-    };
+    let why = app.engine.inspect(|scene| {
+        let awaited = scene.names_of(&cleanup::awaited_voters(scene, ledger(scene)?)).join(", ");
+        let waits = (!awaited.is_empty()).then(|| format!("it waits for peers that are out of contact: {awaited}"));
+        Ok(trouble::with_the_ledger(scene).or(waits).unwrap_or("ask again".into()))
+    });
+    let why = why.await?;
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
 }
 
@@ -74,7 +75,8 @@ pub(super) async fn invite(
     let (contacts, now) = app.engine.inspect(|scene| Ok((hosts(scene)?, scene.clock.wall()))).await?;
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
     let _ = submit(&app, wait, Motion::Invite { invitation, uses: it.uses, expires, operator: it.operator }).await?;
-    let ticket = Ticket { invitation, contacts }.to_string();
+    let issued = app.engine.inspect(|scene| Ok(ledger(scene)?.index().0)).await?;
+    let ticket = Ticket { invitation, issued, contacts }.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }
 

@@ -1,6 +1,6 @@
 //! How this peer is doing.
 
-use super::{Answer, App, Body, cleanup};
+use super::{Answer, App, Body, cleanup, trouble};
 use crate::engine::{Sample, Scene};
 use crate::ids::Ids;
 use crate::{heap, hex};
@@ -50,6 +50,8 @@ pub struct Status {
     pub removal: Option<Removal>,
     /// Something that its user should know, in a sentence.
     pub problem: Option<String>,
+    /// The fleet will not let this peer in as things are, and `problem` says why.
+    pub refused: bool,
     /// Documents that are being fetched again.
     pub damaged: Vec<String>,
     pub heap_bytes: usize,
@@ -104,10 +106,8 @@ impl Status {
             site: member.profile.site.clone(),
             acked: ledger.row(member.id).0,
         });
-        let is_lost = scene.peer.ledger().is_none() && scene.contacts.peers.is_empty();
-        let problem = (scene.trouble.clone())
-            .or_else(|| scene.peer.denied().map(|denial| format!("the fleet refused this peer: {denial}")))
-            .or_else(|| is_lost.then(|| "this peer has no data, and knows nobody to ask; restore a backup".into()));
+        let problem =
+            scene.trouble.clone().or_else(|| trouble::with_joining(scene)).or_else(|| trouble::with_the_ledger(scene));
         Status {
             name: scene.profile.name.clone(),
             site: scene.profile.site.clone(),
@@ -142,6 +142,7 @@ impl Status {
                 at: epoch.wall.unix_seconds,
             }),
             problem,
+            refused: trouble::refusal(scene).is_some(),
             damaged: health.damaged.iter().map(ToString::to_string).collect(),
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,

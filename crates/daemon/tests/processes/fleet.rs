@@ -1,9 +1,12 @@
 use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::{Report, Saved};
+use driftline::http::fleet::Fleet;
 use driftline::problem::Code;
 use driftline_protocol::api::{Outcome, Reach, State};
 use serde_json::json;
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 fn place(station: &Station) -> String {
     let it = &station.settings;
@@ -65,6 +68,7 @@ async fn tickets_run_out_and_expire_and_only_operators_change_the_roster() {
         let mut cy = join("cy", &ticket, "").await;
         let status = cy.reaches("it is refused", |status| status.problem.is_some()).await;
         assert!(status.problem.unwrap().contains("expired or used up"));
+        cy.refuses("status --wait", "expired or used up");
         assert_eq!((status.state, status.documents, status.member_count), (State::Joining, 0, 0));
         cy.stop();
     }
@@ -141,4 +145,83 @@ async fn a_lost_council_is_restored_and_cleanup_still_waits_for_everyone() {
     assert_eq!(ada.reaches("they are named", |status| status.blockers.len() == 2).await.markers, 6);
     ada.says("revoke bo cy");
     ada.reaches("the markers are gone", |status| status.markers == 0).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_waits_for_a_contact_that_has_not_heard_of_its_ticket() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    ada.says("voters ada");
+    until("it is the only voter", async || {
+        let fleet: Fleet = bo.client().get("/v1/fleet").await.ok()?;
+        (fleet.members.iter().filter(|member| member.voter).count() == 1).then_some(())
+    })
+    .await;
+    bo.stop();
+    let ticket = ada.says("invite");
+    ada.stop();
+    bo.start().await;
+
+    let cy = join("cy", &ticket, "").await;
+    let status = cy.reaches("it is turned away", |status| status.problem.is_some()).await;
+    assert!(!status.refused && status.problem.unwrap().contains("has not heard of the ticket yet"));
+    ada.start().await;
+    cy.shows("one").await;
+    assert_eq!(cy.status().await.problem, None);
+}
+
+fn copy_over(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(to).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_founder_restored_to_before_anyone_joined_decides_nothing_and_finds_its_fleet_again() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    copy_over(ada.folder.path(), &ada.path("backup"));
+    ada.start().await;
+    let bo = join("bo", &ada.says("invite --operator"), "").await;
+    ada.append("2", " two").await.unwrap();
+    bo.shows("one two").await;
+    let ticket = bo.says("invite");
+    until("both vote", async || {
+        let fleet: Fleet = bo.client().get("/v1/fleet").await.ok()?;
+        fleet.members.iter().all(|member| member.voter).then_some(())
+    })
+    .await;
+
+    ada.stop();
+    copy_over(&ada.path("backup"), ada.folder.path());
+    ada.start().await;
+    ada.append("3", "!").await.unwrap();
+    let status = ada.reaches("it doubts its disk", |status| status.problem.is_some()).await;
+    assert!(!status.confirmed && status.problem.unwrap().contains("its data is a copy"));
+    ada.refuses("invite --wait 1s", "restore-council");
+
+    ada.stop();
+    ada.refuses(&format!("join {ticket}"), "already holds a member");
+    ada.says(&format!("join {ticket} --find-again"));
+    ada.start().await;
+    let has_all = |text: &String| text.len() == "one two!".len();
+    let text = until("it arrives", async || bo.read("log").await.ok().map(|doc| doc.text).filter(has_all)).await;
+    ada.shows(&text).await;
+    ada.reaches("all is well", |status| status.reach == Reach::Everyone && status.problem.is_none()).await;
+}
+
+#[tokio::test]
+async fn a_fleet_of_one_goes_on_from_a_backup_once_its_operator_says_so() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let (data, original) = (ada.folder.data(), ada.path("original"));
+    fs::rename(&data, &original).unwrap();
+    copy_over(&original, &data);
+    for _the_original_is_old_by_the_second_time in 0..2 {
+        ada.start().await;
+        ada.reaches("it doubts its disk", |status| status.problem.is_some()).await;
+        ada.says("restore-council --reason restored --yes");
+        ada.stop();
+        ada.start().await;
+        ada.says("invite");
+        ada.stop();
+        let _ = fs::remove_dir_all(&data).and(fs::rename(&original, &data));
+    }
 }

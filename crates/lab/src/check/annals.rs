@@ -66,6 +66,10 @@ impl Annals {
         }
     }
 
+    pub fn lacks_epoch(&self, epoch: u64) -> bool {
+        !self.chronicle().epochs.contains_key(&epoch)
+    }
+
     /// A peer has read that this one is revoked.
     pub fn revoked(&self, peer: usize) {
         self.chronicle().revoked.insert(peer);

@@ -172,6 +172,13 @@ impl Fleet {
         self.give_up_retries(peer);
     }
 
+    /// [`Fleet::restore`] by copying files, which shows that the disk is another, though not whether it is old.
+    pub fn restore_copy(&mut self, peer: usize, backup: &Backup) {
+        self.restore(peer, backup);
+        self.say(format_args!("{peer}'s disk is a copy"));
+        self.machines[peer].host.mark_as_copy();
+    }
+
     pub fn set_clock(&mut self, peer: usize, off_by_seconds: i64) {
         self.say(format_args!("{peer}'s wall clock is off by {off_by_seconds} s"));
         self.machines[peer].host.clock_off_by_seconds = off_by_seconds;
@@ -206,16 +213,6 @@ impl Fleet {
     pub fn join(&mut self, peer: usize, via: usize) {
         self.order(via, Order::Invite(peer));
         self.start(peer);
-    }
-
-    /// Starts each newcomer again that was turned away because it came before its invitation.
-    pub fn knock_again(&mut self) {
-        for peer in self.plan.founders..self.machines.len() {
-            if self.is_awake(peer) && self.machines[peer].host.was_turned_away() {
-                self.stop(peer);
-                self.start(peer);
-            }
-        }
     }
 
     /// What `via`'s roster says of `peer`.

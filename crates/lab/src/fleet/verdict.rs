@@ -6,6 +6,7 @@ use crate::host::Charter;
 use crate::report::Report;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Standing;
 use std::collections::BTreeMap;
 
@@ -46,6 +47,19 @@ impl Fleet {
                 .map(|&voter| Some(Charter::peer_of(&ledger.roster().get(voter)?.profile.key)))
                 .collect()
         })?
+    }
+
+    /// How far the peer has read, if it is a member that holds its newest checkpoint.
+    pub fn holds_all_it_has_read(&mut self, peer: usize) -> Option<Index> {
+        self.inspect(peer, |inspector| {
+            let (health, ledger) = (inspector.health(), inspector.ledger()?);
+            (health.state == State::Member && health.held == ledger.newest().index).then(|| ledger.index())
+        })?
+    }
+
+    /// Whether this peer is the only voter, and will not go on without an operator.
+    pub fn needs_restoring(&mut self, peer: usize) -> bool {
+        self.inspect(peer, |inspector| inspector.council().status().needs_restoring) == Some(true)
     }
 
     /// Those that this peer's status names as holding up cleanup.

@@ -53,6 +53,8 @@ const MOVES: [(&str, f64, f64, Move); 25] = [
 
 struct Storm {
     rng: SmallRng,
+    /// Decides whether an old disk is a copy.
+    restorer: SmallRng,
     fleet: Fleet,
     plan: Plan,
     documents: Vec<String>,
@@ -63,6 +65,7 @@ struct Storm {
     backups: Vec<(usize, Backup)>,
     /// Since the last calm.
     voter_lost_a_disk: bool,
+    council_lost_its_disk: bool,
     operator_acted: bool,
     revoked: Option<usize>,
     counts: Counts,
@@ -129,12 +132,14 @@ impl Storm {
             fleet: Fleet::new(plan.clone()),
             invited: plan.founders,
             rng,
+            restorer: generator(seed, "restorer", 0),
             plan,
             documents,
             writers,
             adrift: Vec::new(),
             backups: Vec::new(),
             voter_lost_a_disk: false,
+            council_lost_its_disk: false,
             operator_acted: false,
             revoked: None,
             counts: Counts::new(),
@@ -184,13 +189,21 @@ impl Storm {
             self.fleet.order(host, Order::Invite(peer));
         }
         (self.voter_lost_a_disk, self.operator_acted) = (false, false);
-        let is_calm = |fleet: &mut Fleet| {
-            fleet.knock_again();
-            fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest()
-        };
+        let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest();
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
+        if std::mem::take(&mut self.council_lost_its_disk) {
+            self.restore_council();
+        }
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
+    }
+
+    /// As the manual says: the operator lets the peer catch up first, and acts only if its status asks for that.
+    fn restore_council(&mut self) {
+        self.fleet.settle();
+        if let Some(peer) = (0..self.invited).find(|&peer| self.fleet.needs_restoring(peer)) {
+            self.fleet.agree(peer, Order::RestoreCouncil);
+        }
     }
 
     fn any_peer(&mut self) -> usize {
@@ -366,26 +379,51 @@ impl Storm {
     }
 
     /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
-    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. A
-    /// disk from when it was meant to be the whole council is such a majority too.
+    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. The only voter
+    /// does too, if another member has all that it had decided.
     fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
         let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
         let is_voter = councils.iter().any(|voters| voters.contains(&peer));
         let is_dispensable =
             !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
         let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
-        if !all_seen || is_voter && !is_dispensable || councils.is_empty() || backup.decides_alone(peer) {
+        if !all_seen || councils.is_empty() || self.council_lost_its_disk {
             return false;
         }
+        if is_voter && !is_dispensable {
+            self.council_lost_its_disk = councils.iter().all(|voters| *voters == [peer]) && self.has_an_heir(peer);
+            if !self.council_lost_its_disk {
+                return false;
+            }
+        }
         self.voter_lost_a_disk |= is_voter;
-        *self.counts.entry("fuzz: a voter loses its disk").or_default() += u64::from(is_voter);
-        self.fleet.restore(peer, backup);
+        let is_copy = self.restorer.random() || backup.passes_for_current(peer);
+        for (name, is_so) in [
+            ("fuzz: a voter loses its disk", is_voter),
+            ("fuzz: the only voter loses its disk", self.council_lost_its_disk),
+            ("fuzz: a lone voter's backup is copied back", backup.decides_alone(peer) && is_copy),
+            ("fuzz: a lone voter's backup returns without a trace", backup.decides_alone(peer) && !is_copy),
+        ] {
+            *self.counts.entry(name).or_default() += u64::from(is_so);
+        }
+        if is_copy {
+            self.fleet.restore_copy(peer, backup)
+        } else {
+            self.fleet.restore(peer, backup)
+        }
         self.writers.forget(peer);
         if self.rng.random() {
             self.restart(peer);
             self.write(peer);
         }
         true
+    }
+
+    /// Whether another member has read as far as `peer`, and holds that checkpoint.
+    fn has_an_heir(&mut self, peer: usize) -> bool {
+        let read = self.fleet.holds_all_it_has_read(peer);
+        let others = self.fleet.in_good_standing().into_iter().filter(|&other| other != peer);
+        read.is_some() && others.into_iter().any(|other| self.fleet.holds_all_it_has_read(other) == read)
     }
 
     fn wrong_clock(&mut self, peer: usize) -> bool {
@@ -416,7 +454,6 @@ impl Storm {
     }
 
     fn join(&mut self, via: usize) -> bool {
-        self.fleet.knock_again();
         let is_room = self.invited < self.plan.sites.len();
         if is_room {
             self.fleet.join(self.invited, via);

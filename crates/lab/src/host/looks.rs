@@ -2,6 +2,7 @@
 
 use super::{Charter, Host};
 use crate::check::{Audit, Digest, LastLook, Shown};
+use crate::heap::uncharged;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Listing, State};
 use driftline_protocol::change::Index;
@@ -35,6 +36,22 @@ fn removals(ledger: &Ledger) -> Vec<String> {
     removed.filter_map(|&id| Some(ledger.roster().get(id)?.profile.name.clone())).collect()
 }
 
+/// The members of a past epoch, each with its newest admission.
+fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
+    let mut members = BTreeMap::new();
+    for epoch in &ledger.history()[..epoch as usize] {
+        let named = epoch.peers.iter().filter_map(|&id| ledger.roster().get(id));
+        for peer in named.map(|member| Charter::peer_of(&member.profile.key)) {
+            match epoch.event {
+                Event::Founded | Event::Joined | Event::Returned => _ = members.insert(peer, epoch.index),
+                Event::Removed | Event::Revoked => _ = members.remove(&peer),
+                Event::Restored => {}
+            }
+        }
+    }
+    members.into_iter().collect()
+}
+
 /// The peers that status names as holding up cleanup.
 pub fn blockers(inspector: &Inspector) -> Vec<usize> {
     let Some(ledger) = inspector.ledger() else { return Vec::new() };
@@ -48,6 +65,9 @@ impl Host {
         let (charter, known) = (self.charter.clone(), self.epoch);
         let news = self.inspect(|inspector| {
             let ledger = inspector.ledger().filter(|ledger| Some(ledger.epoch()) != known)?;
+            // One poll can pass through several epochs, and discard in any of them.
+            let passed = (known.unwrap_or(0) + 1..ledger.epoch()).filter(|&epoch| charter.annals.lacks_epoch(epoch));
+            passed.for_each(|epoch| uncharged(|| charter.annals.epoch(epoch, members_in(ledger, epoch))));
             let roster = ledger.roster().iter();
             let roster = roster.map(|member| (Charter::peer_of(&member.profile.key), member.standing, member.admitted));
             Some((ledger.epoch(), roster.collect::<Vec<_>>()))

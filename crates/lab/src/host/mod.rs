@@ -1,24 +1,22 @@
 //! One simulated machine: a real [`Peer`], its disk, its clocks and its heap, and the record of all that it says.
 
+mod backup;
 mod charter;
 mod disk;
 mod doubts;
 mod looks;
 mod operator;
 
+pub use backup::Backup;
 pub use charter::{Charter, Introduction};
 pub use looks::blockers;
 pub use operator::Order;
 
 use crate::chance::generator;
-use crate::check::{self, Record};
+use crate::check::Record;
 use crate::heap::{Account, uncharged};
 use driftline_protocol::api::{Output, Request, RequestId, Witness};
 use driftline_protocol::config::Config;
-use driftline_protocol::council::Council;
-use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::Denial;
-use driftline_protocol::store::Store;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Inspector, Peer};
@@ -37,23 +35,6 @@ const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
 
 /// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
 const SPINNING_POLLS: u32 = 2000;
-
-/// A copy of a disk's synced state.
-#[derive(Clone, Default)]
-pub struct Backup(MemoryDisk, check::Backup, Vec<(Time, Witness)>);
-
-impl Backup {
-    /// Whether this disk says that `peer` may decide without asking anyone: an operator made it the only voter, or all
-    /// the others are removed. Nobody can then tell it in time that the disk is old.
-    pub fn decides_alone(&self, peer: usize) -> bool {
-        let Ok(mut store) = Store::open(Box::new(self.0.fork()), 0) else { return false };
-        let Some(ledger) = Council::read(&mut store) else { return false };
-        let roster = ledger.roster();
-        let is_peer = |&voter: &PeerId| roster.get(voter).is_some_and(|it| Charter::peer_of(&it.profile.key) == peer);
-        let is_last = roster.len() > 1 && roster.members().count() == 1;
-        ledger.voters().iter().all(is_peer) && (is_last || ledger.pinned_voters() == ledger.voters())
-    }
-}
 
 /// Whoever hears what a peer says.
 pub trait Listener {
@@ -192,21 +173,6 @@ impl Host {
             self.release(now, listener);
         }
         self.kill();
-    }
-
-    /// Whether it is a newcomer that came before its invitation was agreed, and must be started again.
-    pub fn was_turned_away(&mut self) -> bool {
-        self.inspect(|inspector| inspector.denied() == Some(Denial::BadTicket)) == Some(true)
-    }
-
-    pub fn backup(&mut self) -> Backup {
-        Backup(self.disk.fork(), self.record.backup(), self.doubts.clone())
-    }
-
-    /// Swaps the disk of a stopped peer. The default backup is an empty disk.
-    pub fn restore(&mut self, Backup(disk, entrusted, doubts): &Backup) {
-        (self.disk, self.doubts) = (disk.fork(), doubts.clone());
-        self.record.lose_disk(entrusted.clone());
     }
 
     pub fn receive(&mut self, now: Time, from: usize, bytes: &[u8]) {

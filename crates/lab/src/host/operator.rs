@@ -16,13 +16,14 @@ pub enum Order {
     Invite(usize),
     SetVoters(Vec<usize>),
     SetPolicy(Policy),
+    RestoreCouncil,
 }
 
 impl Order {
     fn removes(&self) -> &[usize] {
         match self {
             Order::Remove(peers) | Order::Revoke(peers) => peers,
-            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) => &[],
+            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil => &[],
         }
     }
 
@@ -35,6 +36,7 @@ impl Order {
             Order::Revoke(peers) => Motion::Revoke { peers: ids(peers)?, reason: REASON.into() },
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
+            Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite { invitation: charter.invitation(*peer), uses: 1, expires, operator: true }

@@ -42,9 +42,6 @@ pub enum Event {
     },
     Sample,
     Weigh,
-    FollowJoin {
-        peer: usize,
-    },
     FollowReturn {
         peer: usize,
     },

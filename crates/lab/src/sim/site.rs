@@ -220,7 +220,6 @@ impl<'w> Site<'w> {
                 }
                 self.post.schedule(now + WEIGH_EVERY, Event::Weigh);
             }
-            Event::FollowJoin { peer } => self.follow_join(now, peer),
             Event::FollowReturn { peer } => self.follow_return(now, peer),
         }
     }
@@ -273,7 +272,6 @@ impl<'w> Site<'w> {
             Action::Return { ref peers } => self.readmit(now, peers),
             Action::Join { ref peers, via } => {
                 self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
-                peers.iter().for_each(|&peer| self.at(peer, |_, post| post.schedule(now, Event::FollowJoin { peer })));
             }
         }
     }
@@ -309,22 +307,6 @@ impl<'w> Site<'w> {
             }
             self.refresh(place);
         }
-    }
-
-    /// A newcomer starts at once, and so may be there before the council has agreed to its invitation.
-    fn follow_join(&mut self, now: Time, peer: usize) {
-        if let Some(place) = self.awake(now, peer) {
-            let machine = &mut self.machines[place];
-            if machine.host.inspect(|inspector| inspector.me()).flatten().is_some() {
-                return;
-            }
-            if machine.host.was_turned_away() {
-                machine.stop(now, Ending::Clean, &mut self.post);
-                machine.start(now);
-                self.refresh(place);
-            }
-        }
-        self.post.schedule(now + FOLLOW_EVERY, Event::FollowJoin { peer });
     }
 
     fn follow_return(&mut self, now: Time, peer: usize) {

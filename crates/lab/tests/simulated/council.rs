@@ -1,8 +1,12 @@
 //! Stories of a council of one, and of peers that come and go around it.
 
 use driftline_lab::fleet::{Fleet, Plan};
-use driftline_lab::host::Order;
-use driftline_protocol::ledger::Standing;
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::State;
+use driftline_protocol::ledger::{Denial, Standing};
+use std::time::Duration;
+
+const DAY: Duration = Duration::from_secs(86_400);
 
 #[test]
 fn a_removed_peer_passes_the_roster_to_one_that_knows_nobody_else() {
@@ -25,5 +29,124 @@ fn a_removed_peer_passes_the_roster_to_one_that_knows_nobody_else() {
 
     fleet.start(ship);
     fleet.append(ship, " 40 kn");
+    fleet.assert_promises_kept();
+}
+
+fn has_read(fleet: &mut Fleet, peer: usize) -> Option<u64> {
+    fleet.inspect(peer, |inspector| Some(inspector.ledger()?.index().0))?
+}
+
+/// The base gets its old disk back while it is cut off, and both sides go on writing for a day.
+fn write_apart(fleet: &mut Fleet, [base, camp, ship]: [usize; 3], restore: impl FnOnce(&mut Fleet)) -> bool {
+    fleet.delete(camp, " 40");
+    fleet.append(base, ", sea rough");
+    fleet.settle();
+
+    fleet.isolate(&[base]);
+    restore(fleet);
+    fleet.start(base);
+    let read = has_read(fleet, base);
+    fleet.insert_after(base, "40", "!");
+    fleet.run_for(DAY);
+    let has_decided = has_read(fleet, base) != read;
+    fleet.append(camp, ", ice");
+    fleet.heal();
+    fleet.settle();
+    fleet.insert_after(ship, "wind", " NW");
+    fleet.settle();
+    has_decided
+}
+
+/// A fleet in which the base was once the last member, and its disk from then.
+fn fleet_that_came_back() -> (Fleet, [usize; 3], Backup) {
+    let (mut fleet, peers @ [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[base]);
+    fleet.agree(base, Order::Remove(vec![camp, ship]));
+    fleet.agree(base, Order::SetVoters(Vec::new()));
+    fleet.settle();
+    let backup = fleet.backup(base);
+    fleet.heal();
+    fleet.settle();
+    (fleet, peers, backup)
+}
+
+#[test]
+fn the_only_voter_hears_every_member_before_it_decides_again() {
+    let (mut fleet, peers @ [base, ..]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    let backup = fleet.backup(base);
+    assert!(!write_apart(&mut fleet, peers, |fleet| fleet.restore(base, &backup)));
+    assert_eq!(peers.map(|peer| fleet.text(peer)), ["wind NW! kn, sea rough, ice"; 3]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_copy_of_the_last_members_disk_waits_for_those_that_came_back() {
+    let (mut fleet, peers @ [base, ..], backup) = fleet_that_came_back();
+    let restore = |fleet: &mut Fleet| {
+        fleet.restore_copy(base, &backup);
+        fleet.start(base);
+        assert!(fleet.needs_restoring(base) && !fleet.read(base, Fleet::LOG).unwrap().confirmed);
+    };
+    assert!(!write_apart(&mut fleet, peers, restore));
+    assert_eq!(peers.map(|peer| fleet.text(peer)), ["wind NW! kn, sea rough, ice"; 3]);
+    assert!(!fleet.needs_restoring(base));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_fleet_of_one_goes_on_from_a_copy_once_its_operator_says_so() {
+    let (mut fleet, [base]) = Fleet::with_text([0], "wind 40 kn");
+    let backup = fleet.backup(base);
+    fleet.restore_copy(base, &backup);
+    fleet.start(base);
+    fleet.delete(base, "40 ");
+    fleet.run_for(DAY);
+    fleet.stop(base);
+    fleet.start(base);
+    fleet.settle();
+    assert_eq!((fleet.needs_restoring(base), fleet.markers(base)), (true, 3));
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.stop(base);
+    fleet.start(base);
+    fleet.assert_promises_kept();
+}
+
+/// What no rule can prevent: this is the very disk, on the very machine, of a last member that has merely restarted.
+#[test]
+fn a_rollback_that_leaves_no_trace_forks_the_fleet_in_plain_sight_and_loses_no_saved_edit() {
+    let (mut fleet, peers @ [base, camp, ship], backup) = fleet_that_came_back();
+    assert!(write_apart(&mut fleet, peers, |fleet| fleet.restore(base, &backup)));
+    let names_a_fork = |peer| fleet.inspect(peer, |inspector| inspector.forked_from()).flatten().is_some();
+    assert!(peers.map(names_a_fork).contains(&true));
+    assert_eq!(fleet.text(base), "wind 40! kn");
+    assert_eq!([camp, ship].map(|peer| fleet.text(peer)), ["wind NW kn, sea rough, ice"; 2]);
+}
+
+#[test]
+fn a_newcomer_that_comes_before_the_record_of_its_ticket_is_let_in_without_a_restart() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
+    let [base, newcomer] = [0, 2];
+    fleet.start(newcomer);
+    fleet.settle();
+    let denied = fleet.inspect(newcomer, |inspector| inspector.denied()).flatten();
+    assert_eq!(denied.map(|(denial, _)| denial), Some(Denial::BadTicket));
+    fleet.agree(base, Order::Invite(newcomer));
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!(fleet.state(newcomer), Some(State::Member));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn peers_that_each_take_the_other_for_removed_still_meet() {
+    let (mut fleet, [base, camp, _], backup) = fleet_that_came_back();
+    fleet.isolate(&[base]);
+    fleet.agree(camp, Order::Remove(vec![base]));
+    fleet.restore_copy(base, &backup);
+    fleet.start(base);
+    fleet.append(base, ", ice");
     fleet.assert_promises_kept();
 }

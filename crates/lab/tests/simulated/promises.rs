@@ -194,30 +194,3 @@ fn a_fleet_grows_from_one_peer_and_outlives_its_founder() {
     assert_eq!((fleet.text(1).as_str(), fleet.markers(1)), ("wind kn", 0));
     fleet.assert_promises_kept();
 }
-
-/// The one exception to promise 6. A disk that says "you alone decide" cannot be told in time that it is old.
-#[test]
-fn the_old_disk_of_a_lone_voter_forks_the_fleet_but_loses_no_saved_edit() {
-    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
-    fleet.agree(base, Order::SetVoters(vec![base]));
-    fleet.settle();
-    let backup = fleet.backup(base);
-    fleet.delete(camp, " 40");
-    fleet.append(base, ", sea rough");
-    fleet.settle();
-
-    fleet.isolate(&[base]);
-    fleet.restore(base, &backup);
-    fleet.start(base);
-    fleet.insert_after(base, "40", "!");
-    fleet.settle();
-    fleet.append(camp, ", ice");
-    fleet.heal();
-    fleet.settle();
-    fleet.insert_after(ship, "wind", " NW");
-    fleet.settle();
-
-    assert!(fleet.counts().contains_key("garbage on a link"), "each side refuses the other's ledger");
-    assert_eq!(fleet.text(base), "wind 40! kn");
-    assert_eq!([camp, ship].map(|peer| fleet.text(peer)), ["wind NW kn, sea rough, ice"; 2]);
-}

@@ -23,6 +23,8 @@ use std::time::Duration;
 
 /// How long to hold out for the last voters, when some of those that answered have just restarted too.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A lone voter's term goes up by a random step below this, so that two lives of one disk never share a term.
+const LONE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
 
@@ -62,6 +64,8 @@ pub(super) struct Confirmation {
     hopeful_since: Option<Time>,
     answers: BTreeMap<PeerId, Answer>,
     asked: BTreeMap<PeerId, Time>,
+    /// No answers would be enough.
+    is_hopeless: bool,
 }
 
 impl Confirmation {
@@ -73,7 +77,12 @@ impl Confirmation {
             hopeful_since: None,
             answers: BTreeMap::new(),
             asked: BTreeMap::new(),
+            is_hopeless: false,
         }
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.is_hopeless
     }
 
     pub fn receive(&mut self, from: PeerId, answer: Answer) {
@@ -91,7 +100,7 @@ impl Confirmation {
         }
         loop {
             let witnesses = self.witnesses(turn, log);
-            if !self.has_enough(turn, &witnesses) {
+            if !self.has_enough(turn, log, &witnesses) {
                 self.repeat(turn, &witnesses);
                 return None;
             }
@@ -99,7 +108,9 @@ impl Confirmation {
             if let Some(fence) = self.ask.fence {
                 return Some((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
             }
-            self.ask.fence = Some(answers.map(|answer| answer.term).fold(log.term.max(log.sounded), u64::max) + 1);
+            let highest = answers.map(|answer| answer.term).fold(log.term.max(log.sounded), u64::max);
+            let leap = if turn.other_voters().is_empty() { turn.rng.random_range(1..LONE_LEAP) } else { 1 };
+            self.ask.fence = Some(highest + leap);
             self.asked.clear();
         }
     }
@@ -109,7 +120,8 @@ impl Confirmation {
     fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
-        if !others.is_empty() && others.iter().filter(is_blank).count() + usize::from(log.blank) < turn.majority() {
+        if !others.is_empty() && others.iter().filter(is_blank).count() + usize::from(log.is_blank()) < turn.majority()
+        {
             return others;
         }
         // A lone voter's disk may be from before a removed peer came back.
@@ -117,10 +129,10 @@ impl Confirmation {
         turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
     }
 
-    fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
+    fn has_enough(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> bool {
         let others = turn.other_voters();
         if others.is_empty() {
-            return self.has_enough_alone(turn, witnesses);
+            return self.has_enough_alone(turn, log, witnesses);
         }
         if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
             return true;
@@ -132,16 +144,21 @@ impl Confirmation {
         at_least(Memory::Sure) >= overlap || (at_least(Memory::Doubtful) >= overlap && self.has_waited(turn))
     }
 
-    /// A council of one is usually on its way to more, so its disk may well be from before the others took their seats.
-    /// It waits for every member, unless an operator has said that it is to decide alone. Removed peers cannot answer,
-    /// but get time to bring a newer ledger.
-    fn has_enough_alone(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> bool {
-        let ledger = &turn.ledger;
-        let knows_everyone = turn.known.iter().all(|key| ledger.roster().by_key(key).is_some());
-        let is_appointed = ledger.pinned_voters() == [turn.me] || ledger.voters_index() == ledger.restored();
+    /// A council of one has no majority to overlap, so anyone may have read what its disk lacks. Every member must
+    /// answer, unless an operator has just given them up. Removed peers cannot, and only get time to bring a newer
+    /// ledger. That will do for the disk that it last decided on. An empty one needs every answer, and for a copy even
+    /// that is too little: the configuration may be a copy too, and lack those who joined later.
+    fn has_enough_alone(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> bool {
+        let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
+        self.is_hopeless = match log.birthmark {
+            Some(birthmark) => birthmark != turn.birthmark,
+            None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
+        };
+        let knows_everyone = turn.known.iter().all(|key| roster.by_key(key).is_some());
+        let is_restored = ledger.voters_index() == ledger.restored() && !log.is_blank();
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
-        let may_go_without = is_appointed || !silent.iter().any(|&&peer| ledger.roster().is_member(peer));
-        knows_everyone && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
+        let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
+        !self.is_hopeless && knows_everyone && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {

@@ -19,8 +19,8 @@ pub(super) type Line = (u64, Vec<u8>);
 pub(super) struct Log {
     /// Which council it belongs to.
     pub restored: Index,
-    /// Begun from nothing, on a new seat or an empty disk, and not yet known to have caught up.
-    pub blank: bool,
+    /// Of the disk on which it was last known to have caught up. None on a new seat or an empty disk.
+    pub birthmark: Option<u64>,
     pub term: u64,
     pub vote: u64,
     /// The highest term that anyone has sounded this voter out for. No term begins before a majority has noted it.
@@ -31,15 +31,15 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(ledger: &Ledger, blank: bool) -> Log {
-        let mut log = Log { restored: ledger.restored(), blank, ..Log::default() };
+    pub fn new(ledger: &Ledger, birthmark: Option<u64>) -> Log {
+        let mut log = Log { restored: ledger.restored(), birthmark, ..Log::default() };
         log.trim(ledger);
         log
     }
 
     pub fn load(store: &mut Store, ledger: &Ledger) -> Log {
         let kept = store.load::<Log>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
-        let mut log = kept.unwrap_or_else(|| Log::new(ledger, true));
+        let mut log = kept.unwrap_or_else(|| Log::new(ledger, None));
         log.trim(ledger);
         log
     }
@@ -69,6 +69,10 @@ impl Log {
             self.lines.truncate((first.index - self.base.index.0 - 1) as usize);
             self.lines.extend(entries.iter().map(|entry| (entry.term, entry.data.to_vec())));
         }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.birthmark.is_none()
     }
 
     pub fn base(&self) -> Position {

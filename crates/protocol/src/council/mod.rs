@@ -69,6 +69,9 @@ pub struct CouncilStatus {
     pub voter: bool,
     /// Whether this voter has heard enough from the others, since it started, to vote.
     pub confirmed: bool,
+    /// It is the only voter, and nobody can tell it what its disk may lack. So it waits for a newer ledger, or for an
+    /// operator to restore the council.
+    pub needs_restoring: bool,
     pub leader: Option<PeerId>,
     /// Whether a majority of the voters is in contact.
     pub quorum: bool,
@@ -81,6 +84,7 @@ pub struct CouncilStatus {
 pub struct Council {
     key: Key,
     contacts: Vec<Key>,
+    birthmark: u64,
     ledger: Option<Ledger>,
     journal: Journal,
     seat: Option<Box<Seat>>,
@@ -101,9 +105,9 @@ pub struct Council {
 
 impl Council {
     /// Writes a founding ledger. Nothing here is particular to one peer, so the disk may be copied for every founder.
-    pub fn install(store: &mut Store, ledger: &Ledger) {
+    pub fn install(store: &mut Store, ledger: &Ledger, birthmark: u64) {
         Journal::default().save(store, ledger);
-        Seat::install(store, ledger);
+        Seat::install(store, ledger, birthmark);
     }
 
     /// The ledger on a disk that no peer is using.
@@ -116,6 +120,7 @@ impl Council {
         Council {
             key: config.profile.key,
             contacts: config.contacts.clone(),
+            birthmark: config.birthmark,
             age: (ledger.as_ref().map_or(Age::default(), Ledger::age), now),
             ledger,
             journal,
@@ -212,6 +217,7 @@ impl Council {
         CouncilStatus {
             voter: self.seat.is_some(),
             confirmed: self.seat.as_ref().is_some_and(|seat| seat.is_confirmed()),
+            needs_restoring: self.seat.as_ref().is_some_and(|seat| seat.needs_restoring()),
             leader: self.seat.as_ref().map_or(ledger.leader(), |seat| seat.leader()),
             quorum: voters_in_contact >= majority(ledger.voters().len()),
             voters_in_contact,
@@ -242,8 +248,9 @@ impl Council {
         }
         let (age, read_before) = (self.age.0.after(now - self.age.1), ledger.index());
         let (known, mail, rng, counts) = (&self.contacts[..], &mut self.mail, &mut self.rng, &mut self.counts);
+        let (birthmark, deadline) = (self.birthmark, Time::NEVER);
         let mut turn =
-            Turn { now, age, me, cx, contact_changed, known, ledger, mail, rng, counts, deadline: Time::NEVER };
+            Turn { now, age, me, cx, contact_changed, known, birthmark, ledger, mail, rng, counts, deadline };
 
         // What a peer sends to itself is handled at once, so a council of one decides within a single turn.
         loop {

@@ -38,13 +38,13 @@ pub(super) struct Seat {
 }
 
 impl Seat {
-    pub fn install(store: &mut Store, ledger: &Ledger) {
-        store.save(LOG_SLOT, &Log::new(ledger, false));
+    pub fn install(store: &mut Store, ledger: &Ledger, birthmark: u64) {
+        store.save(LOG_SLOT, &Log::new(ledger, Some(birthmark)));
     }
 
     /// The first seat of a restored council. It has no past to forget.
     pub fn restore(turn: &mut Turn) -> Seat {
-        Seat::new(turn, Log::new(turn.ledger, false))
+        Seat::new(turn, Log::new(turn.ledger, Some(turn.birthmark)))
     }
 
     fn new(turn: &mut Turn, log: Log) -> Seat {
@@ -84,6 +84,10 @@ impl Seat {
 
     pub fn is_confirmed(&self) -> bool {
         self.confirmation.is_none()
+    }
+
+    pub fn needs_restoring(&self) -> bool {
+        self.confirmation.as_ref().is_some_and(Confirmation::is_hopeless)
     }
 
     pub fn leader(&self) -> Option<PeerId> {
@@ -129,7 +133,7 @@ impl Seat {
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
             if self.consensus.log().last() >= self.floor {
-                self.consensus.mark_caught_up();
+                self.consensus.mark_caught_up(turn.birthmark);
             }
         }
         self.waiting.recall(turn, self.leader());
@@ -175,7 +179,7 @@ impl Seat {
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
             true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
-            _ if log.blank => Memory::Blank,
+            _ if log.is_blank() => Memory::Blank,
             _ => Memory::Doubtful,
         };
         let (term, last, voters) = (log.term.max(log.sounded), log.last(), turn.ledger.voters_index());

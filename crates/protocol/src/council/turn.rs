@@ -16,6 +16,7 @@ pub(super) struct Turn<'a, 'cx> {
     pub contact_changed: bool,
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
+    pub birthmark: u64,
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mail,
     pub rng: &'a mut SmallRng,

@@ -70,7 +70,10 @@ impl Ledger {
 
     /// Reads the committed entry at `position`. A new leader's first entry is empty.
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
-        let follows = std::mem::replace(&mut self.head.position, position).index;
+        let Position { term, index: follows } = std::mem::replace(&mut self.head.position, position);
+        if position.term != term && self.voters().len() == 1 {
+            self.lone_terms.push(position);
+        }
         let Some(Entry { leader, age, wall, record }) = entry else { return self.head.leader = None };
         (self.head.leader, self.head.age, self.head.wall) = (Some(leader), age.max(self.age()), wall);
         match record {

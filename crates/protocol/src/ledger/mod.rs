@@ -154,6 +154,8 @@ pub struct Ledger {
     stable: Checkpoint,
     table: Table,
     claims: Vec<Claimed>,
+    /// Where each term began that a lone voter led. Those terms are random, and so tell two histories apart.
+    lone_terms: Vec<Position>,
     voters: Dated<Vec<PeerId>>,
     settings: Dated<Settings>,
     /// The answer to each peer's last petition.

@@ -215,6 +215,15 @@ impl Ledger {
         require(self.roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)
     }
 
+    /// No ticket has been issued or used since.
+    pub(crate) fn tickets_index(&self) -> Index {
+        self.settings.changed
+    }
+
+    pub(crate) fn has_ticket(&self, invitation: &Invitation) -> bool {
+        self.ticket(invitation).is_some()
+    }
+
     /// A ticket is only as good as the operator who issued it.
     fn ticket(&self, invitation: &Invitation) -> Option<usize> {
         let hash = digest(&invitation.0);

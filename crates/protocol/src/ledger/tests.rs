@@ -213,3 +213,18 @@ fn a_damaged_update_is_refused_or_harmless() {
         encode(&(ledger.update_since(Index(0)), ledger.blockers().len()));
     }
 }
+
+#[test]
+fn two_lives_of_a_lone_voter_are_told_apart_however_far_each_has_got() {
+    let life = |term, entries: u64| {
+        let mut ledger = found(1);
+        (2..2 + entries).for_each(|index| ledger.apply(Position { term, index: Index(index) }, None));
+        ledger
+    };
+    for (ours, theirs) in [(7, 9), (9, 7), (1, 9)] {
+        let mut behind = life(ours, 2);
+        assert_eq!(behind.learn(&life(theirs, 5).update_since(behind.index())), Err(BadUpdate::Fork));
+        assert_eq!(behind.learn(&life(ours, 5).update_since(behind.index())), Ok(true));
+        assert_eq!(behind, life(ours, 5));
+    }
+}

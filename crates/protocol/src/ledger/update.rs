@@ -1,7 +1,7 @@
 //! How the ledger spreads: as state, so that a peer that was away for weeks reads one update.
 
 use super::entry::is_council;
-use super::{Checkpoint, Claimed, Dated, Decision, Epoch, Head, Ledger, Member, Settings, Table};
+use super::{Checkpoint, Claimed, Dated, Decision, Epoch, Head, Ledger, Member, Position, Settings, Table};
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
@@ -42,6 +42,8 @@ struct Rest {
     peers: Vec<Member>,
     table: Option<Table>,
     claims: Vec<Claimed>,
+    /// Beginning with the last that the receiver should have.
+    lone_terms: Vec<Position>,
     voters: Option<Dated<Vec<PeerId>>>,
     settings: Option<Dated<Settings>>,
     decisions: Vec<(PeerId, Decision)>,
@@ -64,6 +66,7 @@ impl Ledger {
             peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
             table: (self.newest.index > since).then(|| self.table.clone()),
             claims: self.claimed_after(since).to_vec(),
+            lone_terms: self.lone_terms_from(since).to_vec(),
             voters: self.voters.after(since),
             settings: self.settings.after(since),
             decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
@@ -99,6 +102,10 @@ impl Ledger {
         Ok(true)
     }
 
+    fn lone_terms_from(&self, index: Index) -> &[Position] {
+        &self.lone_terms[self.lone_terms.partition_point(|start| start.index <= index).saturating_sub(1)..]
+    }
+
     /// Two ledgers agree if one is a past state of the other.
     fn has_forked_from(&self, update: &Update, rest: &Rest) -> bool {
         let Some((before, since)) = self.history.split_at_checked(rest.epoch) else { return true };
@@ -108,7 +115,10 @@ impl Ledger {
         let goes_back = theirs.term < ours.term
             || update.newest.index < self.newest.index
             || update.stable.index < self.stable.index;
+        let both_read = |start: &&Position| start.index <= ours.index.min(theirs.index);
+        let our_terms = self.lone_terms_from(rest.since).iter().filter(both_read);
         before.last().is_some_and(|epoch| epoch.seal != rest.seal)
+            || our_terms.ne(rest.lone_terms.iter().filter(both_read))
             || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
             || they_missed
             || we_missed
@@ -131,6 +141,7 @@ impl Ledger {
             && (Index(1)..=update.newest.index).contains(&update.stable.index)
             && update.newest.index <= position.index
             && rest.epoch + rest.epochs.len() > 0
+            && rest.lone_terms.iter().chain([&position]).is_sorted_by_key(|start| start.index)
             && rest.claims.is_sorted_by(|a, b| a.index < b.index)
             && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
             && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
@@ -143,6 +154,7 @@ impl Ledger {
         rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| self.remember_epoch(epoch));
         rest.peers.into_iter().for_each(|peer| self.roster.put(peer));
         self.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
+        self.lone_terms.extend(rest.lone_terms.into_iter().filter(|start| start.index > read));
         replace(&mut self.table, rest.table);
         replace(&mut self.voters, rest.voters);
         replace(&mut self.settings, rest.settings);

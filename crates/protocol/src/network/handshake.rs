@@ -81,7 +81,8 @@ impl Network {
         let (ours, is_member) = (place.lineage().tree, self.atlas.me().is_some());
         // It may be able to dial us when we cannot dial it, so a knock is also an invitation to knock back.
         let is_tempting = match is_member {
-            true => theirs.is_some_and(|theirs| theirs.beats(ours)),
+            // A caller that our older roster has given up on may be back, with the fleet behind it.
+            true => theirs.is_some_and(|theirs| theirs.beats(ours) || (caller.is_none() && epoch > self.atlas.epoch())),
             false => place.is_adrift() && (theirs.is_some() || epoch > self.atlas.epoch()),
         };
         let shares_our_parent =
@@ -89,7 +90,7 @@ impl Network {
         if is_member || (epoch < self.atlas.epoch() && self.atlas.may_be_told(&from)) {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let offer = Offer {
-                lineage: Lineage { tree: ours, path },
+                lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
                 epoch: self.atlas.epoch(),
                 is_settled: self.branch.is_settled(now) && !self.is_behind,
                 is_full: self.is_full(),

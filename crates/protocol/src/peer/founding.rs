@@ -19,11 +19,13 @@ pub struct Founding {
     /// Names and texts. They are written in this order, in one stream of the first member.
     pub documents: Vec<(String, String)>,
     pub wall: Wall,
+    /// The disk's, as [`Config::birthmark`] will give it.
+    pub birthmark: u64,
 }
 
 /// Writes a first ledger and the documents. Nothing in it belongs to one peer, so every member may start from a copy.
 pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
-    let Founding { fleet, members, policy, documents, wall } = founding;
+    let Founding { fleet, members, policy, documents, wall, birthmark } = founding;
     let first = Id { stream: PeerId(0).stream(fleet), counter: 0 };
     let ids_of = |text: &str| text.chars().count().max(1) as u64;
     let cut = Version::from_iter([Span { start: first, len: documents.iter().map(|(_, text)| ids_of(text)).sum() }]);
@@ -31,7 +33,7 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     let config = Config::new(members[0].0.clone());
     let ledger = Ledger::found(fleet, members, policy, cut, wall);
     let mut store = Store::open(disk, 0)?;
-    Council::install(&mut store, &ledger);
+    Council::install(&mut store, &ledger, birthmark);
     let mut library = Library::open(store, &config, fleet, Time::default(), wall);
     library.read_ledger(&ledger, None);
 

@@ -18,7 +18,7 @@ use crate::change::{DocId, Index};
 use crate::config::Config;
 use crate::council::{Context, Council};
 use crate::identity::Key;
-use crate::ledger::{Denial, Ledger, Member};
+use crate::ledger::{BadUpdate, Denial, Ledger, Member};
 use crate::library::Library;
 use crate::network::{Event, LinkId, Network};
 use crate::replication::{Ask, Freshness, Garbage, Link, Surroundings};
@@ -47,8 +47,10 @@ pub struct Peer {
     newest_claim: Index,
     /// It has caught up with another member since it started.
     confirmed: bool,
-    /// Why the fleet would not have it, if it has said.
-    denied: Option<Denial>,
+    /// Why the fleet would not have it, if a member has said, and how far that one had read.
+    denied: Option<(Denial, Index)>,
+    /// The last neighbour whose ledger has another history.
+    forked_from: Option<Key>,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
     links_deadline: Time,
@@ -74,6 +76,7 @@ impl Peer {
             newest_claim: Index(0),
             confirmed: false,
             denied: None,
+            forked_from: None,
             awaited: VecDeque::new(),
             links_deadline: now,
             synced: Vec::new(),
@@ -159,7 +162,8 @@ impl Peer {
         let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
         match event {
             Event::Up { link, key, local, upward } => {
-                let mut link = Link::open(link, key, local, upward, &mut cx);
+                let term = self.council.ledger().map_or(0, |ledger| ledger.position().term);
+                let mut link = Link::open(link, key, local, upward, term, &mut cx);
                 link.admit(self.council.ledger(), &self.config, &mut cx);
                 self.links.push(link);
             }
@@ -187,20 +191,37 @@ impl Peer {
         let Some(link) = self.links.iter_mut().find(|link| link.id() == id) else { return Ok(()) };
         let key = link.key;
         match link.hear(bytes, &mut self.library)? {
+            // Two ledgers that are equally long never meet in an update.
+            Some(Ask::Compare(theirs)) => {
+                let ours = self.council.ledger().map(Ledger::position);
+                if ours.is_some_and(|ours| ours.index == theirs.index && ours.term != theirs.term) {
+                    return Err(self.refuse(key, BadUpdate::Fork));
+                }
+            }
             Some(Ask::Learn(update)) => {
                 let before = self.council.ledger().map(Ledger::index);
-                self.council.learn(&mut self.library.store, update).map_err(|_| Garbage)?;
+                if let Err(why) = self.council.learn(&mut self.library.store, update) {
+                    return Err(self.refuse(key, why));
+                }
+                self.forked_from.take_if(|forked| *forked == key);
                 if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
                     link.note_read(index);
                     self.read_ledger();
                 }
             }
-            Some(Ask::Join(profile, invitation)) => self.pass_on_join(id, profile, invitation),
-            Some(Ask::Return) => self.pass_on_return(id, key),
-            Some(Ask::Denied(denial)) => self.denied = Some(denial),
+            Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
+            Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
             None => {}
         }
         Ok(())
+    }
+
+    fn refuse(&mut self, key: Key, why: BadUpdate) -> Garbage {
+        if why == BadUpdate::Fork {
+            self.library.counts.bump("fork refused");
+            self.forked_from = Some(key);
+        }
+        Garbage
     }
 
     /// Follows every change to the ledger: withdraws what is dead, and only then tells the neighbours.
@@ -227,6 +248,7 @@ impl Peer {
         if roster_changed {
             self.keep_profile_current();
         }
+        self.review_applicants();
         self.spread_news();
     }
 
@@ -313,10 +335,12 @@ impl Peer {
         self.council.ledger()?.roster().get(self.library.me()?)
     }
 
-    /// A fleet of one has nobody to catch up with.
+    /// A fleet of one has nobody to catch up with, once it is sure that it still is one.
     fn is_alone(&self) -> bool {
         let mut members = self.council.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
-        members.next().is_some_and(|first| Some(first.id) == self.library.me()) && members.next().is_none()
+        members.next().is_some_and(|first| Some(first.id) == self.library.me())
+            && members.next().is_none()
+            && self.council.status().confirmed
     }
 
     /// It has yet to hold a checkpoint, or its own row shows that its disk is older than it once was.

@@ -2,9 +2,10 @@
 
 use super::Peer;
 use crate::api::{Output, RequestId};
+use crate::change::Index;
 use crate::council::MotionId;
-use crate::identity::{Invitation, Key, PeerId, Profile};
-use crate::ledger::{Claim, Denial, Member, Motion};
+use crate::identity::{Key, PeerId};
+use crate::ledger::{Claim, Denial, Motion};
 use crate::network::LinkId;
 use crate::replication::Surroundings;
 use crate::time::Time;
@@ -23,6 +24,15 @@ enum Purpose {
 pub struct Motions {
     pending: BTreeMap<u64, Purpose>,
     made: u64,
+    applicants: BTreeMap<LinkId, Applicant>,
+}
+
+/// A guest that has asked to be let in.
+struct Applicant {
+    key: Key,
+    motion: Motion,
+    /// Where the tickets had last changed when the council was asked.
+    tried: Option<Index>,
 }
 
 impl Peer {
@@ -41,6 +51,7 @@ impl Peer {
     }
 
     pub(super) fn retract_for_link(&mut self, link: LinkId) {
+        self.motions.applicants.remove(&link);
         self.retract_for(Purpose::Guest(link));
     }
 
@@ -48,20 +59,37 @@ impl Peer {
         self.put(Purpose::Claim, claim.by, Motion::Claim(claim));
     }
 
-    pub(super) fn pass_on_join(&mut self, link: LinkId, profile: Profile, invitation: Invitation) {
-        let is_new = self.council.ledger().is_some_and(|ledger| ledger.roster().by_key(&profile.key).is_none());
-        if let Some(me) = self.library.me().filter(|_| is_new) {
-            self.put_once(Purpose::Guest(link), me, Motion::Join { profile, invitation });
-        }
+    /// `motion` is a join or a return.
+    pub(super) fn hear_applicant(&mut self, link: LinkId, key: Key, motion: Motion) {
+        self.sponsor(link, Applicant { key, motion, tried: None });
     }
 
-    /// The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
-    pub(super) fn pass_on_return(&mut self, link: LinkId, key: Key) {
-        let is_member = self.me().is_some_and(Member::is_member);
-        if let Some(guest) = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).filter(|_| is_member)
-        {
-            self.put_once(Purpose::Guest(link), guest.id, Motion::Return);
+    pub(super) fn review_applicants(&mut self) {
+        std::mem::take(&mut self.motions.applicants).into_iter().for_each(|(link, it)| self.sponsor(link, it));
+    }
+
+    /// Passes a guest's request on, or keeps it until the ledger has changed: this peer may be the one that is behind.
+    fn sponsor(&mut self, link: LinkId, mut applicant: Applicant) {
+        let me = self.me().filter(|me| me.is_member()).map(|me| me.id);
+        if let Some((me, ledger)) = me.zip(self.council.ledger()) {
+            let tickets = Some(ledger.tickets_index());
+            match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
+                // The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
+                (Motion::Return, Some(guest)) => return self.put_once(Purpose::Guest(link), guest.id, Motion::Return),
+                // A stranger must not be able to fill the council's log.
+                (Motion::Join { invitation, .. }, None) if !ledger.has_ticket(invitation) => {
+                    self.deny(link, Denial::BadTicket);
+                }
+                (Motion::Join { .. }, None) if applicant.tried == tickets || self.is_pending(Purpose::Guest(link)) => {}
+                (Motion::Join { .. }, None) => {
+                    applicant.tried = tickets;
+                    self.put(Purpose::Guest(link), me, applicant.motion.clone());
+                }
+                (_, None) => {}
+                (_, Some(_)) => return,
+            }
         }
+        self.motions.applicants.insert(link, applicant);
     }
 
     pub(super) fn keep_profile_current(&mut self) {
@@ -81,9 +109,8 @@ impl Peer {
                 // The fault is this peer's, so the guest had better look for another.
                 (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.library.now, id),
                 (Some(Purpose::Guest(id)), Err(denial)) => {
-                    let (now, library, network) = (self.library.now, &mut self.library, &mut self.network);
-                    let link = self.links.iter_mut().find(|link| link.id() == id);
-                    link.into_iter().for_each(|link| link.deny(denial, &mut Surroundings { now, library, network }));
+                    self.deny(id, denial);
+                    self.review_applicants();
                 }
                 _ => {}
             }
@@ -91,8 +118,17 @@ impl Peer {
         any
     }
 
+    fn deny(&mut self, guest: LinkId, denial: Denial) {
+        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        self.links.iter_mut().filter(|link| link.id() == guest).for_each(|link| link.deny(denial, &mut cx));
+    }
+
+    fn is_pending(&self, purpose: Purpose) -> bool {
+        self.motions.pending.values().any(|&pending| pending == purpose)
+    }
+
     fn put_once(&mut self, purpose: Purpose, on_behalf_of: PeerId, motion: Motion) {
-        if !self.motions.pending.values().any(|&pending| pending == purpose) {
+        if !self.is_pending(purpose) {
             self.put(purpose, on_behalf_of, motion);
         }
     }

@@ -19,8 +19,11 @@ impl Site {
         let profile = |number| crate::identity::Profile { address: Some(format!("host-{number}")), ..profile(number) };
         let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
         let (members, documents) = ((0..3).map(|n| (profile(n), true)).collect(), vec![("log".into(), "ice".into())]);
-        found(Box::new(disk.clone()), Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall })
-            .unwrap();
+        found(
+            Box::new(disk.clone()),
+            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, birthmark: 0 },
+        )
+        .unwrap();
         let open = |n| Peer::open(Config::new(profile(n)), Box::new(disk.fork()), seed * 3 + u64::from(n), now, wall);
         let mut site = Site { peers: (0..3).map(|n| open(n).unwrap()).collect(), now };
         site.run_for(Duration::from_secs(30));

@@ -6,8 +6,7 @@ use super::intake::Stage;
 use super::message::{CHANGES, Lane, Mention, Message, Subscription};
 use crate::change::{DocId, Index};
 use crate::codec::{Malformed, decode_version};
-use crate::identity::{Invitation, Profile};
-use crate::ledger::{Checkpoint, Denial, Update};
+use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 use crate::library::{Arrival, Library, NetChange, News, is_valid_name};
 
 const MAX_WANTED: usize = 20_000;
@@ -23,25 +22,29 @@ impl From<Malformed> for Garbage {
 }
 
 /// What a neighbour says that is the council's business.
-pub enum Ask {
+pub(crate) enum Ask {
+    /// The end of its ledger.
+    Compare(Position),
     Learn(Update),
-    Join(Profile, Invitation),
-    Return,
-    Denied(Denial),
+    Admit(Motion),
+    Denied(Denial, Index),
 }
 
 impl Link {
-    pub fn hear(&mut self, bytes: &[u8], library: &mut Library) -> Result<Option<Ask>, Garbage> {
+    pub(crate) fn hear(&mut self, bytes: &[u8], library: &mut Library) -> Result<Option<Ask>, Garbage> {
         if let [CHANGES, batch @ ..] = bytes {
             return self.hear_changes(batch, library).map(|()| None);
         }
         let fed = self.intake.stage == Stage::Fed;
         match postcard::from_bytes(bytes).map_err(|_| Garbage)? {
-            Message::Hello { read } => self.note_read(read),
+            Message::Hello { read, term } => {
+                self.note_read(read);
+                return Ok(self.trusted.then_some(Ask::Compare(Position { term, index: read })));
+            }
             Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
-            Message::Join { profile, invitation } => return Ok(Some(Ask::Join(profile, invitation))),
-            Message::Return => return Ok(Some(Ask::Return)),
-            Message::Denied(denial) => return Ok(self.trusted.then_some(Ask::Denied(denial))),
+            Message::Join { profile, invitation } => return Ok(Some(Ask::Admit(Motion::Join { profile, invitation }))),
+            Message::Return => return Ok(Some(Ask::Admit(Motion::Return))),
+            Message::Denied(denial, read) => return Ok(self.trusted.then_some(Ask::Denied(denial, read))),
             Message::Ledger { newest, stable, rest } => {
                 let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
                 self.outbox.share(&newest);

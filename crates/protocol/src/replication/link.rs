@@ -48,7 +48,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn open(id: LinkId, key: Key, local: bool, upward: bool, cx: &mut Surroundings) -> Link {
+    pub fn open(id: LinkId, key: Key, local: bool, upward: bool, term: u64, cx: &mut Surroundings) -> Link {
         let mut link = Link {
             key,
             upward,
@@ -66,7 +66,7 @@ impl Link {
             cuts: VersionDecoder::new(),
             decoded: Vec::new(),
         };
-        link.send(&Message::Hello { read: cx.library.read() }, cx);
+        link.send(&Message::Hello { read: cx.library.read(), term }, cx);
         for doc in cx.library.wanted_docs().collect::<Vec<_>>() {
             link.tell_wanted(doc, true, cx);
         }
@@ -105,7 +105,7 @@ impl Link {
     }
 
     pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
-        self.send(&Message::Denied(denial), cx);
+        self.send(&Message::Denied(denial, cx.library.read()), cx);
     }
 
     /// None unless the neighbour is a member that can be heard.

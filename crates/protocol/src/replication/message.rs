@@ -25,9 +25,10 @@ pub enum Lane {
 
 #[derive(Serialize, Deserialize)]
 pub enum Message<'a> {
-    /// The first message, with how far the sender has read the ledger.
+    /// The first message, with how far the sender has read the ledger, and that entry's term.
     Hello {
         read: Index,
+        term: u64,
     },
     /// From a peer that the roster may not have.
     Join {
@@ -36,7 +37,8 @@ pub enum Message<'a> {
     },
     /// From a peer that has read of its removal.
     Return,
-    Denied(Denial),
+    /// With how far the sender has read, since it may only lack the record of a ticket.
+    Denied(Denial, Index),
     Ledger {
         newest: Mention,
         stable: Mention,

@@ -9,6 +9,7 @@ mod outbox;
 mod tell;
 mod transfer;
 
-pub use hear::{Ask, Garbage};
+pub(crate) use hear::Ask;
+pub use hear::Garbage;
 pub use intake::Freshness;
 pub use link::{Link, Surroundings};

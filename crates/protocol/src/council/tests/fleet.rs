@@ -45,7 +45,7 @@ impl Fleet {
         let ledger = Ledger::found(7, members.clone(), Policy::default(), Version::default(), Wall::default());
         let disk = MemoryDisk::new();
         let mut store = Store::open(Box::new(disk.clone()), seed).unwrap();
-        Council::install(&mut store, &ledger);
+        Council::install(&mut store, &ledger, 0);
         store.commit().unwrap();
         let mut fleet = Fleet {
             now: Time::default(),

@@ -228,17 +228,17 @@ impl Scout {
         };
         let is_absent = |member: &&Entry| !place.branch.contact().contains(member.id) && atlas.can_dial(member);
         let members = atlas.members();
-        let is_anyone_absent =
-            place.branch.contact().len() != members.len() || atlas.strange_contacts().next().is_some();
+        let removed = if is_root { atlas.removed() } else { &[] };
+        let is_anyone_absent = place.branch.contact().len() != members.len()
+            || atlas.strange_contacts().next().is_some()
+            || !removed.is_empty();
         if !is_anyone_absent || !round.is_due(&mut self.search, rhythm) {
             return;
         }
         // A contact that the roster lacks is a sign that the roster is old.
         round.knock_in_turn(atlas.strange_contacts(), 1, self.search.turn);
-        // Every member that it knows may be gone, and a removed peer back.
-        if is_root && place.branch.minority_since().is_some() {
-            round.knock_in_turn(atlas.removed().iter().copied(), 1, self.search.turn);
-        }
+        // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.
+        round.knock_in_turn(removed.iter().copied(), 1, self.search.turn);
         // Those that the gateway has failed to reach are still the likeliest way out.
         let planned = atlas.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
         let steps = (0..members.len()).map(|_| {

@@ -1,0 +1,58 @@
+//! Old disks, and the two ways in which one comes back.
+
+use super::{Charter, Host};
+use crate::check;
+use driftline_protocol::api::Witness;
+use driftline_protocol::council::Council;
+use driftline_protocol::ledger::{Event, Ledger, Standing};
+use driftline_protocol::store::{MemoryDisk, Store};
+use driftline_protocol::time::Time;
+
+/// A copy of a disk's synced state. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct Backup {
+    disk: MemoryDisk,
+    birthmark: u64,
+    entrusted: check::Backup,
+    doubts: Vec<(Time, Witness)>,
+}
+
+impl Backup {
+    /// Whether this disk makes `peer` the only voter.
+    pub fn decides_alone(&self, peer: usize) -> bool {
+        self.ledger_of_lone(peer).is_some()
+    }
+
+    /// Whether, besides, it has given up on someone who may be back: a removed peer, or a council. If the machine is
+    /// rolled back to such a disk, and cut off, nothing can tell that from a restart.
+    pub fn passes_for_current(&self, peer: usize) -> bool {
+        self.ledger_of_lone(peer).is_some_and(|ledger| {
+            ledger.roster().iter().any(|other| other.standing == Standing::Removed)
+                || ledger.history().iter().any(|epoch| epoch.event == Event::Restored)
+        })
+    }
+
+    fn ledger_of_lone(&self, peer: usize) -> Option<Ledger> {
+        let ledger = Council::read(&mut Store::open(Box::new(self.disk.fork()), 0).ok()?)?;
+        let &[voter] = ledger.voters() else { return None };
+        (Charter::peer_of(&ledger.roster().get(voter)?.profile.key) == peer).then_some(ledger)
+    }
+}
+
+impl Host {
+    pub fn backup(&mut self) -> Backup {
+        let (disk, birthmark) = (self.disk.fork(), self.config.birthmark);
+        Backup { disk, birthmark, entrusted: self.record.backup(), doubts: self.doubts.clone() }
+    }
+
+    /// Swaps the disk of a stopped peer and leaves no trace, as when a file system is rolled back to a snapshot.
+    pub fn restore(&mut self, backup: &Backup) {
+        (self.disk, self.config.birthmark, self.doubts) = (backup.disk.fork(), backup.birthmark, backup.doubts.clone());
+        self.record.lose_disk(backup.entrusted.clone());
+    }
+
+    /// The disk is a copy, as when files are put back from a backup. Like the daemon, the peer can tell that much.
+    pub fn mark_as_copy(&mut self) {
+        self.config.birthmark = self.starts + 1;
+    }
+}

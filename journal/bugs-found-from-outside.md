@@ -7,17 +7,26 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 
 | | What a client saw | Cause | Fixed in | Kept out by | The fuzzer |
 |--:|---|---|---|---|---|
-| 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `0dc2aab` | The short form. | Could find it, and has not been taught. |
-| 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `c215579` | The short form. | Cannot: the daemon works it out. |
+| 1 | A restarted peer in mid-rejoin called its old copy `confirmed` and `fresh`. | Both flags spoke of the peer's feed, not of the copy that it showed. | `0dc2aab` | A simulated story. | Finds it now, in 364 of 600 seeds. |
+| 2 | A report's `position` was stale or null, while part of its text stood elsewhere. | It followed the first character only, which may be deleted. | `c215579` | A test of real processes. | Cannot: the daemon works it out. |
 | 3 | An insert typed at the start ended 103 characters on, reported `exact`. | After a second removal it was anchored at a passage that another carrier had put elsewhere. | `09c960f`, `e63e8b0`, and [the rest](placing-a-reissued-edit.md) | Tests of the text and of the library. | Finds it now. |
 | 4 | A peer stopped for good, blaming its version. | One flipped bit turned format 1 into format 0. | `4cf3074` | A test of the daemon's disk. | Cannot: it has no such file. |
 | 5 | A delete was saved and did nothing. An insert went to the wrong side of its right neighbour. | Its base was carried over a swap of copies as if the moved text had been deleted. Now that is a 409. | `09c960f`, `e63e8b0` | A test of `carry`. | Saw it, and had been told to allow it. Strict again since `febac09`. |
 | 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | `bd5e8ce`, and [the rest](placing-a-reissued-edit.md) | Tests of the text and of the library. | Finds it now. |
-| 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `166e482`, `c1638f9` | The full check only. | Does not see it. |
-| 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | The full check only. | Has not been taught. |
+| 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `166e482`, `c1638f9` | Tests of the text and of the library. | Cannot: see below. |
+| 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | A test that damages each byte of a log in turn. | Cannot: see below. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
+
+The tests of 1, 2, 7 and 8 were each seen to fail with the fix taken out. For 1, the fuzzer now demands that a peer which
+calls a document `fresh`, or itself `confirmed` for the first time, shows every edit of it that it holds.
+
+The fuzzer cannot find 8, nor the half of 7 that needs a rescue. Setting a damaged disk aside is the daemon's work, which
+the simulated host does not do, and the replica is never compared with an old copy, since that is no version of the
+fleet's text. Damaging every byte covers that one function more surely than chance would. The other half of 7 is a
+`moved` too many. The protocol allows those, because a losing carrier's claim still counts, and the fuzzer cannot tell the
+two kinds apart.
 
 ## In the check
 

@@ -115,6 +115,29 @@ async fn a_silent_member_is_named_removed_and_told_what_became_of_its_edit() {
     assert!(ship.says("reports").contains("moved"));
 }
 
+#[tokio::test]
+async fn a_report_points_at_what_is_left_of_its_text() {
+    let [ada, bo, mut ship] = fleet(["ada", "bo", "ship"], "wind").await;
+    ada.reaches("everyone holds the text", |status| status.reach == Reach::Everyone).await;
+    ship.stop();
+    ship.start_at_sea(["ada", "bo"]).await;
+    ship.append("gusts", " gusting 40 kn").await.unwrap();
+    ada.says("remove ship");
+    bo.reaches("it has read the removal", |status| status.member_count == 2).await;
+    ship.stop();
+    ship.start().await;
+    ada.shows("wind gusting 40 kn").await;
+    let report = async || ship.client().get::<Vec<Report>>("/v1/reports").await.ok()?.pop();
+    assert_eq!(until("it reports", report).await.position, Some(4));
+
+    let edit = json!({"id": "2", "patches": [[4, 9, ""], [0, 0, "strong "]]});
+    ada.client().post::<Saved>("/v1/docs/log/edits", &edit).await.unwrap();
+    ship.shows("strong wind40 kn").await;
+    ship.reaches("the markers are gone", |status| status.markers == 0).await;
+    let report = report().await.unwrap();
+    assert_eq!((report.position, report.stretches), (Some(11), vec![[11, 16]]));
+}
+
 /// A restarted voter in a council of three must hear from both others, so here there is no council to name anyone.
 #[tokio::test]
 async fn a_silent_voter_is_named_even_when_the_council_waits_for_it() {

@@ -34,6 +34,8 @@ pub(super) struct Client {
     reads: BTreeMap<RequestId, Request>,
     replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
     sent: Vec<Sent>,
+    /// Whether the peer has called itself confirmed since it started.
+    pub was_confirmed: bool,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
 }

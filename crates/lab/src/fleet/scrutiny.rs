@@ -29,6 +29,25 @@ impl Fleet {
         }
     }
 
+    /// A peer that calls a document fresh, or itself confirmed for the first time, shows all that it holds of it.
+    fn check_assurances(&mut self, peer: usize) {
+        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
+        let broken = host.inspect(|inspector| {
+            let confirms = !client.was_confirmed && inspector.health().confirmed;
+            client.was_confirmed |= confirms;
+            let may_hide = inspector.state() != State::Member && !*is_damaged;
+            let mut docs = self.changes.iter().filter(|(doc, _)| may_hide && !inspector.is_preview(doc));
+            docs.find_map(|(doc, changes)| {
+                let word = if confirms { "confirmed" } else { inspector.is_fresh(doc).then_some("fresh")? };
+                let unseen = changes.iter().find(|&&ids| inspector.have().covers(ids) && !inspector.shows(doc, ids))?;
+                Some((word, doc, unseen))
+            })
+        });
+        if let Some(Some((word, doc, unseen))) = broken {
+            host.record.fail(self.now, format!("calls {doc} {word}, and does not show {unseen:?}, which it holds"));
+        }
+    }
+
     pub(super) fn scrutinise(&mut self, peer: usize, outputs: &[Output]) {
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
@@ -44,6 +63,7 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
+        self.check_assurances(peer);
         let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;

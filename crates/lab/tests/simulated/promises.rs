@@ -119,6 +119,35 @@ fn a_removed_peer_is_told_what_became_of_each_edit() {
 }
 
 #[test]
+fn a_peer_that_restarts_in_mid_rejoin_does_not_vouch_for_its_old_copy() {
+    let (mut fleet, [base, camp, hut, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, ", ice");
+    fleet.delete(base, "40 ");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(State::Rejoining));
+
+    // With no council to grant its claim, it catches up and keeps showing the old copy.
+    [camp, hut, ship].into_iter().for_each(|peer| fleet.crash(peer, Crash::Kill));
+    fleet.insert_after(base, "wind ", "55 ");
+    fleet.start(ship);
+    fleet.settle();
+    let shown = |fleet: &mut Fleet| {
+        let reading = fleet.read(ship, Fleet::LOG).unwrap();
+        (reading.text, reading.confirmed, fleet.inspect(ship, |peer| peer.is_fresh(Fleet::LOG)).unwrap())
+    };
+    assert_eq!(shown(&mut fleet), ("wind kn, ice".into(), false, false));
+
+    [camp, hut].into_iter().for_each(|voter| fleet.start(voter));
+    fleet.settle();
+    assert_eq!(shown(&mut fleet), ("wind 55 kn, ice".into(), true, true));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_peer_that_nothing_was_cleaned_past_just_syncs_and_still_reports() {
     let (mut fleet, [base, camp, _, ship]) = Fleet::with_text([0, 1, 2, 3], "wind");
     fleet.agree(base, Order::SetVoters(vec![base]));

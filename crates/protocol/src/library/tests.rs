@@ -4,7 +4,7 @@ use super::*;
 use crate::api::{Outcome, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
-use crate::store::MemoryDisk;
+use crate::store::{Disk, MemoryDisk};
 use driftline_text::{Document, Edit, Splice};
 use std::time::Duration;
 
@@ -75,9 +75,13 @@ impl Shelf {
         self.disk.flip_bit(kind.slot(LOG.0).key(), &mut SmallRng::seed_from_u64(0));
     }
 
-    fn rescued(self) -> Shelf {
+    fn outcomes(&mut self) -> Vec<(Span, Outcome)> {
+        self.library.reports().iter().map(|report| (report.ids, report.outcome)).collect()
+    }
+
+    fn rescued(self, changes: usize) -> Shelf {
         let empty = MemoryDisk::new();
-        assert_eq!(rescue(Box::new(self.disk), Box::new(empty.clone()), &config()), Ok(1));
+        assert_eq!(rescue(Box::new(self.disk), Box::new(empty.clone()), &config()), Ok(changes));
         Shelf::on(empty)
     }
 
@@ -144,7 +148,7 @@ fn a_rescued_edit_that_lost_its_place_is_called_moved() {
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");
     shelf.damage(Kind::Base);
-    assert!(shelf.rescued().claim(true).is_some_and(|claim| claim.moved.covers(ids)));
+    assert!(shelf.rescued(1).claim(true).is_some_and(|claim| claim.moved.covers(ids)));
 }
 
 #[test]
@@ -153,7 +157,7 @@ fn stranded_edits_are_rescued_without_their_old_copy() {
     let ids = shelf.append(" floe");
     shelf.kill(ids);
     shelf.damage(Kind::OldCopy);
-    assert_eq!(shelf.rescued().library.peek(LOG).unwrap(), "ice floe");
+    assert_eq!(shelf.rescued(1).library.peek(LOG).unwrap(), "ice floe");
 }
 
 #[test]
@@ -178,8 +182,7 @@ fn edits_that_change_sides_between_two_withdrawals_are_called_moved() {
     assert_eq!(shelf.library.peek(LOG).unwrap(), " floeice-free");
     shelf.library.may_issue.insert(passage);
     assert_eq!(shelf.claim(true), None);
-    let outcomes = Vec::from_iter(shelf.library.reports().iter().map(|it| (it.ids, it.outcome)));
-    assert_eq!(outcomes, [(passage, Outcome::Moved), (before_it, Outcome::Moved)]);
+    assert_eq!(shelf.outcomes(), [(passage, Outcome::Moved), (before_it, Outcome::Moved)]);
 }
 
 #[test]
@@ -191,4 +194,47 @@ fn an_edit_that_the_fleet_showed_stays_behind_what_was_typed_before_it() {
     shelf.library.may_issue.insert(ours);
     assert_eq!(shelf.claim(true), None);
     assert_eq!(shelf.library.peek(LOG).unwrap(), "ice-free floe");
+}
+
+#[test]
+fn a_rescued_edit_that_the_fleet_had_all_along_is_not_called_moved() {
+    let mut shelf = Shelf::new();
+    let edits = [shelf.insert(0, "thin "), shelf.append(" floe")];
+    let originals = shelf.library.changes(LOG, |_| true);
+    shelf.damage(Kind::Base);
+    let mut shelf = shelf.rescued(2);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), " floethin ", "the rescued copy has them in the wrong order");
+
+    originals.iter().for_each(|change| assert_eq!(shelf.library.receive(LOG, change), Arrival::New));
+    assert_eq!(shelf.claim(true), None);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "thin ice floe");
+    assert_eq!(shelf.outcomes(), edits.map(|ids| (ids, Outcome::Exact)));
+}
+
+#[test]
+fn whichever_byte_of_the_log_is_damaged_the_rescued_copy_has_no_half_of_an_edit() {
+    let mut shelf = Shelf::new();
+    shelf.library.store.commit().unwrap();
+    let passage = shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, None, "pack ");
+    shelf.library.store.commit().unwrap();
+    let (next, ice) = (passage.end(), Span::new(PeerId(0).stream(0), 0..3));
+    let delete = Edit::Delete { id: next, targets: [ice].into() };
+    let insert =
+        Edit::Insert { id: next.plus(1), anchor: Some(passage.start.plus(4)), clock: 200, text: "snow".into() };
+    let replacement = Change { basis: shelf.ledger.index(), edits: [delete, insert].into_iter().collect() };
+    assert_eq!(shelf.library.receive(LOG, &replacement), Arrival::New);
+    shelf.library.store.commit().unwrap();
+    shelf.insert(0, "!");
+    shelf.library.store.commit().unwrap();
+
+    let log = shelf.disk.read_log().unwrap();
+    let rescue_with = |damaged_byte: usize| {
+        let (mut disk, mut log, empty) = (shelf.disk.fork(), log.clone(), MemoryDisk::new());
+        log[damaged_byte] ^= 1;
+        disk.truncate_log(0).and_then(|()| disk.append_log(&log)).unwrap();
+        assert_eq!(rescue(Box::new(disk), Box::new(empty.clone()), &config()), Ok(1));
+        Shelf::on(empty).library.peek(LOG).unwrap()
+    };
+    let texts: BTreeSet<_> = (0..log.len()).map(rescue_with).collect();
+    assert_eq!(Vec::from_iter(texts), ["!ice", "!pack ice", "!pack snow"]);
 }

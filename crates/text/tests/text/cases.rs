@@ -221,3 +221,17 @@ fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
         assert_eq!((new.text().as_str(), reissued[0].1), (text, Outcome::Exact));
     }
 }
+
+#[test]
+fn text_that_was_deleted_in_the_old_copy_changes_sides_with_nothing() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "ice").unwrap();
+    let mut old = new.clone();
+    old.insert(id(2, 0), 0, "pack ").unwrap();
+    old.delete(id(3, 0), 0, 5).unwrap();
+    old.insert(id(4, 0), 3, "!").unwrap();
+
+    new.insert(id(4, 0), 3, "!").unwrap();
+    new.insert(id(2, 0), 4, "pack ").unwrap();
+    assert_eq!(new.reordered(&old), Version::default());
+}

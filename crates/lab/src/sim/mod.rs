@@ -3,6 +3,7 @@
 pub(crate) mod agenda;
 mod gauges;
 mod post;
+mod probes;
 mod scheduler;
 mod site;
 mod summary;
@@ -134,7 +135,7 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
     machines.sort_by_key(|(machine, _)| machine.host.number);
     // The peers and their disks go here, before the replicas need the room.
     let take_apart = |(Machine { host, user, .. }, look): (Machine, _)| {
-        (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_values().flatten()))))
+        (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_unshown()))))
     };
     let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
     let evidence = Evidence {

@@ -2,7 +2,7 @@
 
 use super::World;
 use super::agenda::{Agenda, Stamp};
-use super::user::Probe;
+use super::probes::Probe;
 use crate::link;
 use driftline_links::{Fabric, Hop};
 use driftline_protocol::time::Time;

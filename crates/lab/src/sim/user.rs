@@ -3,29 +3,22 @@
 use super::World;
 use super::gauges::Sweep;
 use super::post::{Event, Packet, Post};
+use super::probes::{Probe, Probes};
 use crate::chance::generator;
 use crate::check::{Ask, Mirror, Record, edit_id};
 use crate::delay::Pair;
+use crate::heap::uncharged;
 use crate::host::{Host, Listener};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Run, Typist};
 use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, State, Witness};
 use driftline_protocol::time::Time;
-use driftline_text::Span;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 const TRY_OPENING_AGAIN: Duration = Duration::from_secs(1);
-
-/// A sampled pair whose edit its receiver has yet to show.
-pub struct Probe {
-    pub pair: Pair,
-    pub doc: usize,
-    pub ids: Span,
-}
 
 /// A run under way.
 struct Session {
@@ -52,7 +45,7 @@ pub struct User<'w> {
     open: Vec<usize>,
     sessions: Vec<Session>,
     awaited: Vec<(RequestId, Awaited)>,
-    pub probes: FxHashMap<Arc<str>, Vec<Probe>>,
+    pub probes: Probes,
     /// Documents with probes that have grown in this poll.
     grown: Vec<Arc<str>>,
     pub shown: Vec<Probe>,
@@ -70,7 +63,7 @@ impl<'w> User<'w> {
             open: Vec::new(),
             sessions: Vec::new(),
             awaited: Vec::new(),
-            probes: FxHashMap::default(),
+            probes: Probes::default(),
             grown: Vec::new(),
             shown: Vec::new(),
             save_times: BTreeMap::new(),
@@ -81,28 +74,21 @@ impl<'w> User<'w> {
     pub fn poll(&mut self, now: Time, host: &mut Host, post: &mut Post) {
         host.poll(now, &mut Hearing { user: self, post, now });
         while let Some(doc) = self.grown.pop() {
-            let Some(probes) = self.probes.get_mut(&doc) else { continue };
-            let shows = |inspector: &mut driftline_protocol::Inspector| -> Vec<usize> {
-                (0..probes.len()).filter(|&at| inspector.shows(&doc, probes[at].ids)).collect()
-            };
-            for at in host.inspect(shows).unwrap_or_default().into_iter().rev() {
-                let mut probe = probes.swap_remove(at);
-                probe.pair.shown = Some(host.released(now));
-                self.shown.push(probe);
-            }
-            if probes.is_empty() {
-                self.probes.remove(&doc);
-            }
+            let shown = Some(host.released(now));
+            let mut take = |probe: Probe| self.shown.push(Probe { pair: Pair { shown, ..probe.pair }, ..probe });
+            host.inspect(|inspector| {
+                uncharged(|| self.probes.take_shown(&doc, |ids| inspector.shows(&doc, ids), &mut take))
+            });
         }
     }
 
     /// Looks for every sampled edit at the next poll, whether or not its document has grown.
     pub fn look_again(&mut self) {
-        self.grown.extend(self.probes.keys().cloned());
+        self.grown.extend(self.probes.documents().cloned());
     }
 
     pub fn expect(&mut self, probe: Probe) {
-        self.probes.entry(self.world.names[probe.doc].clone()).or_default().push(probe);
+        self.probes.add(&self.world.names[probe.doc], probe);
     }
 
     pub fn close(&mut self, now: Time, host: &mut Host, post: &mut Post) {
@@ -219,7 +205,7 @@ impl Listener for Hearing<'_, '_, '_> {
                 }
             }
             Output::Witness(Witness::Grew { doc }) => {
-                if let Some((doc, _)) = user.probes.get_key_value(doc).filter(|_| !user.grown.contains(doc)) {
+                if let Some(doc) = user.probes.document(doc).filter(|_| !user.grown.contains(doc)) {
                     user.grown.push(doc.clone());
                 }
             }

@@ -47,6 +47,8 @@ impl Stretch {
 pub struct Paths {
     /// In order, with no gaps, from the start to [`Time::NEVER`].
     stretches: Vec<Stretch>,
+    /// For each peer, its island in each stretch. An absence of days spans thousands, and this is quick to scan.
+    itineraries: Vec<Vec<u32>>,
 }
 
 impl Paths {
@@ -61,11 +63,16 @@ impl Paths {
             conditions.apply(timeline, &cue.action);
         }
         stretches.push(Stretch::new(since..Time::NEVER, &conditions, peers));
-        Paths { stretches }
+        let itineraries = (0..peers).map(|peer| stretches.iter().map(|it| it.islands[peer]).collect()).collect();
+        Paths { stretches, itineraries }
+    }
+
+    fn place_of(&self, at: Time) -> usize {
+        self.stretches.partition_point(|stretch| stretch.during.end <= at)
     }
 
     fn from(&self, at: Time) -> &[Stretch] {
-        &self.stretches[self.stretches.partition_point(|stretch| stretch.during.end <= at)..]
+        &self.stretches[self.place_of(at)..]
     }
 
     pub fn has_path(&self, a: usize, b: usize, at: Time) -> bool {
@@ -74,7 +81,10 @@ impl Paths {
 
     /// The first moment, from `at` on, when the two have a path.
     pub fn next_path(&self, a: usize, b: usize, at: Time) -> Option<Time> {
-        self.from(at).iter().find(|stretch| stretch.joins(a, b)).map(|stretch| stretch.during.start.max(at))
+        let first = self.place_of(at);
+        let mut both = self.itineraries[a][first..].iter().zip(&self.itineraries[b][first..]);
+        let later = both.position(|(a, b)| a == b && *a != NOWHERE)?;
+        Some(self.stretches[first + later].during.start.max(at))
     }
 
     /// For how much of `during` the two have a path.

@@ -1,5 +1,6 @@
 //! What all the machines of one simulated fleet share: who is who, and the disk that they were founded with.
 
+use super::shelf::Shelf;
 use crate::chance::generator;
 use crate::check::Annals;
 use driftline_protocol::config::Config;
@@ -9,6 +10,7 @@ use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Peer, found};
 use rand::Rng;
+use std::sync::Arc;
 
 /// The wall clock when a simulated fleet is founded: 1 January 2027.
 pub(super) const FOUNDED: Wall = Wall { unix_seconds: 1_798_761_600 };
@@ -26,6 +28,7 @@ pub struct Charter {
     pub annals: Annals,
     pub(super) seed: u64,
     pub(super) first_disk: MemoryDisk,
+    pub(super) shelf: Arc<Shelf>,
 }
 
 impl Charter {
@@ -53,7 +56,7 @@ impl Charter {
             Peer::open(config, Box::new(first_disk.fork()), 0, Time::default(), FOUNDED).expect("just founded");
         let inspector = peer.inspect().expect("a new disk works");
         let annals = Annals::new(&documents, &inspector.ledger().expect("just founded").newest().cut);
-        Charter { profiles, founders, annals, seed, first_disk }
+        Charter { profiles, founders, annals, seed, first_disk, shelf: Arc::default() }
     }
 
     /// A simulated key ends with its peer's number.

@@ -1,10 +1,12 @@
 //! A peer's disk, kept out of its heap.
 
+use super::shelf::Shelf;
 use crate::heap::uncharged;
 use driftline_protocol::store::{Blob, Disk, DiskError, MemoryDisk};
+use std::sync::Arc;
 
 /// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
-pub(super) struct Apart(pub MemoryDisk);
+pub(super) struct Apart(pub MemoryDisk, pub Arc<Shelf>);
 
 /// Reads at the disk's expense, and hands over a copy at the peer's.
 fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) -> T) -> Result<T, DiskError> {
@@ -12,10 +14,6 @@ fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) ->
     let copy = copy(&original);
     uncharged(|| drop(original));
     Ok(copy)
-}
-
-fn copy(blob: &Option<Blob>) -> Option<Blob> {
-    blob.as_deref().map(Blob::from)
 }
 
 impl Disk for Apart {
@@ -36,7 +34,7 @@ impl Disk for Apart {
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
-        read(|| self.0.read_blob(key), copy)
+        read(|| self.0.read_blob(key), |blob| blob.as_deref().map(Blob::from))
     }
 
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
@@ -44,7 +42,8 @@ impl Disk for Apart {
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        uncharged(|| self.0.write_blobs(blobs.iter().map(|(key, blob)| (*key, copy(blob))).collect()))
+        let shelved = |(key, blob): &(u64, Option<Blob>)| (*key, blob.as_deref().map(|bytes| self.1.keep(bytes)));
+        uncharged(|| self.0.write_blobs(blobs.iter().map(shelved).collect()))
     }
 
     fn used_bytes(&self) -> u64 {

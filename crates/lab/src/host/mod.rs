@@ -6,6 +6,7 @@ mod disk;
 mod doubts;
 mod looks;
 mod operator;
+mod shelf;
 
 pub use backup::Backup;
 pub use charter::{Charter, Introduction};
@@ -136,7 +137,7 @@ impl Host {
         (self.starts, self.zero_micros) = (self.starts + 1, self.rng.random_range(0..1 << 40));
         (self.syncs, self.disk_error) = (self.disk.syncs(), None);
         let (seed, local, wall) = (self.rng.random(), self.local(now), self.wall(now));
-        let disk = disk::Apart(self.disk.clone());
+        let disk = disk::Apart(self.disk.clone(), self.charter.shelf.clone());
         let mut config = self.config.clone();
         config.contacts.retain(|key| self.met.is_empty() || self.met.contains(&Charter::peer_of(key)));
         match self.heap.charge(|| Peer::open(config.clone(), Box::new(disk), seed, local, wall)) {

@@ -5,10 +5,33 @@ use super::{Annals, Evidence, seconds};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Version};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The founding checkpoint, which every founding member holds without saying so.
 const FIRST: Index = Index(1);
+
+const SLICES: u64 = 240;
+
+/// For each slice of a run, the longest that a deletion of that time waited for its marker to go, in seconds.
+#[derive(Default)]
+pub struct Lags(pub BTreeMap<u64, f64>);
+
+impl FromIterator<(u64, f64)> for Lags {
+    fn from_iter<I: IntoIterator<Item = (u64, f64)>>(lags: I) -> Lags {
+        let mut longest = BTreeMap::new();
+        for (slice, lag) in lags {
+            longest.entry(slice).and_modify(|most: &mut f64| *most = most.max(lag)).or_insert(lag);
+        }
+        Lags(longest)
+    }
+}
+
+impl Lags {
+    pub fn series(&self) -> Vec<Option<f64>> {
+        (0..SLICES).map(|slice| self.0.get(&slice).copied()).collect()
+    }
+}
 
 pub struct Cleanup {
     /// Each checkpoint that any peer allowed itself to discard, in order, with the first time that it or a later one was.
@@ -60,8 +83,8 @@ impl Cleanup {
         shrinks.into_iter().chain(early).collect()
     }
 
-    /// The longest that a deletion in one document took to have its marker discarded, in seconds.
-    pub fn lag(&self, doc: &str, history: &History, held: &Version, evidence: &Evidence) -> Option<f64> {
+    /// How long the deletions in one document took to have their markers discarded.
+    pub fn lags(&self, doc: &str, history: &History, held: &Version, evidence: &Evidence) -> Lags {
         let mut discards = Vec::from_iter(evidence.annals.discards(doc));
         for at in (1..discards.len()).rev() {
             discards[at - 1].1 = discards[at - 1].1.min(discards[at].1);
@@ -80,8 +103,9 @@ impl Cleanup {
                 // With no discard and no marker left, another delete of the same characters had cleared them.
                 discard.map(|&(_, at)| at).or(is_clean.then_some(allowed))
             });
-            Some(discarded.unwrap_or(evidence.ends) - reached)
+            let slice = reached.micros / (evidence.ends.micros / SLICES + 1);
+            Some((slice, (discarded.unwrap_or(evidence.ends) - reached).as_secs_f64()))
         });
-        lags.max().map(|lag| lag.as_secs_f64())
+        lags.collect()
     }
 }

@@ -29,7 +29,7 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
         findings.refused += u64::from(fates.refused.covers(original.ids));
         findings.destroyed += u64::from(fates.destroyed.covers(original.ids));
     }
-    findings.cleanup_lag = cleanup.lag(doc, &history, &fates.held, evidence);
+    findings.cleanup_lags = cleanup.lags(doc, &history, &fates.held, evidence);
     findings
 }
 

@@ -56,7 +56,7 @@ struct Findings {
     reanchored_in_good_standing: u64,
     refused: u64,
     destroyed: u64,
-    cleanup_lag: Option<f64>,
+    cleanup_lags: cleanup::Lags,
 }
 
 /// Fails `report` for each broken promise, and fills in its counts of edits and its `cleanup_lag`.
@@ -91,7 +91,9 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     figures.reanchored_in_good_standing = Some(sum(|part| part.reanchored_in_good_standing));
     figures.refused = sum(|part| part.refused);
     figures.destroyed = sum(|part| part.destroyed);
-    figures.cleanup_lag = parts.iter().filter_map(|part| part.cleanup_lag).reduce(f64::max);
+    let lags: cleanup::Lags = parts.iter().flat_map(|part| part.cleanup_lags.0.clone()).collect();
+    figures.cleanup_lag = lags.0.values().copied().reduce(f64::max);
+    report.note("cleanup_lag_series", lags.series());
     failures.into_iter().chain(parts.into_iter().flat_map(|part| part.failures)).for_each(|why| report.fail(why));
     fates.excused()
 }

@@ -15,6 +15,7 @@ pub struct Sample {
     pub seconds: f64,
     pub memory_bytes: usize,
     pub disk_bytes: u64,
+    pub text_bytes: u64,
     pub markers: u64,
     pub documents_behind: usize,
     pub saved_edits: u64,
@@ -26,13 +27,15 @@ impl Sample {
         let health = host.inspect(|inspector| inspector.health());
         let (disk_bytes, markers, documents_behind) = health.map_or((0, 0, 0), |h| (h.disk_bytes, h.markers, h.behind));
         let (memory_bytes, saved_edits) = (host.heap_bytes(), host.record.saved_count());
-        Sample { memory_bytes, disk_bytes, markers, documents_behind, saved_edits, ..Sample::default() }
+        let text_bytes = host.inspect(|inspector| inspector.folded_bytes()).unwrap_or(0);
+        Sample { memory_bytes, disk_bytes, text_bytes, markers, documents_behind, saved_edits, ..Sample::default() }
     }
 
     pub fn join(&mut self, other: &Sample) {
         self.seconds = self.seconds.max(other.seconds);
         self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
         self.disk_bytes = self.disk_bytes.max(other.disk_bytes);
+        self.text_bytes = self.text_bytes.max(other.text_bytes);
         self.markers = self.markers.max(other.markers);
         self.documents_behind = self.documents_behind.max(other.documents_behind);
         self.saved_edits += other.saved_edits;
@@ -91,14 +94,16 @@ pub struct Homecoming {
     pub contact: Time,
     /// When it was last seen to change.
     pub changed: Time,
-    /// Its state, its stranded edits, and its reports.
-    pub seen: Option<(State, usize, usize)>,
+    /// Its state, its stranded edits, and its newest admission. It makes reports only when one of them changes.
+    pub seen: Option<(State, usize, Option<Index>)>,
 }
 
 impl Homecoming {
     pub fn look(&mut self, now: Time, host: &mut Host) {
-        let seen =
-            host.inspect(|inspector| (inspector.state(), inspector.health().stranded, inspector.reports().len()));
+        let seen = host.inspect(|inspector| {
+            let me = inspector.ledger().zip(inspector.me()).and_then(|(ledger, me)| ledger.roster().get(me));
+            (inspector.state(), inspector.health().stranded, me.map(|me| me.admitted))
+        });
         if seen.is_some() && seen != self.seen {
             (self.seen, self.changed) = (seen, now);
         }

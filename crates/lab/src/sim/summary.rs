@@ -105,14 +105,18 @@ fn removals(world: &World, sites: &[Site], report: &mut Report) {
     report.note("removals", removals);
 }
 
-fn returns(world: &World, sites: &[Site], report: &mut Report) {
+fn returns(world: &World, sites: &mut [Site], report: &mut Report) {
     let mut returns = Vec::new();
-    for homecoming @ &Homecoming { peer, contact, changed, seen } in sites.iter().flat_map(|site| &site.homecomings) {
-        let to_reported = seconds(contact, homecoming.is_home().then_some(changed));
-        let worst = report.figures.return_to_reported.get_or_insert(0.0);
-        *worst = worst.max(to_reported);
-        let (name, reports) = (&world.timeline.layout.peers[peer].name, seen.map(|(.., reports)| reports));
-        returns.push(json!({ "peer": name, "at": seconds(START, Some(contact)), "reports": reports, "to_reported": to_reported }));
+    for Site { homecomings, machines, .. } in sites {
+        for homecoming @ &Homecoming { peer, contact, changed, .. } in &*homecomings {
+            let to_reported = seconds(contact, homecoming.is_home().then_some(changed));
+            let worst = report.figures.return_to_reported.get_or_insert(0.0);
+            *worst = worst.max(to_reported);
+            let host = machines.iter_mut().map(|machine| &mut machine.host).find(|host| host.number == peer);
+            let reports = host.and_then(|host| host.inspect(|inspector| inspector.reports().len()));
+            let (name, at) = (&world.timeline.layout.peers[peer].name, seconds(START, Some(contact)));
+            returns.push(json!({ "peer": name, "at": at, "reports": reports, "to_reported": to_reported }));
+        }
     }
     report.note("returns", returns);
 }

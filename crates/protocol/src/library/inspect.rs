@@ -83,6 +83,11 @@ impl Library {
         self.entries.iter().map(|entry| in_view(entry).max(entry.base.markers + entry.journal.deleted)).sum()
     }
 
+    /// The text of all documents, each as of its last fold.
+    pub fn folded_bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.base.live_bytes).sum()
+    }
+
     /// Each view's name, heap and live bytes.
     pub fn views(&self) -> impl Iterator<Item = (Arc<str>, usize, usize)> + '_ {
         self.viewed.iter().map(|&doc| self.entry(doc)).filter_map(|entry| {

@@ -62,7 +62,7 @@ impl Inspector<'_> {
         let (peer, library) = (&*self.0, &self.0.library);
         let freshness = freshness(&peer.links, &peer.network);
         let ours = library.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
-        let reach = ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
+        let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         Health {
             state: self.state(),
             confirmed: peer.is_confirmed(),
@@ -71,7 +71,7 @@ impl Inspector<'_> {
             markers: library.markers(),
             memory_bytes: library.store.memory_bytes() + library.views().map(|(_, heap, _)| heap).sum::<usize>(),
             disk_bytes: library.store.disk_bytes(),
-            reach: if library.shows_any_old_copy() { Reach::ThisPeer } else { reach },
+            reach: if library.shows_any_old_copy() { Reach::ThisPeer } else { reach() },
             stranded: library.stranded_count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
@@ -87,6 +87,11 @@ impl Inspector<'_> {
         }
         let library = &mut self.0.library;
         Ok(library.docs().collect::<Vec<_>>().into_iter().map(|doc| library.listing(doc)).collect())
+    }
+
+    /// Their live bytes in all, up to two hours out of date, and without loading any.
+    pub fn folded_bytes(&self) -> u64 {
+        self.0.library.folded_bytes()
     }
 
     /// One of [`Inspector::documents`].

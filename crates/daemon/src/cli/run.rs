@@ -2,10 +2,9 @@
 
 use crate::engine::Engine;
 use crate::folder::{Folder, Running};
-use crate::http::{self, Guard};
+use crate::http::{self, Guard, Limits};
 use crate::testimony::Writer;
 use anyhow::{Context, Result, ensure};
-use axum::serve::ListenerExt;
 use clap::{Args, ValueEnum};
 use rustix::process::{Signal, getpid, kill_process};
 use std::io::IsTerminal;
@@ -77,8 +76,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     if let Err(error) = folder.announce(&running) {
         tracing::warn!("{error:#}");
     }
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    tokio::spawn(axum::serve(listener, http::router(handle, guard, run.adjustable_clock)).into_future());
+    tokio::spawn(http::serve(listener, http::router(handle, guard, run.adjustable_clock), Limits::USUAL));
 
     // As a task it queues behind the requests that arrived together, and so commits them together.
     let outcome = tokio::spawn(engine.run(stop)).await;

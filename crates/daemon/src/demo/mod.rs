@@ -6,6 +6,7 @@ mod fleet;
 mod samples;
 mod terminal;
 
+use crate::http::{Limits, serve};
 use anyhow::{Context, Result};
 use fleet::Fleet;
 use std::net::Ipv4Addr;
@@ -45,7 +46,7 @@ impl Demo {
         let (url, token) = (format!("http://{}", listener.local_addr()?), crate::hex(&crate::random::<16>()));
         let (fleet, _processes) = Fleet::start(self.clock_scale.into(), &url).await?;
         let fleet = Arc::new(fleet);
-        let serve = axum::serve(listener, control::router(fleet.clone(), &token)?).into_future();
+        let serve = serve(listener, control::router(fleet.clone(), &token)?, Limits::USUAL);
         let talk = async {
             if self.json {
                 println!("{}", serde_json::json!({"url": url, "token": token}));
@@ -54,7 +55,7 @@ impl Demo {
             terminal::talk(&fleet, &format!("{url}/#token={token}")).await
         };
         tokio::select! {
-            served = serve => Ok(served?),
+            () = serve => Ok(()),
             () = samples::report_weather(fleet.weather_mast()) => Ok(()),
             () = talk => Ok(()),
         }

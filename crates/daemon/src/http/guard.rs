@@ -1,5 +1,6 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
+use super::server::Seat;
 use super::sign_in::Codes;
 use crate::folder::Settings;
 use crate::problem::{Code, Problem};
@@ -92,6 +93,7 @@ impl Guard {
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
         } else if path.starts_with("/v1") || path == "/metrics" {
             self.check_token(request.headers())?;
+            request.extensions().get::<Seat>().inspect(|seat| seat.vouch());
         }
         Ok(next.run(request).await)
     }

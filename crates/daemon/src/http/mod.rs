@@ -8,12 +8,14 @@ mod metrics;
 pub mod operate;
 pub mod page;
 pub mod search;
+mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
 mod trouble;
 
 pub use guard::{Guard, admit};
+pub use server::{Limits, serve};
 
 use crate::engine::Handle;
 use crate::problem::{Code, Problem};

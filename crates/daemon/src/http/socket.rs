@@ -1,12 +1,13 @@
 //! Live WebSockets. They only carry messages: the engine knows who follows what.
 
 use super::documents::Named;
+use super::server::Seat;
 use super::{App, MAX_REQUEST_BYTES};
 use crate::engine::{FollowerId, Handle, Inbox, Outbox};
 use crate::live::{FromClient, Wish};
 use crate::problem::{Code, Problem};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use driftline_protocol::api::Request;
 use futures_util::stream::SplitStream;
@@ -32,20 +33,25 @@ pub(super) async fn follow_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
     Query(Manner { open }): Query<Manner>,
+    Extension(seat): Extension<Seat>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, app.engine, Some((name, Wish::Watch { open }))))
+    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open }))))
 }
 
 /// Follow, edit and await any documents, over a WebSocket
 #[utoipa::path(get, path = "/v1/live", responses((status = SWITCHING_PROTOCOLS)))]
-pub(super) async fn follow_any(State(app): State<App>, upgrade: WebSocketUpgrade) -> Response {
-    accept(upgrade, app.engine, None)
+pub(super) async fn follow_any(
+    State(app): State<App>,
+    Extension(seat): Extension<Seat>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    accept(upgrade, seat, app.engine, None)
 }
 
-fn accept(upgrade: WebSocketUpgrade, engine: Handle, first: Option<(Arc<str>, Wish)>) -> Response {
+fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(Arc<str>, Wish)>) -> Response {
     let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
     upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
@@ -67,6 +73,7 @@ fn accept(upgrade: WebSocketUpgrade, engine: Handle, first: Option<(Arc<str>, Wi
         }
         drop(messages);
         let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
+        drop(seat);
     })
 }
 

@@ -4,7 +4,7 @@ use driftline::transport::{Event, Secret, Transport, WIRE_FORMAT};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
@@ -166,4 +166,23 @@ async fn malformed_packets_from_a_stranger_or_a_member_change_nothing() {
     bo.start().await;
     bo.append("2", "s").await.unwrap();
     ada.shows("secrets").await;
+}
+
+#[tokio::test]
+async fn a_flood_of_unfinished_requests_neither_locks_the_owner_out_nor_closes_its_sockets() {
+    let [ada] = fleet(["ada"], "one").await;
+    let mut socket = Socket::open(&ada, "/v1/docs/log/live");
+    socket.next("text");
+    let knock = |_| {
+        let mut stream = TcpStream::connect(ada.settings.http).unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\nGET").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let mut flood: Vec<_> = (0..600).map(knock).collect();
+    ada.append("2", " two").await.unwrap();
+    assert_eq!(socket.next("change")["id"], "2");
+    flood[0].set_nonblocking(true).unwrap();
+    let is_open = flood[0].read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+    assert!(!is_open, "the oldest has given way");
 }

@@ -1,0 +1,181 @@
+//! Accepts connections, and bounds how many there are and how long a stranger may keep one.
+//!
+//! A connection is a stranger's until a request on it has shown the token. However slowly a stranger sends or reads, it
+//! has a short while in all, and it gives up its seat to any newcomer. So strangers cannot lock the owner out.
+
+use crate::problem::Code;
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+/// Accepting fails when the process is out of files, and that takes a moment to pass.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// WebSockets count too.
+    connections: usize,
+    stranger: Duration,
+    /// From one answer to the end of the next request's headers.
+    headers: Duration,
+}
+
+impl Limits {
+    /// Half of the usual limit on open files. Clients drop an idle connection first, so no request meets it closing.
+    pub const USUAL: Limits =
+        Limits { connections: 512, stranger: Duration::from_secs(30), headers: Duration::from_secs(600) };
+}
+
+/// A connection's place among the limited number. Each request carries it, and it is free once nobody holds it.
+#[derive(Clone, Default)]
+pub struct Seat(Arc<AtomicBool>);
+
+impl Seat {
+    /// A request has shown the token.
+    pub fn vouch(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
+    // Oldest first.
+    let mut seats: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(PAUSE_AFTER_ERROR).await;
+            continue;
+        };
+        seats.retain(|(seat, _)| seat.strong_count() > 0);
+        if seats.len() >= limits.connections {
+            let Some(stranger) = seats.iter().position(|(seat, _)| is_a_strangers(seat)) else {
+                turn_away(stream);
+                continue;
+            };
+            seats.remove(stranger).1.abort();
+            // Lets that socket close, and the last newcomers show their tokens, however fast a flood comes.
+            tokio::task::yield_now().await;
+        }
+        let seat = Seat::default();
+        seats.push((
+            Arc::downgrade(&seat.0),
+            tokio::spawn(converse(stream, router.clone(), seat, limits)).abort_handle(),
+        ));
+    }
+}
+
+fn is_a_strangers(seat: &Weak<AtomicBool>) -> bool {
+    seat.upgrade().is_none_or(|is_vouched| !is_vouched.load(Ordering::Relaxed))
+}
+
+async fn converse(stream: TcpStream, router: Router, seat: Seat, limits: Limits) {
+    // The keepalive frees the seat of a WebSocket whose other end has vanished.
+    let _ = (stream.set_nodelay(true), rustix::net::sockopt::set_socket_keepalive(&stream, true));
+    let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&seat.0));
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(seat.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(limits.headers);
+    let overstays = async {
+        sleep(limits.stranger).await;
+        if !is_a_strangers(&watched) {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = http.serve_connection(TokioIo::new(stream), service).with_upgrades() => {}
+        () = overstays => {}
+    }
+}
+
+/// The answer fits any socket's empty buffer, so this never waits.
+fn turn_away(stream: TcpStream) {
+    let problem = Code::Busy.because("this peer has too many connections; close some, and ask again");
+    let body = serde_json::to_string(&problem).expect("a problem is plain data");
+    let head = "HTTP/1.1 503 Service Unavailable\r\ncontent-type: application/problem+json\r\nconnection: close";
+    let answer = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let _ = stream.into_std().and_then(|mut stream| stream.write_all(answer.as_bytes()));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{Extension, routing::get};
+    use std::io::Read;
+    use std::net::{SocketAddr, TcpStream};
+
+    const NEVER: Duration = Duration::from_secs(3600);
+    const SOON: Duration = Duration::from_millis(200);
+    const OWNER: &[u8] = b"GET /owner HTTP/1.1\r\n\r\n";
+
+    fn start(limits: Limits) -> SocketAddr {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        let router = Router::new().route("/owner", get(async |Extension(seat): Extension<Seat>| seat.vouch()));
+        std::thread::spawn(move || runtime.block_on(serve(listener, router, limits)));
+        address
+    }
+
+    fn send(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        stream.write_all(bytes).unwrap();
+        stream
+    }
+
+    fn status(stream: &mut TcpStream) -> String {
+        let mut answer = [0; 1024];
+        let len = stream.read(&mut answer).unwrap();
+        String::from_utf8_lossy(&answer[..len]).split(' ').nth(1).unwrap_or("closed").into()
+    }
+
+    fn is_closed(mut stream: TcpStream) -> bool {
+        stream.read_to_end(&mut Vec::new()).map_or_else(|it| it.kind() == std::io::ErrorKind::ConnectionReset, |_| true)
+    }
+
+    #[test]
+    fn a_stranger_has_a_short_while_and_the_owner_stays() {
+        let address = start(Limits { connections: 8, stranger: 10 * SOON, headers: NEVER });
+        let mut owner = send(address, OWNER);
+        assert_eq!(status(&mut owner), "200");
+        let strangers = [&b""[..], b"GET / HTTP/1.1\r\nhost: ", b"GET / HTTP/1.1\r\n\r\n"].map(|it| send(address, it));
+        assert_eq!(strangers.map(is_closed), [true; 3]);
+        owner.write_all(OWNER).unwrap();
+        assert_eq!(status(&mut owner), "200");
+    }
+
+    #[test]
+    fn headers_that_never_end_close_the_connection() {
+        let address = start(Limits { connections: 8, stranger: NEVER, headers: SOON });
+        assert!(is_closed(send(address, &[OWNER, b"GET /owner HTTP/1.1\r\nhost: "].concat())));
+    }
+
+    #[test]
+    fn at_the_limit_strangers_give_way_and_then_newcomers_are_told() {
+        let address = start(Limits { connections: 2, stranger: NEVER, headers: NEVER });
+        let strangers = [(); 5].map(|()| send(address, b"GET"));
+        let [first, _second] = [(); 2].map(|()| {
+            let mut owner = send(address, OWNER);
+            assert_eq!(status(&mut owner), "200");
+            owner
+        });
+        assert_eq!(strangers.map(is_closed), [true; 5]);
+        assert_eq!(status(&mut send(address, b"")), "503");
+
+        first.shutdown(std::net::Shutdown::Write).unwrap();
+        assert!(is_closed(first));
+        assert_eq!(status(&mut send(address, OWNER)), "200");
+    }
+}

@@ -6,6 +6,7 @@ mod batch;
 mod bits;
 mod bytes;
 mod coded;
+mod ranges;
 mod record;
 mod version;
 

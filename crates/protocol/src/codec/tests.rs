@@ -243,3 +243,14 @@ fn a_cut_costs_under_two_bytes_for_each_stream_that_moved() {
         assert!(encoder.encode(&cut(&ends)).len() < 600 * 3 / 2);
     }
 }
+
+#[test]
+fn a_hole_that_closes_among_thousands_costs_a_few_bytes() {
+    let burst = |number: u64| Span::new(StreamId(7), number * 50..number * 50 + 20);
+    let old: Version = (0..20_000).map(burst).collect();
+    let mut new = old.clone();
+    new.extend([Span::new(StreamId(7), 120..150), Span::new(StreamId(7), 500_025..500_030)]);
+    let bytes = encode_version(&new, &old);
+    assert!(bytes.len() < 16, "{}", bytes.len());
+    assert_eq!(decode_version(&bytes, &old), Ok(new));
+}

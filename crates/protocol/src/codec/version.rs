@@ -4,17 +4,14 @@
 //! a step: about ten bits for each stream that moved between two cuts, and nothing for one that did not.
 
 use super::bits::{BitReader, BitWriter, number_bits};
+use super::ranges::{self, Ranges};
 use super::{Malformed, require};
 use driftline_text::{Span, StreamId, Version};
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 /// Differences add up along a link, so the whole needs a limit too.
 const MAX_RANGES: usize = 1 << 24;
 const ORDER_BITS: u32 = 5;
-/// The order of the code for the holes and lengths of ranges that are spelt out.
-const RANGE_ORDER: u32 = 5;
-
-type Ranges<'a> = &'a [Range<u64>];
 
 pub fn encode_version(version: &Version, against: &Version) -> Vec<u8> {
     let mut out = BitWriter::default();
@@ -114,11 +111,6 @@ struct Changed<'a> {
 }
 
 impl Changed<'_> {
-    /// The ranges at the front that are the same.
-    fn kept(&self) -> usize {
-        self.old.iter().zip(self.new).take_while(|(old, new)| old == new).count()
-    }
-
     /// How far its end moved in the given direction, or 0 if that is not all that happened.
     fn step(&self, backwards: bool) -> u64 {
         match (self.old.split_last(), self.new.split_last()) {
@@ -154,7 +146,7 @@ impl<'a> Difference<'a> {
 
     fn rough_bits(&self) -> u64 {
         let changed = self.changed.iter().map(|changed| match changed.step(false).max(changed.step(true)) {
-            0 => 12 + 24 * (changed.new.len() - changed.kept()) as u64,
+            0 => ranges::rough_bits(changed.old, changed.new),
             step => 4 + u64::from(step.ilog2()),
         });
         changed.chain(self.added.iter().map(|(_, ranges)| 64 + 24 * ranges.len() as u64)).sum()
@@ -173,16 +165,14 @@ impl<'a> Difference<'a> {
                 out.put_number(changed.gap, 0);
                 out.put_number(step, order);
                 if step == 0 {
-                    let (kept, rest) = changed.new.split_at(changed.kept());
-                    out.put_number(kept.len() as u64, 0);
-                    write_ranges(out, end_of(kept), rest);
+                    ranges::write_difference(out, changed.old, changed.new);
                 }
             }
         }
         out.put_number(self.added.len() as u64, 0);
         for (stream, ranges) in &self.added {
             out.put_bits(stream.0, 64);
-            write_ranges(out, 0, ranges);
+            ranges::write_whole(out, ranges);
         }
     }
 }
@@ -192,19 +182,6 @@ fn best_order(numbers: &[u64]) -> u32 {
     let typical = typical.clamp(1, (1 << ORDER_BITS) - 2) as u32;
     let bits = |order| numbers.iter().map(|&number| number_bits(number, order)).sum::<u64>();
     (typical - 1..=typical + 1).min_by_key(|&order| bits(order)).expect("three orders")
-}
-
-fn end_of(ranges: Ranges) -> u64 {
-    ranges.last().map_or(0, |range| range.end)
-}
-
-fn write_ranges(out: &mut BitWriter, mut end: u64, ranges: Ranges) {
-    out.put_number(ranges.len() as u64, 0);
-    for range in ranges {
-        out.put_number(range.start - end, RANGE_ORDER);
-        out.put_number(range.end - range.start - 1, RANGE_ORDER);
-        end = range.end;
-    }
 }
 
 fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Malformed> {
@@ -223,10 +200,7 @@ fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Ma
         let (stream, ranges) = old.next().ok_or(Malformed)?;
         let step = bits.take_number(order as u32)?;
         if step == 0 {
-            let kept =
-                usize::try_from(bits.take_number(0)?).ok().and_then(|kept| ranges.get(..kept)).ok_or(Malformed)?;
-            spans_of((stream, kept), &mut spans);
-            read_ranges(&mut bits, stream, end_of(kept), &mut spans)?;
+            spans_of((stream, &ranges::read_difference(&mut bits, ranges)?), &mut spans);
         } else {
             let (last, rest) = ranges.split_last().ok_or(Malformed)?;
             let end = if backwards { last.end.checked_sub(step) } else { last.end.checked_add(step) };
@@ -237,19 +211,9 @@ fn read_difference(mut bits: BitReader, against: &Version) -> Result<Version, Ma
     old.for_each(|unchanged| spans_of(unchanged, &mut spans));
     for _ in 0..bits.take_number(0)? {
         let stream = StreamId(bits.take_bits(64)?);
-        read_ranges(&mut bits, stream, 0, &mut spans)?;
+        spans_of((stream, &ranges::read_whole(&mut bits)?), &mut spans);
     }
     bits.finish()?;
     require(spans.len() <= MAX_RANGES)?;
     Ok(spans.into())
-}
-
-fn read_ranges(bits: &mut BitReader, stream: StreamId, mut end: u64, spans: &mut Vec<Span>) -> Result<(), Malformed> {
-    for _ in 0..bits.take_number(0)? {
-        let start = end.checked_add(bits.take_number(RANGE_ORDER)?).ok_or(Malformed)?;
-        end =
-            start.checked_add(bits.take_number(RANGE_ORDER)?).and_then(|last| last.checked_add(1)).ok_or(Malformed)?;
-        spans.push(Span::new(stream, start..end));
-    }
-    Ok(())
 }

@@ -14,6 +14,9 @@ const HELD: u32 = 0;
 const PURGE: u32 = 1;
 const READ: u32 = 2;
 
+/// A row that owes more than this would swamp the link that has yet to carry those edits, and cannot count before.
+const MAX_OWED_SPANS: usize = 256;
+
 pub struct Progress {
     /// Everything that the ledger had killed by this index has been withdrawn.
     pub read: Index,
@@ -31,6 +34,8 @@ pub struct Progress {
     /// A stable checkpoint, and the one that must be held before its markers go.
     awaited: Option<(Checkpoint, Index)>,
     row_due: bool,
+    /// The last row owed too much to be sent, so it is made again at the next reading of the ledger.
+    row_held_back: bool,
     purge_due: bool,
 }
 
@@ -42,7 +47,20 @@ impl Progress {
         let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
         let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
         let (newest, stable, lacking, awaited) = (Checkpoint::default(), Index(0), Vec::new(), None);
-        Progress { read, admitted, newest, stable, held, purge, cuts, lacking, awaited, row_due: true, purge_due: true }
+        Progress {
+            read,
+            admitted,
+            newest,
+            stable,
+            held,
+            purge,
+            cuts,
+            lacking,
+            awaited,
+            row_due: true,
+            row_held_back: false,
+            purge_due: true,
+        }
     }
 
     pub fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
@@ -85,6 +103,7 @@ impl Library {
             self.store.save(Kind::Progress.slot(READ), &(self.progress.read, self.progress.admitted));
         }
         self.progress.lacking = ledger.newest().cut.without(&self.have).spans().collect();
+        self.progress.row_due |= self.progress.row_held_back;
         self.progress.purge_due = true;
         self.stranded_may_move();
     }
@@ -117,7 +136,9 @@ impl Library {
         if std::mem::take(&mut self.progress.purge_due) {
             self.advance_purge(ledger);
         }
-        std::mem::take(&mut self.progress.row_due).then(|| self.row(ledger)).flatten()
+        let row = std::mem::take(&mut self.progress.row_due).then(|| self.row(ledger))??;
+        self.progress.row_held_back = row.owed.spans().count() > MAX_OWED_SPANS;
+        (!self.progress.row_held_back).then_some(row)
     }
 
     /// A row names the edits that it waits for, so it must be made again when one of them may have died.

@@ -32,6 +32,7 @@ impl Library {
         let was_away = self.progress.read < ledger.stable().index;
         let read_before = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= self.progress.read);
         let reissued: Version = read_before.flat_map(|(_, claim)| claim.ids.spans()).collect();
+        let mut withdrawn = Vec::new();
         for doc in self.docs_where(|entry| !entry.journal.tips.is_empty()).collect::<Vec<_>>() {
             let journal = self.changes(doc, |_| true);
             let dead: Version = with_dependents(&journal, &doomed).map(Change::span).collect();
@@ -43,8 +44,14 @@ impl Library {
             self.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
             given_up.merge(&dead);
             let was_seen = |span| !was_away || reissued.touches(span) || !dead.touches(span);
-            self.withdraw(doc, copy, with_dependents(&journal, &given_up).cloned().collect(), was_seen);
+            let dead: Vec<Change> = with_dependents(&journal, &given_up).cloned().collect();
+            withdrawn.extend(dead.iter().map(Change::span));
+            self.withdraw(doc, copy, dead, was_seen);
         }
+        // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
+        let withdrawn = Version::from(withdrawn);
+        self.have = self.have.without(&withdrawn);
+        self.tail.iter_mut().for_each(|(_, tail)| *tail = tail.without(&withdrawn));
         // The journals are rewritten from folds that are not in the log, so both must reach the disk together.
         self.store.want_flush();
         self.renew_row();
@@ -64,8 +71,6 @@ impl Library {
         let (bytes, journal) = self.split_journal(doc, &ids, drop);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);
         self.entry_mut(doc).journal = journal;
-        self.have = self.have.without(&ids);
-        self.tail.iter_mut().for_each(|(_, tail)| *tail = tail.without(&ids));
         // A stream that lost a change is given up, so that nothing new follows what is dead.
         self.next_sent.take_if(|next| !ids.ranges(next.stream).is_empty());
 

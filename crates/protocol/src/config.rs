@@ -31,6 +31,8 @@ pub struct Thresholds {
     pub piece_bytes: usize,
     /// How much may gather for a congested thin link before documents become owed. Wanted ones may gather twice this.
     pub batch_bytes: usize,
+    /// How many documents at a time are fetched first because they have stranded changes.
+    pub hurried_docs: usize,
 }
 
 impl Thresholds {
@@ -40,11 +42,18 @@ impl Thresholds {
         preview_markers: 3_000,
         piece_bytes: 2_500,
         batch_bytes: 6 << 10,
+        hurried_docs: 8,
     };
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
-    pub const TINY: Thresholds =
-        Thresholds { journal_bytes: 0, replay_changes: 3, preview_markers: 0, piece_bytes: 40, batch_bytes: 60 };
+    pub const TINY: Thresholds = Thresholds {
+        journal_bytes: 0,
+        replay_changes: 3,
+        preview_markers: 0,
+        piece_bytes: 40,
+        batch_bytes: 60,
+        hurried_docs: 1,
+    };
 }
 
 impl Config {

@@ -27,6 +27,14 @@ fn every_kind_of_event_passes_and_the_report_is_the_same_on_any_number_of_thread
 }
 
 #[test]
+fn a_busy_vessel_returns_with_few_claims() {
+    let report = run(include_str!("../../../../scenarios/vessel-returns.toml"), 1);
+    assert!(report.passed, "{report}");
+    let claims = ["claim granted", "claim denied"].map(|count| report.notes["counts"][count].as_u64().unwrap_or(0));
+    assert!(claims[0] + claims[1] < 60, "{claims:?}");
+}
+
+#[test]
 fn a_delay_is_what_the_links_make_it() {
     let report = run("[[sites]]\nname = 'far'\ncount = 2\npeers = 1\nrtt = '6s'\n[load]\nopen = 10", 1);
     assert!((6.0..7.0).contains(&report.figures.delay_p50.unwrap()), "{report}");

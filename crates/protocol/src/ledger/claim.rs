@@ -17,6 +17,8 @@ pub struct Claim {
     pub by: PeerId,
     /// Lets the claimant know its own claim from one that it made before a restart.
     pub nonce: u64,
+    /// How far the claimant had read. A large claim can be minutes on its way, and must not undo a rival's meanwhile.
+    pub read: Index,
     #[serde(with = "super::packed")]
     pub ids: Version,
     /// Those of `ids` that lost their neighbour, and those that delete what is already gone.
@@ -73,7 +75,8 @@ impl Ledger {
     fn lock_out(&self, claim: &Claim) -> Duration {
         let earlier = self.claims.iter().filter(|earlier| earlier.claim.ids.overlaps(&claim.ids));
         let waits = earlier.enumerate().filter(|(_, earlier)| earlier.claim.by != claim.by).map(|(round, rival)| {
-            (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(self.age().since(rival.age))
+            let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(self.age().since(rival.age));
+            if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
         });
         waits.max().unwrap_or_default()
     }

@@ -40,7 +40,7 @@ impl Ledger {
 
     pub(crate) fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
         let (moved, gone) = Default::default();
-        self.ask(by, by, Motion::Claim(Claim { by: PeerId(by), nonce: 0, ids, moved, gone }))
+        self.ask(by, by, Motion::Claim(Claim { by: PeerId(by), nonce: 0, read: Index(u64::MAX), ids, moved, gone }))
     }
 
     fn join(&mut self, number: u16) -> Option<Result<(), Denial>> {
@@ -115,6 +115,17 @@ fn a_claim_shuts_out_rivals_for_twice_as_long_each_time() {
     }
     ledger.record(0, ledger.all_in(&ids(1, 2)));
     assert_eq!(ledger.ask_claim(2, ids(1, 9)), Some(Err(Denial::InCut)));
+}
+
+#[test]
+fn a_claim_that_was_long_on_its_way_does_not_undo_a_rival_that_it_had_not_read() {
+    let mut ledger = found(3);
+    let (read, (moved, gone)) = (ledger.index(), Default::default());
+    let slow = Motion::Claim(Claim { by: PeerId(2), nonce: 0, read, ids: ids(1, 5), moved, gone });
+    assert_eq!(ledger.ask_claim(1, ids(1, 5)), Some(Ok(())));
+    ledger.record(600, Record::Tick);
+    assert!(matches!(ledger.ask(2, 2, slow), Some(Err(Denial::LockedOut { .. }))));
+    assert_eq!(ledger.ask_claim(2, ids(1, 5)), Some(Ok(())));
 }
 
 #[test]

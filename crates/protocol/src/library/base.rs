@@ -190,7 +190,7 @@ impl Library {
         if !self.shows_old_copy(doc) {
             self.replace_view(doc, Some(base));
         }
-        self.stranded_may_move();
+        self.stranded_may_move_in(doc);
         self.witness_growth(doc);
     }
 

@@ -5,6 +5,7 @@
 
 mod base;
 mod carry;
+mod claiming;
 mod entry;
 mod inspect;
 mod journal;
@@ -89,7 +90,7 @@ pub struct Library {
     next_unsent: Option<Id>,
     /// Stranded ids that nobody else can issue: claimed, or never sent. Forgotten at a restart (`fresh-claim`).
     may_issue: Version,
-    claiming: reissue::Claiming,
+    claiming: claiming::Claiming,
     outcomes: reports::Outcomes,
 
     rng: SmallRng,
@@ -126,7 +127,7 @@ impl Library {
             next_sent: None,
             next_unsent: None,
             may_issue: Version::default(),
-            claiming: reissue::Claiming::default(),
+            claiming: claiming::Claiming::default(),
             outcomes: reports::Outcomes::default(),
             rng: SmallRng::seed_from_u64(seed),
             memory_budget_bytes: config.memory_budget_bytes,

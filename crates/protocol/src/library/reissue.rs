@@ -1,40 +1,31 @@
 //! Claiming stranded changes, and issuing them again under their own ids.
 
+use super::claiming::Case;
 use super::stranded::Reanchored;
 use super::{Library, News};
 use crate::api::Witness;
 use crate::change::DocId;
 use crate::identity::PeerId;
 use crate::ledger::{Claim, Ledger, Standing};
-use crate::time::Time;
 use driftline_rules::Rule;
 use driftline_text::{Outcome, Span, Version};
 use rand::Rng;
+use std::sync::Arc;
 use std::time::Duration;
 
-#[derive(Default)]
-pub struct Claiming {
-    /// Something has happened that may let stranded changes move on.
-    look: bool,
-    /// The documents that only wait to be fresh. A link can make them so just by being heard again.
-    stale: Vec<DocId>,
-    /// When to claim whatever can be claimed by then.
-    at: Option<Time>,
-    /// A claim is before the council.
-    pending: bool,
-    /// Tell the claims of this start from those of earlier ones.
-    nonces: Vec<u64>,
-}
-
-impl Claiming {
-    pub fn deadline(&self) -> Time {
-        self.at.filter(|_| !self.pending).unwrap_or(Time::NEVER)
-    }
-}
+/// How many changes one poll issues again, give or take a document, and the pause after it.
+const STEP_CHANGES: usize = 10_000;
+const PAUSE: Duration = Duration::from_millis(25);
 
 impl Library {
     pub(super) fn stranded_may_move(&mut self) {
         self.claiming.look = !self.stranded.is_empty();
+        self.claiming.waiting.clear();
+    }
+
+    pub(super) fn stranded_may_move_in(&mut self, doc: DocId) {
+        self.claiming.look |= self.stranded.contains_key(&doc);
+        self.claiming.waiting.remove(&doc);
     }
 
     pub(super) fn read_claim(&mut self, claim: &Claim) {
@@ -43,55 +34,72 @@ impl Library {
         } else if Rule::FreshClaim.holds() {
             self.may_issue = self.may_issue.without(&claim.ids);
         }
+        if self.stranded.values().any(|stranded| stranded.ids.overlaps(&claim.ids)) {
+            self.claiming.note_claim(self.now);
+        }
     }
 
     /// A claim that was denied is made again later, unless the rival's versions have come by then.
     pub fn claim_decided(&mut self, granted: bool) {
-        self.claiming.pending = false;
-        self.claiming.at = (!granted).then(|| self.now + Duration::from_millis(self.rng.random_range(5_000..20_000)));
+        self.claiming.decided(self.now, granted, &mut self.rng);
         self.counts.bump(if granted { "claim granted" } else { "claim denied" });
         self.stranded_may_move();
     }
 
     /// Lets go of what the fleet has again, and issues what this peer may. Returns a claim for the rest, if one is due.
-    pub fn advance_stranded(&mut self, ledger: &Ledger, is_fresh: impl Fn(DocId) -> bool) -> Option<Claim> {
-        let due = self.claiming.deadline() <= self.now;
+    pub fn advance_stranded(
+        &mut self,
+        ledger: &Ledger,
+        is_fresh: impl Fn(DocId) -> bool,
+        beneath_shipmate: bool,
+    ) -> Option<Claim> {
         let freshened = self.claiming.stale.iter().any(|&doc| is_fresh(doc));
-        if !std::mem::take(&mut self.claiming.look) && !due && !freshened {
+        if !std::mem::take(&mut self.claiming.look) && self.claiming.deadline() > self.now && !freshened {
             return None;
         }
         self.claiming.stale.clear();
+        self.claiming.go_on_at = None;
         let me = self.me.and_then(|me| ledger.roster().get(me))?;
-        let mut unclaimed = Vec::new();
+        let (mut unclaimed, mut issued) = (Vec::new(), 0);
         for doc in self.stranded.keys().copied().collect::<Vec<_>>() {
             if me.standing == Standing::Revoked {
                 self.report_refused(doc, &ledger.newest().cut);
                 continue;
             }
-            let Some(waiting) = self.waiting(doc, ledger) else { continue };
+            if !self.claiming.waiting.contains_key(&doc) {
+                self.claiming.waiting.insert(doc, self.waiting(doc, ledger).map(Arc::new));
+            }
+            let Some(waiting) = self.claiming.waiting[&doc].clone() else { continue };
             let current = self.is_whole(doc) && self.level(doc).index >= self.progress.stable && me.is_member();
             let ready = current && is_fresh(doc);
-            if waiting.is_empty() || (ready && self.may_issue.includes(&waiting)) {
-                self.reissue(doc, &waiting);
+            let just_claimed = current && self.claiming.rehearsed.contains(&doc);
+            if waiting.is_empty() || ((ready || just_claimed) && self.may_issue.includes(&waiting)) {
+                if issued < STEP_CHANGES {
+                    issued += self.stranded[&doc].changes;
+                    self.reissue(doc, &waiting);
+                } else {
+                    self.claiming.go_on_at = Some(self.now + PAUSE);
+                }
             } else if ready {
                 unclaimed.push((doc, waiting));
             } else if current {
                 self.claiming.stale.push(doc);
             }
         }
-        if unclaimed.is_empty() || due {
-            self.claiming.at = None;
+        self.hurry_stranded();
+        if self.stranded.is_empty() {
+            self.claiming.rest();
         }
-        if due && !unclaimed.is_empty() {
-            return self.claim(me.id, unclaimed);
-        }
-        if !unclaimed.is_empty() && self.claiming.at.is_none() {
-            // Hundreds of peers may hold the same dead change, so its author goes first and the others one by one.
-            let ours = unclaimed.iter().any(|&(doc, _)| self.shows_old_copy(doc));
-            let wait = if ours { self.rng.random_range(200..1_500) } else { self.rng.random_range(5_000..40_000) };
-            self.claiming.at = Some(self.now + Duration::from_millis(wait));
-        }
-        None
+        let case = Case {
+            spans: unclaimed
+                .iter()
+                .map(|(_, waiting)| waiting.by_stream().map(|(_, ranges)| ranges.len()).sum::<usize>())
+                .sum(),
+            is_author: unclaimed.iter().any(|&(doc, _)| self.shows_old_copy(doc)),
+            is_watched: unclaimed.iter().any(|&(doc, _)| self.is_watched(doc)),
+            beneath_shipmate,
+        };
+        self.claiming.is_due(self.now, case, &mut self.rng).then(|| self.claim(me.id, unclaimed))?
     }
 
     /// The stranded ids that are still to be issued. None while a version of one is on its way here.
@@ -112,9 +120,10 @@ impl Library {
     }
 
     /// None if every base turns out to be damaged.
-    fn claim(&mut self, by: PeerId, unclaimed: Vec<(DocId, Version)>) -> Option<Claim> {
+    fn claim(&mut self, by: PeerId, unclaimed: Vec<(DocId, Arc<Version>)>) -> Option<Claim> {
         let (ids, moved, gone) = Default::default();
-        let mut claim = Claim { by, nonce: self.rng.random(), ids, moved, gone };
+        let mut claim = Claim { by, nonce: self.rng.random(), read: self.progress.read, ids, moved, gone };
+        self.claiming.rehearsed = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, waiting) in unclaimed {
             // A rehearsal, so that authors who return later can read in the claim what became of their edits.
             let Some(mut copy) = self.fleet_copy(doc) else { continue };

@@ -117,14 +117,28 @@ impl Library {
         let stranded = self.stranded.entry(doc).or_default();
         stranded.ids.insert(change.span());
         stranded.changes += 1;
+        self.claiming.waiting.remove(&doc);
     }
 
     pub(super) fn unstrand(&mut self, doc: DocId) {
         self.store.delete(Kind::Stranded.slot(doc.0));
         self.store.delete(Kind::OldCopy.slot(doc.0));
-        if self.stranded.remove(&doc).is_some() {
-            self.want(doc, false);
+        self.stranded.remove(&doc);
+        self.claiming.waiting.remove(&doc);
+    }
+
+    /// Has a few stranded documents fetched first, the smallest ones. To hurry hundreds would hold up the open ones.
+    pub(super) fn hurry_stranded(&mut self) {
+        let (mut hurried, done): (Vec<_>, Vec<_>) =
+            self.claiming.hurried.iter().partition(|&doc| self.stranded.contains_key(doc));
+        done.into_iter().for_each(|doc| self.want(doc, false));
+        while hurried.len() < self.thresholds.hurried_docs.min(self.stranded.len()) {
+            let others = self.stranded.keys().copied().filter(|doc| !hurried.contains(doc));
+            let doc = others.min_by_key(|&doc| self.entry(doc).base.bytes).expect("fewer are hurried than stranded");
+            self.want(doc, true);
+            hurried.push(doc);
         }
+        self.claiming.hurried = hurried;
     }
 
     /// Issues `changes` again on `copy`, each where it stood in the old copy.
@@ -162,9 +176,7 @@ impl Library {
     fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, seen, others, .. }: OldCopy) {
         let ids = changes.iter().map(Change::span).collect();
         let stranded = Stranded { ids, changes: changes.len(), moved, seen, others };
-        if self.stranded.insert(doc, stranded).is_none() {
-            self.want(doc, true);
-        }
-        self.stranded_may_move();
+        self.stranded.insert(doc, stranded);
+        self.stranded_may_move_in(doc);
     }
 }

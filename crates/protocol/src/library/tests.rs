@@ -89,7 +89,7 @@ impl Shelf {
     fn claim(&mut self, is_fresh: bool) -> Option<Claim> {
         (0..120).find_map(|_| {
             self.library.now = self.library.now + Duration::from_secs(1);
-            self.library.advance_stranded(&self.ledger, |_| is_fresh)
+            self.library.advance_stranded(&self.ledger, |_| is_fresh, false)
         })
     }
 }

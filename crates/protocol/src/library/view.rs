@@ -113,7 +113,7 @@ impl Library {
     /// Puts a change that was just journalled before the user.
     pub(super) fn show(&mut self, doc: DocId, change: &Change) {
         if self.stranded.contains_key(&doc) {
-            self.stranded_may_move();
+            self.stranded_may_move_in(doc);
             if self.shows_old_copy(doc) {
                 return;
             }

@@ -272,7 +272,8 @@ impl Peer {
             let (now, wall, read) = (self.library.now, self.library.wall, ledger.index());
             let (links, network, alone) = (&self.links, &self.network, self.is_alone());
             let is_fresh = |doc| alone || freshness(links, network).is_some_and(|freshness| freshness.is_fresh(doc));
-            let claim = self.library.advance_stranded(ledger, is_fresh);
+            let beneath_shipmate = links.iter().any(|link| link.upward && link.local);
+            let claim = self.library.advance_stranded(ledger, is_fresh, beneath_shipmate);
             // A re-issued change must be offered before a checkpoint can be taken to cover it.
             self.spread_news();
             if let Some(row) = self.council.ledger().and_then(|ledger| self.library.advance_progress(ledger)) {

@@ -15,7 +15,11 @@ use std::ops::Range;
 fn claim(fleet: &mut Fleet, peer: usize, nonce: u64) -> Option<Id> {
     let edit = *fleet.peers[peer].library.tail.keys().choose(&mut fleet.rng)?;
     let (ids, nothing) = (Version::from_iter([edit.into()]), Version::default());
-    fleet.submit(peer, peer, Motion::Claim(Claim { by: id(peer), nonce, ids, moved: nothing.clone(), gone: nothing }));
+    fleet.submit(
+        peer,
+        peer,
+        Motion::Claim(Claim { by: id(peer), nonce, read: Index(u64::MAX), ids, moved: nothing.clone(), gone: nothing }),
+    );
     Some(edit)
 }
 

@@ -120,3 +120,11 @@ batch is ever refused.
 A version goes as its difference from the closest of the last six on the link: for each stream that moved, a gap and a
 step in exponential Golomb codes. With 600 streams that each moved by 1 to 400, a test holds it under 1.5 bytes a stream.
 A repeat is one byte.
+
+## One range coder
+
+Deltas and links each had their own arithmetic, 48 bits moved a byte at a time and 64 bits moved four at a time, and the
+tree had three copies of the varint. The link's arithmetic now serves both, and each keeps its own odds. The link's bytes
+are unchanged. In `busy_fleet`, run once side by side, five of the six sets of deltas have the same size and the sixth 3 bytes
+more in 1.2 MB; a 20-minute absence takes 1.07 s to write instead of 1.25 s. Folds, which use no range coder, differed as
+much in that run, so we claim no gain.

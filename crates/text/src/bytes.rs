@@ -1,17 +1,10 @@
-//! Variable-length integers, and a reader that trusts nothing.
+//! Texts and differences as bytes, and a reader that trusts nothing.
 
 use crate::Error;
+pub use crate::coding::put_varint;
+use crate::coding::take_varint;
 
 pub const TRUNCATED: Error = Error::Corrupt("they end too soon");
-
-#[inline]
-pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.push(value as u8);
-}
 
 pub fn put_text(out: &mut Vec<u8>, text: &str) {
     put_varint(out, text.len() as u64);
@@ -40,15 +33,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn varint(&mut self) -> Result<u64, Error> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(Error::Corrupt("a number is too long"))
+        take_varint(&mut self.0).ok_or(TRUNCATED)
     }
 
     /// Reads how many things follow, each of which takes at least a byte.

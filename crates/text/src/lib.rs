@@ -19,6 +19,7 @@
 
 mod atlas;
 mod bytes;
+pub mod coding;
 mod compare;
 mod delta;
 mod document;

@@ -63,7 +63,7 @@ impl ChangeEncoder {
         match &self.form {
             _ if self.is_empty => 0,
             Form::Plain(out) => out.len(),
-            Form::Coded(writer, _) => writer.len(),
+            Form::Coded(writer, _) => writer.size_bytes(),
         }
     }
 

@@ -1,28 +1,12 @@
 //! Numbers and strings in whole bytes. Each reader moves the slice past what it took.
 
 use super::Malformed;
-
-/// Seven bits to a byte, lowest first.
-#[inline]
-pub fn put_number(out: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
-}
+pub use driftline_text::coding::put_varint as put_number;
+use driftline_text::coding::take_varint;
 
 #[inline(always)]
 pub fn take_number(bytes: &mut &[u8]) -> Result<u64, Malformed> {
-    let mut number = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = take_byte(bytes)?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Ok(number);
-        }
-    }
-    Err(Malformed)
+    take_varint(bytes).ok_or(Malformed)
 }
 
 #[inline(always)]

@@ -5,6 +5,8 @@
 
 use super::overlay::Offer;
 use super::overlay::Tree;
+pub use driftline_text::coding::put_varint as put_number;
+use driftline_text::coding::take_varint;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -216,24 +218,7 @@ impl Packet<'_> {
     }
 }
 
-/// Seven bits a byte, lowest first.
-pub fn put_number(out: &mut impl Extend<u8>, mut number: u64) {
-    while number >= 0x80 {
-        out.extend([number as u8 | 0x80]);
-        number >>= 7;
-    }
-    out.extend([number as u8]);
-}
-
-/// Reads at most 56 bits, so that sums of a few of these cannot overflow.
-pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for (at, &byte) in bytes.iter().take(8).enumerate() {
-        number |= u64::from(byte & 0x7f) << (7 * at);
-        if byte < 0x80 {
-            *bytes = &bytes[at + 1..];
-            return Some(number);
-        }
-    }
-    None
+/// At most 56 bits, so that sums of a few of these cannot overflow.
+fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    take_varint(bytes).filter(|number| number >> 56 == 0)
 }

@@ -1,9 +1,10 @@
-//! A range coder, with odds that it learns as it goes.
+//! What a delta puts through the range coder, with odds that it learns as it goes.
 //!
 //! Writing and reading share one trait, so that a format is spelled out once. Each call is given the true value, which
 //! the reader does not know and ignores, and returns the true value.
 
 use crate::bytes::{unzigzag, zigzag};
+pub use crate::coding::range::{Reader, Writer};
 
 const ODDS_BITS: u32 = 16;
 /// The widest choice that one step can code.
@@ -116,43 +117,6 @@ impl NumberOdds {
     }
 }
 
-/// Once the range is narrower than this, a byte is settled.
-const SETTLED: u64 = 1 << 40;
-const FULL: u64 = SETTLED << 8;
-
-pub struct Writer {
-    bytes: Vec<u8>,
-    low: u64,
-    range: u64,
-}
-
-impl Writer {
-    pub fn new() -> Writer {
-        Writer { bytes: Vec::new(), low: 0, range: FULL }
-    }
-
-    /// The bytes. Whatever follows them reads the same.
-    pub fn finish(mut self) -> Vec<u8> {
-        let (bytes, unit) = if self.range >= 2 * SETTLED { (1, SETTLED) } else { (2, SETTLED >> 8) };
-        self.low = self.low.next_multiple_of(unit);
-        (0..bytes).for_each(|_| self.shift());
-        self.bytes
-    }
-
-    fn shift(&mut self) {
-        if self.low >= FULL {
-            for byte in self.bytes.iter_mut().rev() {
-                *byte = byte.wrapping_add(1);
-                if *byte != 0 {
-                    break;
-                }
-            }
-        }
-        self.bytes.push((self.low / SETTLED) as u8);
-        self.low = (self.low % SETTLED) << 8;
-    }
-}
-
 impl Coder for Writer {
     const READS: bool = false;
 
@@ -162,12 +126,8 @@ impl Coder for Writer {
 
     #[inline]
     fn narrow(&mut self, start: u32, width: u32, total: u32) {
-        let slice = self.range / u64::from(total);
-        (self.low, self.range) = (self.low + slice * u64::from(start), slice * u64::from(width));
-        while self.range < SETTLED {
-            self.shift();
-            self.range <<= 8;
-        }
+        let slice = self.range() / u64::from(total);
+        self.keep(slice * u64::from(start), slice * u64::from(width));
     }
 
     #[inline]
@@ -176,47 +136,22 @@ impl Coder for Writer {
     }
 }
 
-/// Any bytes at all read as some values.
-pub struct Reader<'a> {
-    bytes: &'a [u8],
-    code: u64,
-    range: u64,
-}
-
-impl<'a> Reader<'a> {
-    pub fn new(bytes: &'a [u8]) -> Reader<'a> {
-        let mut reader = Reader { bytes, code: 0, range: 1 };
-        reader.refill(FULL);
-        reader
-    }
-
-    #[inline]
-    fn refill(&mut self, range: u64) {
-        while self.range < range {
-            self.code = self.code << 8 | u64::from(self.bytes.split_off_first().copied().unwrap_or(0));
-            self.range <<= 8;
-        }
-    }
-}
-
 impl Coder for Reader<'_> {
     const READS: bool = true;
 
     #[inline]
     fn peek(&mut self, total: u32) -> u32 {
-        (self.code / (self.range / u64::from(total))).min(u64::from(total - 1)) as u32
+        (self.point() / (self.range() / u64::from(total))).min(u64::from(total - 1)) as u32
     }
 
     #[inline]
     fn narrow(&mut self, start: u32, width: u32, total: u32) {
-        let slice = self.range / u64::from(total);
-        self.range = slice * u64::from(width);
-        self.code = (self.code - slice * u64::from(start)).min(self.range - 1);
-        self.refill(SETTLED);
+        let slice = self.range() / u64::from(total);
+        self.keep(slice * u64::from(start), slice * u64::from(width));
     }
 
     #[inline]
     fn lies_below(&mut self, width: u32, _: bool) -> bool {
-        self.code < (self.range >> ODDS_BITS) * u64::from(width)
+        self.point() < (self.range() >> ODDS_BITS) * u64::from(width)
     }
 }

@@ -29,7 +29,7 @@ impl Document {
     ///
     /// Unless `since` is empty, this document must not have been purged beyond it.
     pub fn delta(&self, since: &Version, cut: &Version) -> Vec<u8> {
-        let (outline, mut writer, mut checksum) = (self.outline(), Writer::new(), Checksum::default());
+        let (outline, mut writer, mut checksum) = (self.outline(), Writer::default(), Checksum::default());
         let (header, texts) = Header::survey(since, &outline);
         header.code(&mut writer);
         let (mut model, history) = (header.model(since, cut), outline.fingerprint(since));
@@ -41,7 +41,7 @@ impl Document {
             model.step(&mut writer, &step).expect("the header allows for every delete");
         });
         let packed = text::write(&mut writer, &texts.kept, &texts.added);
-        let mut body = writer.finish();
+        let mut body = writer.finish_open();
         body.resize(body.len().max(header.least_bytes() as usize), 0);
         body.extend(packed);
         body.extend(checksum.finish(history, &outline, &body).to_le_bytes());

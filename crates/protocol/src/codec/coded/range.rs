@@ -1,4 +1,6 @@
-//! A binary range coder: a decision costs minus the logarithm of its odds, which can be far less than a bit.
+//! What a link puts through the range coder: binary decisions, with odds that it learns as it goes.
+
+pub use driftline_text::coding::range::{Reader, Writer};
 
 /// Writes or reads decisions. Each call gives back the value: a writer's own argument, or what a reader found, whatever
 /// it was passed. So one function describes a format in both directions, and the two cannot drift apart.
@@ -115,123 +117,40 @@ pub struct Offsets {
     up: Magnitudes,
 }
 
-const NARROWEST: u64 = 1 << 32;
-
-pub struct Writer {
-    bytes: Vec<u8>,
-    low: u64,
-    range: u64,
-}
-
-impl Default for Writer {
-    fn default() -> Writer {
-        Writer { bytes: Vec::new(), low: 0, range: u64::MAX }
-    }
-}
-
-impl Writer {
-    pub fn len(&self) -> usize {
-        self.bytes.len() + 4
-    }
-
-    /// The shortest bytes that, followed by zeros, lie inside the range. At least one.
-    pub fn finish(mut self) -> Vec<u8> {
-        let unneeded = self.range.ilog2() / 8;
-        self.raise((1 << (8 * unneeded)) - 1);
-        self.bytes.extend_from_slice(&self.low.to_be_bytes()[..8 - unneeded as usize]);
-        self.bytes
-    }
-
-    #[inline(always)]
-    fn narrow(&mut self, start: u64, range: u64) {
-        self.raise(start);
-        self.range = range;
-        if range < NARROWEST {
-            self.bytes.extend_from_slice(&self.low.to_be_bytes()[..4]);
-            self.low <<= 32;
-            self.range <<= 32;
-        }
-    }
-
-    #[inline(always)]
-    fn raise(&mut self, by: u64) {
-        let mut carry;
-        (self.low, carry) = self.low.overflowing_add(by);
-        let mut written = self.bytes.iter_mut().rev();
-        while carry && let Some(byte) = written.next() {
-            (*byte, carry) = byte.overflowing_add(1);
-        }
-    }
-}
-
 impl Coder for Writer {
     #[inline(always)]
     fn flag(&mut self, odds: &mut Odds, flag: bool) -> bool {
-        let share = odds.share(self.range);
-        let (start, range) = std::hint::select_unpredictable(flag, (0, share), (share, self.range - share));
-        self.narrow(start, range);
+        let share = odds.share(self.range());
+        let (start, range) = std::hint::select_unpredictable(flag, (0, share), (share, self.range() - share));
+        self.keep(start, range);
         odds.learn(flag);
         flag
     }
 
     #[inline]
     fn few_bits(&mut self, value: u64, bits: u32) -> u64 {
-        let (value, share) = (value & ((1 << bits) - 1), self.range >> bits);
-        self.narrow(value * share, share);
+        let (value, share) = (value & ((1 << bits) - 1), self.range() >> bits);
+        self.keep(value * share, share);
         value
-    }
-}
-
-/// Any bytes read as something, and past their end come zeros: the caller must bound what it asks for.
-pub struct Reader<'a> {
-    bytes: &'a [u8],
-    /// The bytes as a number, less the low end of the range.
-    point: u64,
-    range: u64,
-}
-
-impl<'a> Reader<'a> {
-    pub fn new(bytes: &'a [u8]) -> Reader<'a> {
-        let mut reader = Reader { bytes, point: 0, range: u64::MAX };
-        reader.refill();
-        reader.refill();
-        reader
-    }
-
-    #[inline(always)]
-    fn narrow(&mut self, start: u64, range: u64) {
-        self.point -= start;
-        self.range = range;
-        if range < NARROWEST {
-            self.range <<= 32;
-            self.refill();
-        }
-    }
-
-    #[inline(always)]
-    fn refill(&mut self) {
-        for _ in 0..4 {
-            self.point = self.point << 8 | u64::from(self.bytes.split_off_first().copied().unwrap_or(0));
-        }
     }
 }
 
 impl Coder for Reader<'_> {
     #[inline(always)]
     fn flag(&mut self, odds: &mut Odds, _: bool) -> bool {
-        let share = odds.share(self.range);
-        let flag = self.point < share;
-        let (start, range) = std::hint::select_unpredictable(flag, (0, share), (share, self.range - share));
-        self.narrow(start, range);
+        let share = odds.share(self.range());
+        let flag = self.point() < share;
+        let (start, range) = std::hint::select_unpredictable(flag, (0, share), (share, self.range() - share));
+        self.keep(start, range);
         odds.learn(flag);
         flag
     }
 
     #[inline]
     fn few_bits(&mut self, _: u64, bits: u32) -> u64 {
-        let share = self.range >> bits;
-        let value = (self.point / share).min((1 << bits) - 1);
-        self.narrow(value * share, share);
+        let share = self.range() >> bits;
+        let value = (self.point() / share).min((1 << bits) - 1);
+        self.keep(value * share, share);
         value
     }
 }

@@ -37,7 +37,7 @@ greeting, because two ledgers of equal length exchange no update.
 
 ## What drawing the fault again found
 
-Each of these stalled a fleet and lost nothing. All but the last could happen before.
+Each of these stalled a fleet and lost nothing. The first three could happen before.
 
 - **Nobody passed the ledger to a peer that knew no present member** (seed 66403). Only members answered knocks. Now a
   removed peer shows its roster to one whose roster is older.
@@ -47,5 +47,8 @@ Each of these stalled a fleet and lost nothing. All but the last could happen be
 - **A request to return was dropped by a host on an old disk** that did not know the guest yet, and was never repeated
   (seed 7068). A host now keeps each guest's request, and looks at it again whenever its ledger changes. That also lets in
   a newcomer whose contact had not yet read of its ticket, which the simulator used to restart.
+- **Our own fix opened a race** (seed 81202 of 100,000). A member took an offer, read of its maker's removal, and was then
+  welcomed by it all the same, since removed peers now take children. It believed in that parent for ever. A welcome is
+  now judged by the roster as it stands.
 - **The checker did not know the members of an epoch** that began and ended within one poll, and failed three sound seeds
   in 15,000. It now takes such an epoch from the history, and holds every discard against it as before.

@@ -31,7 +31,7 @@ impl Ledger {
         self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
     }
 
-    fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
+    pub(crate) fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
         let (from, token) = (PeerId(from), self.index().0 as u32);
         let petition = Petition { from, read: self.index(), motions: vec![(token, PeerId(on_behalf_of), motion)] };
         self.record(0, Record::Petition(petition));

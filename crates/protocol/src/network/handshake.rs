@@ -25,7 +25,7 @@ pub struct Joining {
     pub key: Key,
     call: Call,
     nonce: u32,
-    lineage: Lineage,
+    offer: Offer,
     rtt: Duration,
     was_adrift: bool,
     repeat_at: Time,
@@ -165,7 +165,7 @@ impl Network {
             key,
             call: Call::Join { nonce, end: self.end, rtt_micros: rtt.as_micros() as u32, insists: offer.is_full },
             nonce,
-            lineage: offer.lineage,
+            offer,
             rtt,
             was_adrift: self.place().is_adrift(),
             repeat_at: now,
@@ -199,7 +199,9 @@ impl Network {
         let joining = self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce));
         // If the old parent has come back meanwhile, its session is worth more than a new one.
         let is_needed = |joining: &Joining| !joining.was_adrift || self.place().is_adrift();
-        let Some(joining) = joining.filter(|joining| is_needed(joining) && self.atlas.may_be_parent(&from)) else {
+        // Our roster may have changed since the offer.
+        let is_fit = |joining: &Joining| self.atlas.may_attach(&from, joining.offer.epoch);
+        let Some(joining) = joining.filter(|joining| is_needed(joining) && is_fit(joining)) else {
             return self.call(from, &Call::Reset { session });
         };
         if let Some(old) = self.parent {
@@ -207,7 +209,7 @@ impl Network {
             self.end_link(old);
         }
         self.parent = Some(self.open_link(now, from, true, nonce, self.terms(session, true, end, joining.rtt)));
-        self.branch.set_above(Some((joining.lineage, PeerSet::default())));
+        self.branch.set_above(Some((joining.offer.lineage, PeerSet::default())));
         self.offers.note_attached(now, self.atlas.member(&from).map(|member| member.id));
         self.scout.note_moved(now);
     }
@@ -249,5 +251,37 @@ impl Network {
     pub(super) fn shun(&mut self, now: Time, key: Key) {
         self.offers.shun(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
         self.think_at = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+    use crate::ledger::tests::{expel, found, profile};
+
+    #[test]
+    fn a_welcome_is_turned_down_if_its_sender_was_removed_since_the_offer() {
+        for is_removed in [false, true] {
+            let (mut now, mut ledger) = (Time::default(), found(10));
+            let [mut parent, mut child] = [8, 9].map(|number| Network::new(&Config::new(profile(number)), 1, now));
+            [&mut child, &mut parent].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+            let pass = |now, from: &mut Network, number, to: &mut Network| {
+                from.transmit(now, |_, bytes| to.handle_packet(now, profile(number).key, &bytes));
+            };
+            while child.joining.is_none() {
+                now = now + Duration::from_millis(10);
+                pass(now, &mut child, 9, &mut parent);
+                pass(now, &mut parent, 8, &mut child);
+                child.advance(now);
+            }
+            if is_removed {
+                assert_eq!(ledger.ask(0, 0, expel(8, false)), Some(Ok(())));
+                [&mut child, &mut parent].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+            }
+            pass(now, &mut child, 9, &mut parent);
+            pass(now, &mut parent, 8, &mut child);
+            assert_eq!(child.parent.is_some(), !is_removed);
+        }
     }
 }

@@ -161,7 +161,7 @@ impl Network {
             }
             link.peer = peer;
             let is_fit = match link.upward {
-                true => peer.is_some() || self.atlas.strange_contacts().any(|key| key == link.key),
+                true => self.atlas.may_attach(&link.key, self.atlas.epoch()),
                 false => self.atlas.me().is_some(),
             };
             if !is_fit {

@@ -180,6 +180,11 @@ impl Atlas {
         *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)
     }
 
+    /// A removed peer will do as a parent only for the sake of its newer roster.
+    pub fn may_attach(&self, parent: &Key, its_epoch: u64) -> bool {
+        self.may_be_parent(parent) && (its_epoch > self.epoch || !self.removed.contains(parent))
+    }
+
     pub fn is_mate(&self, member: &Entry) -> bool {
         member.site == self.site
     }

@@ -103,7 +103,7 @@ impl Offers {
     pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&Heard, Time)> {
         let open = self.heard.iter().filter(|heard| {
             !heard.offer.lineage.is_cycle_for(place.atlas.me())
-                && place.atlas.may_be_parent(&heard.key)
+                && place.atlas.may_attach(&heard.key, heard.offer.epoch)
                 && place.parent.is_none_or(|parent| parent.key != heard.key)
                 && self.shunned.iter().all(|&(key, _)| key != heard.key)
         });
@@ -126,9 +126,7 @@ impl Offers {
         let is_adrift = self.adrift_since.is_some();
         let has_waited = now - self.attached_at > GUEST_PATIENCE;
         let is_stranger = lineage.path.is_empty() || place.atlas.member(&heard.key).is_none();
-        let wait = if heard.offer.epoch <= place.atlas.epoch() && place.atlas.removed().contains(&heard.key) {
-            return None;
-        } else if place.atlas.me().is_none() {
+        let wait = if place.atlas.me().is_none() {
             let may_move = is_adrift || (ours.lacks_majority && has_waited);
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
         } else if is_stranger && heard.offer.epoch > place.atlas.epoch() {

@@ -1,29 +1,13 @@
-//! Bases: folding the journal into one, and bringing one up to date by its net change.
+//! Bases: what is known of one, and folding the journal into it.
 
 use super::entry::BaseFacts;
 use super::journal::Journal;
-use super::{Haste, Library, News};
+use super::{Library, News};
 use crate::api::Witness;
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
-use driftline_text::{Document, Version};
-
-/// What turns a document that holds `since` into the sender's base.
-pub struct NetChange {
-    /// Zero, with an empty cut, if this is the whole base.
-    pub since: Checkpoint,
-    pub at: Checkpoint,
-    pub purged: Checkpoint,
-    pub preview: bool,
-    /// The bytes are a snapshot as it lies on disk.
-    pub plain: bool,
-    pub bytes: Vec<u8>,
-}
-
-/// A net change was made for a base that this peer does not have, or no longer has.
-#[derive(Debug)]
-pub struct Unfit;
+use driftline_text::Document;
 
 impl Library {
     /// The newest checkpoint that this document holds in full.
@@ -108,83 +92,6 @@ impl Library {
         Some(base)
     }
 
-    /// For a neighbour whose copy holds `level`, and the changes in `have`. None if the base is damaged.
-    pub fn net_change(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
-        if let Some(at) = self.preview(doc) {
-            return Some(self.pass_on_preview(doc, at.clone(), haste));
-        }
-        let base = self.fold(doc)?;
-        let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
-        if haste == Haste::Local {
-            let (since, bytes) = (Checkpoint::default(), base.snapshot_fast());
-            return Some(NetChange { since, at, purged, preview: false, plain: true, bytes });
-        }
-        // What was purged here can no longer be told as a change.
-        let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
-        let preview = self.thin_out(doc, &base, &since.cut, have, haste);
-        let (preview, bytes) = (preview.is_some(), preview.unwrap_or_else(|| base.delta(&since.cut, &at.cut)));
-        Some(NetChange { since, at, purged, preview, plain: false, bytes })
-    }
-
-    /// Replaces the base, unless it is as new already.
-    pub fn install(&mut self, doc: DocId, change: NetChange) -> Result<(), Unfit> {
-        let NetChange { since, at, mut purged, preview, plain, bytes } = change;
-        let purged_there = purged.index;
-        self.entry_mut(doc).needs_markers &= preview;
-        let damaged = self.entry(doc).damaged;
-        let known = if preview { self.shown(doc) } else { self.level(doc) };
-        if at.index <= known.index && (preview || !damaged) {
-            return Ok(());
-        }
-        if at.index < self.entry(doc).base.at || at.index > self.progress.newest.index || purged.index > at.index {
-            return Err(Unfit);
-        }
-        if self.purge_level(doc).index > purged.index && at.index >= self.level(doc).index {
-            purged = self.purge_level(doc).clone();
-        }
-        let mut old = Document::new();
-        if since.index > Index(0) {
-            if purged.index > since.index {
-                return Err(Unfit);
-            }
-            old = self.load_base(doc).ok_or(Unfit)?;
-            self.changes(doc, |span| since.cut.covers(span)).iter().for_each(|change| apply(&mut old, change));
-        }
-        let base = if plain {
-            let mut base = Document::from_snapshot(&bytes).map_err(|_| Unfit)?;
-            if purged.index > purged_there && !preview {
-                base.purge(&purged.cut);
-            }
-            base
-        } else {
-            old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?
-        };
-        if preview {
-            return self.install_preview(doc, base, since.index, &at);
-        }
-        self.counts.bump(if since.index > Index(0) { "base by net change" } else { "base by snapshot" });
-
-        self.news.push(News::Base(doc, self.shown(doc).clone()));
-        self.progress.keep_cut(&mut self.store, &at);
-        self.progress.keep_cut(&mut self.store, &purged);
-        let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
-        let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
-        let snapshot = self.adopt(doc, &base, facts, journal);
-        let wall = self.wall;
-        let entry = self.entry_mut(doc);
-        (entry.exists, entry.damaged, entry.changed) = (true, false, wall);
-        self.store.put(Kind::Base.slot(doc.0), &snapshot);
-        self.store.put(Kind::Journal.slot(doc.0), &bytes);
-        self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
-        if self.preview(doc).is_some_and(|preview| preview.index <= at.index) {
-            self.drop_preview(doc);
-        }
-        if self.preview(doc).is_none() {
-            self.show_base(doc, base);
-        }
-        Ok(())
-    }
-
     /// Puts a base or a preview that has just come before the user.
     pub(super) fn show_base(&mut self, doc: DocId, base: Document) {
         if !self.shows_old_copy(doc) {
@@ -204,7 +111,7 @@ impl Library {
     }
 
     /// Brings the entry in line with a new base, and returns its snapshot.
-    fn adopt(&mut self, doc: DocId, base: &Document, facts: BaseFacts, journal: Journal) -> Vec<u8> {
+    pub(super) fn adopt(&mut self, doc: DocId, base: &Document, facts: BaseFacts, journal: Journal) -> Vec<u8> {
         let (snapshot, now) = (base.snapshot_fast(), self.now);
         let entry = self.entry_mut(doc);
         if facts.purged > entry.base.purged {

@@ -9,6 +9,7 @@ mod claiming;
 mod entry;
 mod inspect;
 mod journal;
+mod net_change;
 mod preview;
 mod progress;
 mod receipts;
@@ -23,9 +24,9 @@ mod tidy;
 mod view;
 mod withdraw;
 
-pub use base::NetChange;
 pub use entry::is_valid_name;
 pub use journal::Arrival;
+pub use net_change::{Form, NetChange};
 pub use preview::Haste;
 pub use rescue::rescue;
 
@@ -74,6 +75,7 @@ pub struct Library {
     /// The documents that have a view.
     viewed: BTreeSet<DocId>,
     previews: BTreeMap<DocId, preview::Preview>,
+    images: net_change::Images,
     stranded: BTreeMap<DocId, Stranded>,
     receipts: Receipts,
 
@@ -119,6 +121,7 @@ impl Library {
             by_name: FxHashMap::default(),
             viewed: BTreeSet::new(),
             previews: BTreeMap::new(),
+            images: net_change::Images::default(),
             stranded: BTreeMap::new(),
             tail: Vec::new(),
             progress,

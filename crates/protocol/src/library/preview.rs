@@ -4,7 +4,7 @@
 //! preview is the sender's base without those. It is a true state of the document and safe to edit, but it is kept
 //! beside the base and never counts as holding a checkpoint, so nothing about cleanup rests on it.
 
-use super::base::{NetChange, Unfit};
+use super::net_change::Unfit;
 use super::{Library, News};
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
@@ -14,8 +14,6 @@ use driftline_text::{Document, Edit, Span, Splice, Version};
 /// How much it is worth sending some text twice for a document to show sooner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
-    /// Within a site, coding a net change takes longer than sending the whole base.
-    Local,
     None,
     Some,
     Much,
@@ -82,13 +80,6 @@ impl Library {
         let bytes = (saved > few).then(|| thin.delta(since, &cut))?;
         let worthwhile = bytes.len() as u64 <= if haste == Haste::Much { saved * 3 } else { saved };
         (worthwhile || few == 0).then_some(bytes)
-    }
-
-    /// A preview can only be passed on whole, since it lacks markers that a net change might count on.
-    pub(super) fn pass_on_preview(&mut self, doc: DocId, at: Checkpoint, haste: Haste) -> NetChange {
-        let (preview, plain, (since, purged)) = (self.load_preview(doc), haste == Haste::Local, Default::default());
-        let bytes = if plain { preview.snapshot_fast() } else { preview.delta(&Version::default(), &at.cut) };
-        NetChange { since, at, purged, preview: true, plain, bytes }
     }
 
     pub(super) fn install_preview(

@@ -58,10 +58,10 @@ impl Link {
                     self.intake.stage = Stage::Fed;
                 }
             }
-            Message::Base { lane, doc, since, at, purged, preview, plain, len } => {
+            Message::Base { lane, doc, since, at, purged, form, len } => {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
-                    let change = NetChange { since, at, purged, preview, plain, bytes: Vec::new() };
+                    let change = NetChange { since, at, purged, form, bytes: Default::default() };
                     self.intake.begin_base(lane, intern(library, doc)?, change, len)?;
                 }
             }
@@ -117,7 +117,7 @@ impl Link {
 
     fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
         if let Some((doc, change)) = self.intake.add_piece(lane, bytes)? {
-            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.preview));
+            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form.is_preview()));
             if library.install(doc, change).is_err() {
                 library.counts.bump("unfit base");
                 self.intake.reset();

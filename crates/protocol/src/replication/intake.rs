@@ -5,6 +5,7 @@ use super::message::Lane;
 use crate::change::DocId;
 use crate::library::NetChange;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// Far more than any document's base, and it is only allocated as it arrives.
 const MAX_BASE_BYTES: u32 = 1 << 30;
@@ -70,7 +71,12 @@ impl Intake {
     pub fn add_piece(&mut self, lane: Lane, piece: &[u8]) -> Result<Option<(DocId, NetChange)>, Garbage> {
         let arriving = &mut self.arriving[lane as usize];
         let (_, change, len) = arriving.as_mut().ok_or(Garbage)?;
-        change.bytes.extend_from_slice(piece);
+        let bytes = Arc::make_mut(&mut change.bytes);
+        if bytes.capacity() - bytes.len() < piece.len() {
+            // It doubles, but not past its final length.
+            bytes.reserve_exact(bytes.len().min(*len - bytes.len()).max(piece.len()));
+        }
+        bytes.extend_from_slice(piece);
         let complete = change.bytes.len() >= *len;
         Ok(arriving.take_if(|_| complete).map(|(doc, change, _)| (doc, change)))
     }

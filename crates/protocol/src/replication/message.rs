@@ -3,6 +3,7 @@
 use crate::change::Index;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
+use crate::library::Form;
 use serde::{Deserialize, Serialize};
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
@@ -64,8 +65,7 @@ pub enum Message<'a> {
         since: Mention,
         at: Mention,
         purged: Mention,
-        preview: bool,
-        plain: bool,
+        form: Form,
         len: u32,
     },
     Piece {

@@ -5,14 +5,16 @@ use super::message::{Lane, Message};
 use crate::change::{Change, DocId};
 use crate::ledger::Checkpoint;
 use crate::library::{Haste, NetChange};
+use driftline_text::Version;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
 const DOCS_PER_TURN: usize = 32;
 
 pub enum Cargo {
-    Base { bytes: Vec<u8>, sent: usize, preview: bool },
+    Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool },
     Changes(VecDeque<Change>),
 }
 
@@ -24,9 +26,9 @@ pub struct Transfer {
 }
 
 impl Turn<'_, '_> {
-    /// How to send a base with all its markers.
-    fn unhurried(&self) -> Haste {
-        if self.outbox.local { Haste::Local } else { Haste::None }
+    /// In the form that suits the link.
+    fn net_change(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
+        if self.outbox.local { self.cx.library.image(doc) } else { self.cx.library.delta(doc, level, have, haste) }
     }
 }
 
@@ -69,7 +71,7 @@ impl Feed {
     }
 
     fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
-        let (unhurried, library) = (turn.unhurried(), &mut *turn.cx.library);
+        let library = &mut *turn.cx.library;
         if !self.owed.contains_key(&doc) || !self.lacks_any_of(doc, library) {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
@@ -77,7 +79,7 @@ impl Feed {
         if self.theirs.lost.contains(&doc) {
             let able = library.level(doc).index >= self.whole_level(doc).index && library.is_whole(doc);
             let change =
-                able.then(|| library.net_change(doc, &Checkpoint::default(), &self.theirs.have, unhurried)).flatten();
+                able.then(|| turn.net_change(doc, &Checkpoint::default(), &self.theirs.have, Haste::None)).flatten();
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
@@ -91,11 +93,11 @@ impl Feed {
             }
         }
         let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
-            (false, _) => unhurried,
+            (false, _) => Haste::None,
             (true, false) => Haste::Some,
             (true, true) => Haste::Much,
         };
-        let change = library.net_change(doc, self.whole_level(doc), &self.theirs.have, haste);
+        let change = turn.net_change(doc, self.whole_level(doc), &self.theirs.have, haste);
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -109,22 +111,22 @@ impl Feed {
             self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
             return None;
         }
-        let (unhurried, library) = (turn.unhurried(), &mut *turn.cx.library);
+        let library = &mut *turn.cx.library;
         let able = library.level(doc).index >= needed && library.is_whole(doc);
         let change =
-            able.then(|| library.net_change(doc, self.whole_level(doc), &self.theirs.have, unhurried)).flatten();
+            able.then(|| turn.net_change(doc, self.whole_level(doc), &self.theirs.have, Haste::None)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 
     fn begin_base(&mut self, lane: Lane, doc: DocId, change: Option<NetChange>, turn: &mut Turn) -> Option<Transfer> {
-        let Some(NetChange { since, at: level, purged, preview, plain, bytes }) = change else {
+        let Some(NetChange { since, at: level, purged, form, bytes }) = change else {
             self.parked.push(doc);
             return None;
         };
         let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.library.name(doc).clone();
-        turn.send(&Message::Base { lane, doc: &name, since, at, purged, preview, plain, len: bytes.len() as u32 });
-        Some(Transfer { doc, cargo: Cargo::Base { bytes, sent: 0, preview }, level })
+        turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len: bytes.len() as u32 });
+        Some(Transfer { doc, cargo: Cargo::Base { bytes, sent: 0, preview: form.is_preview() }, level })
     }
 
     /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.

@@ -156,6 +156,11 @@ impl Store {
         self.write(Write::Put, slot, bytes);
     }
 
+    /// Like `put`, without its two copies if the next commit would be a flush anyway.
+    pub fn put_large(&mut self, slot: Slot, bytes: Vec<u8>) {
+        if bytes.len() as u64 > self.flush_at_bytes { self.rearrange(slot, bytes) } else { self.put(slot, &bytes) }
+    }
+
     pub fn append(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Append, slot, bytes);
     }

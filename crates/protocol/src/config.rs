@@ -27,6 +27,8 @@ pub struct Thresholds {
     pub replay_changes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
+    /// More markers than this take megabytes, and a view sheds them.
+    pub view_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
     /// How much may gather for a congested thin link before documents become owed. Wanted ones may gather twice this.
@@ -40,6 +42,7 @@ impl Thresholds {
         journal_bytes: 32 << 10,
         replay_changes: 150,
         preview_markers: 3_000,
+        view_markers: 250_000,
         piece_bytes: 2_500,
         batch_bytes: 6 << 10,
         hurried_docs: 8,
@@ -50,6 +53,7 @@ impl Thresholds {
         journal_bytes: 0,
         replay_changes: 3,
         preview_markers: 0,
+        view_markers: 2,
         piece_bytes: 40,
         batch_bytes: 60,
         hurried_docs: 1,

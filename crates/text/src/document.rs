@@ -28,8 +28,8 @@ pub struct Document {
     pub(crate) purged: Fingerprint,
     /// The last key given to a local insert.
     pub(crate) last_local_key: u64,
-    /// Whether it lacks markers that are not stable yet.
-    pub(crate) thin: bool,
+    /// If it lacks markers that are not stable yet: a key that none of those is above.
+    pub(crate) thinned_at: Option<u64>,
 }
 
 impl Document {

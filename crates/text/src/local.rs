@@ -61,9 +61,10 @@ impl Document {
             return highest + 1;
         }
         match own {
-            // If the key on the right has been lowered, its true value is at most the floor.
-            Some(own) if self.last_local_key < self.clock && own.key != LOWEST && !self.thin => {
-                own.key.max(self.sequence.key_after(gap)).max(self.floor).max(self.last_local_key) + 1
+            // If the key on the right has been lowered, its true value is at most the floor. It may also be missing.
+            Some(own) if self.last_local_key < self.clock && own.key != LOWEST => {
+                let unseen = self.floor.max(self.thinned_at.unwrap_or(LOWEST));
+                own.key.max(self.sequence.key_after(gap)).max(unseen).max(self.last_local_key) + 1
             }
             _ => self.clock + 1,
         }

@@ -11,6 +11,9 @@ use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
 use std::ops::Range;
 
+/// The targets of echoes, sorted and cut so that none overlap, each with all of its echoes.
+type Echoed = Vec<(Span, SmallVec<[Id; 1]>)>;
+
 #[derive(Default)]
 pub struct Outline {
     pub pieces: Pieces,
@@ -47,34 +50,49 @@ impl Outline {
         });
         let sequence = Sequence::build(streams.clone(), runs, &text, clock)?;
         echoes.shrink_to_fit();
-        Document { sequence, echoes, clock, floor, purged, last_local_key: LOWEST, thin }.checked()
+        Document { sequence, echoes, clock, floor, purged, last_local_key: LOWEST, thinned_at: thin.then_some(clock) }
+            .checked()
     }
 }
 
 impl Document {
     /// Its pieces are as long as they can be, and their deletes are sorted.
     pub(crate) fn outline(&self) -> Outline {
-        let (streams, echoed, mut pieces) = (&self.sequence.streams, echoed(&self.echoes), Pieces::default());
-        self.sequence.for_each_run(|run| {
-            let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
-            let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
-            if !run.is_live() {
-                let first = echoed.partition_point(|(span, _)| span.end() <= rest.span.start);
-                let end = rest.span.end();
-                for (span, more) in echoed[first..].iter().take_while(|(span, _)| span.start < end) {
-                    pieces.push(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
-                    let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
-                    piece.deletes.extend_from_slice(more);
-                    piece.deletes.sort_unstable();
-                    piece.deletes.dedup();
-                    pieces.push(piece);
-                }
+        let (echoed, mut pieces) = (self.echoed(), Pieces::default());
+        self.sequence.for_each_run(|run| self.for_each_piece_of(run, &echoed, |piece| pieces.push(piece)));
+        self.outline_of(pieces)
+    }
+
+    /// `pieces` must have the same live text.
+    pub(crate) fn outline_of(&self, pieces: Pieces) -> Outline {
+        let frontier = self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
+        let Document { clock, floor, purged, .. } = *self;
+        Outline { pieces, text: self.text(), frontier: frontier.collect(), clock, floor, purged, thin: self.is_thin() }
+    }
+
+    /// Cuts a run where its deletes differ. Some pieces may be empty.
+    #[inline]
+    pub(crate) fn for_each_piece_of(&self, run: &Run, echoed: &Echoed, mut visit: impl FnMut(Piece)) {
+        let streams = &self.sequence.streams;
+        let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
+        let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
+        if !run.is_live() {
+            let first = echoed.partition_point(|(span, _)| span.end() <= rest.span.start);
+            let end = rest.span.end();
+            for (span, more) in echoed[first..].iter().take_while(|(span, _)| span.start < end) {
+                visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
+                let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
+                piece.deletes.extend_from_slice(more);
+                piece.deletes.sort_unstable();
+                piece.deletes.dedup();
+                visit(piece);
             }
-            pieces.push(rest);
-        });
-        let frontier = streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next }).collect();
-        let Document { clock, floor, purged, thin, .. } = *self;
-        Outline { pieces, text: self.text(), frontier, clock, floor, purged, thin }
+        }
+        visit(rest);
+    }
+
+    pub(crate) fn echoed(&self) -> Echoed {
+        echoed(&self.echoes)
     }
 
     /// The ids of the visible text, from left to right.
@@ -87,8 +105,7 @@ impl Document {
     }
 }
 
-/// The targets of echoes, sorted and cut so that none overlap, each with all of its echoes.
-fn echoed(echoes: &[Echo]) -> Vec<(Span, SmallVec<[Id; 1]>)> {
+fn echoed(echoes: &[Echo]) -> Echoed {
     let edges = |echo: &Echo| [(echo.target.start, false, echo.delete), (echo.target.end(), true, echo.delete)];
     let mut edges: Vec<_> = echoes.iter().flat_map(edges).collect();
     edges.sort_unstable();

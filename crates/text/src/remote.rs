@@ -53,7 +53,7 @@ impl Document {
         let mut gap = Place::START;
         if let Some(anchor) = anchor {
             let place = self.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
-            if self.thin && self.position_of(anchor).is_none() {
+            if self.is_thin() && self.position_of(anchor).is_none() {
                 return Err(Error::UnknownAnchor(anchor));
             }
             gap = place.after();
@@ -77,7 +77,7 @@ impl Document {
         mut splices: Option<&mut Vec<Splice>>,
     ) -> Result<(), Error> {
         let slot = self.check_room(id, 1, 0)?;
-        if !self.thin {
+        if !self.is_thin() {
             targets.iter().try_for_each(|&target| self.check_target(target))?;
         }
         let delete = run::name(self.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
@@ -108,7 +108,7 @@ impl Document {
     }
 
     #[inline]
-    fn check_target(&mut self, target: Span) -> Result<(), Error> {
+    pub(crate) fn check_target(&mut self, target: Span) -> Result<(), Error> {
         let mut found = 0;
         while found < target.len {
             let id = target.start.plus(found);

@@ -27,7 +27,7 @@ impl Document {
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
     pub fn snapshot_fast(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.heap_bytes());
-        bytes.extend([IMAGE, self.thin.into()]);
+        bytes.extend([IMAGE, self.is_thin().into()]);
         [self.clock, self.floor, self.purged.0.into(), self.echoes.len() as u64]
             .into_iter()
             .for_each(|number| put_varint(&mut bytes, number));
@@ -84,7 +84,7 @@ fn read_image(mut reader: Reader) -> Result<Document, Error> {
     }
     let sequence = Sequence::read_image(&mut reader)?;
     reader.finish()?;
-    Document { sequence, echoes, clock, floor, purged, last_local_key: 0, thin }.checked()
+    Document { sequence, echoes, clock, floor, purged, last_local_key: 0, thinned_at: thin.then_some(clock) }.checked()
 }
 
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {

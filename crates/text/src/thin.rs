@@ -1,10 +1,10 @@
 //! A copy without most of its markers, for showing the text before the rest has arrived.
 
 use crate::outline::Outline;
-use crate::pieces::Piece;
+use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::Run;
-use crate::{Document, Id, StreamId, Version};
-use smallvec::smallvec;
+use crate::{Document, Edit, Id, Span, StreamId, Version};
+use smallvec::{SmallVec, smallvec};
 
 /// Stands in for the deletes that a thin document does not remember. No version has it, so it is never stable.
 pub const NOBODY: Id = Id { stream: StreamId(u64::MAX), counter: 0 };
@@ -22,38 +22,57 @@ impl Document {
     /// It can be read, edited and saved, and stays thin. It forgets which edits after `since` deleted its markers, so
     /// it never purges those, and cannot stand in for a base.
     pub fn thinned(&self, since: &Version, recent: &Version) -> Document {
-        let mut outline = Outline { thin: true, ..self.outline() };
+        let (streams, echoed) = (&self.sequence.streams, self.echoed());
         let rank = |piece: &Piece| (piece.key, piece.span.start.stream);
-        let mut lowest: Option<Piece> = None;
-        for mut rest in std::mem::take(&mut outline.pieces).drain() {
-            while rest.span.len > 0 {
-                let (mut piece, old) = rest.take_alike(since);
-                let deleted_in = |version: &Version| piece.deletes.iter().any(|&delete| version.contains(delete));
-                let dropped = (!old && deleted_in(recent)) || piece.deletes.contains(&GAP);
-                piece.deletes.retain(|delete| since.contains(*delete));
-                if piece.is_live() && !rest.is_live() {
-                    piece.deletes = smallvec![NOBODY];
-                }
+        let is_past = |delete: Id| delete.stream == NOBODY.stream || recent.contains(delete);
+        let (mut pieces, mut lowest) = (Pieces::default(), None::<Piece>);
+        let mut place = |mut piece: Piece, dropped: bool| {
+            if !dropped {
                 let below = lowest.take().filter(|lowest| rank(lowest) < rank(&piece));
-                if dropped {
-                    lowest = below.or_else(|| Some(Piece { deletes: smallvec![GAP], ..piece.take(1) }));
-                } else {
-                    below.into_iter().chain([piece]).for_each(|piece| outline.pieces.push(piece));
-                }
+                below.into_iter().chain([piece]).for_each(|piece| pieces.push(piece));
+            } else if lowest.as_ref().is_none_or(|lowest| rank(lowest) >= rank(&piece)) {
+                lowest = Some(Piece { deletes: smallvec![GAP], ..piece.take(1) });
             }
-        }
+        };
+        self.sequence.for_each_run(|run| {
+            let span = Span { start: streams.id(run.name), len: run.len };
+            // Nearly all of millions go this way.
+            if !run.is_live() && is_past(streams.id(run.deleted_by)) && !since.touches(span) {
+                return place(Piece { span, key: run.key, deletes: SmallVec::new() }, true);
+            }
+            self.for_each_piece_of(run, &echoed, |mut rest| {
+                while rest.span.len > 0 {
+                    let (mut piece, old) = rest.take_alike(since);
+                    let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.deletes.contains(&GAP);
+                    piece.deletes.retain(|delete| since.contains(*delete));
+                    if piece.is_live() && !rest.is_live() {
+                        piece.deletes = smallvec![NOBODY];
+                    }
+                    place(piece, dropped);
+                }
+            });
+        });
+        let mut outline = Outline { thin: true, ..self.outline_of(pieces) };
         outline.frontier.pop_if(|last| last.stream == GAP.stream);
         outline.frontier.push(GAP.plus(1));
         outline.into_document().expect("a document's own outline is sound")
     }
 
+    /// Whether it has all that `edit` names. If so, a thin document does with it just what the whole one would.
+    pub fn has_names_of(&mut self, edit: &Edit) -> bool {
+        match edit {
+            Edit::Insert { anchor, .. } => anchor.is_none_or(|anchor| self.position_of(anchor).is_some()),
+            Edit::Delete { targets, .. } => targets.iter().all(|&target| self.check_target(target).is_ok()),
+        }
+    }
+
     /// Whether it came from [`Document::thinned`].
     pub fn is_thin(&self) -> bool {
-        self.thin
+        self.thinned_at.is_some()
     }
 
     #[inline]
     pub(crate) fn is_gap(&self, run: &Run) -> bool {
-        self.thin && !run.is_live() && self.sequence.streams.id(run.deleted_by) == GAP
+        self.is_thin() && !run.is_live() && self.sequence.streams.id(run.deleted_by) == GAP
     }
 }

@@ -51,10 +51,17 @@ impl Library {
         own.flatten().unwrap_or(&self.progress.purge)
     }
 
+    pub(super) fn is_large(&self, doc: DocId) -> bool {
+        self.entry(doc).base.markers > self.thresholds.view_markers
+    }
+
     /// None if it is damaged.
     pub(super) fn load_base(&mut self, doc: DocId) -> Option<Document> {
         if self.entry(doc).base.at == Index(0) {
             return Some(Document::new());
+        }
+        if self.is_large(doc) {
+            self.shed_views();
         }
         let bytes = self.store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
         let base = bytes.and_then(|bytes| Document::from_own_snapshot(&bytes).ok());

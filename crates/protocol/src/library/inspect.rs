@@ -11,6 +11,7 @@ impl Library {
     /// Looks at the visible copy without keeping a view for it.
     fn look_at<T>(&mut self, doc: DocId, look: impl FnOnce(&Document) -> T) -> Result<T, Rejection> {
         match &self.entry(doc).view {
+            Some(view) if view.shed.stuck => Err(Rejection::Damaged),
             Some(view) => Ok(look(&view.document)),
             None => self.visible_copy(doc).as_ref().map(look).ok_or(Rejection::Damaged),
         }
@@ -53,7 +54,8 @@ impl Library {
                 (bytes, markers)
             }
             _ => {
-                let measure = |document: &Document| (document.live_bytes() as u64, document.markers());
+                let shed = entry.view.as_ref().map_or(0, |view| view.shed.markers);
+                let measure = |document: &Document| (document.live_bytes() as u64, document.markers() + shed);
                 let (bytes, markers) = self.look_at(doc, measure).unwrap_or((base.live_bytes, base.markers));
                 let entry = self.entry_mut(doc);
                 entry.measured = entry.view.is_none().then_some((revision, purged, bytes, markers));
@@ -79,7 +81,7 @@ impl Library {
     }
 
     pub fn markers(&self) -> u64 {
-        let in_view = |entry: &super::Entry| entry.view.as_ref().map_or(0, |view| view.document.markers());
+        let in_view = |entry: &super::Entry| entry.view.as_ref().map_or(0, |view| view.markers());
         self.entries.iter().map(|entry| in_view(entry).max(entry.base.markers + entry.journal.deleted)).sum()
     }
 

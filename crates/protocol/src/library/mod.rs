@@ -17,6 +17,7 @@ mod reissue;
 mod reports;
 mod requests;
 mod rescue;
+mod shed;
 mod stranded;
 #[cfg(test)]
 mod tests;

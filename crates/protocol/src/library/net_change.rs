@@ -7,6 +7,7 @@ use super::base::apply;
 use super::entry::BaseFacts;
 use super::{Haste, Library, News};
 use crate::change::{DocId, Index};
+use crate::codec::read_change;
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
 use driftline_text::{Document, Version};
@@ -62,7 +63,7 @@ impl Library {
         let bytes = match self.images.0.get(&key).and_then(Weak::upgrade) {
             Some(bytes) => bytes,
             None => {
-                let bytes = Arc::new(self.fold(doc)?.snapshot_fast());
+                let bytes = Arc::new(self.settled_copy(doc)?.snapshot_fast());
                 self.images.0.insert(key, Arc::downgrade(&bytes));
                 bytes
             }
@@ -78,7 +79,7 @@ impl Library {
             let bytes = self.load_preview(doc).delta(&since.cut, &at.cut).into();
             return Some(NetChange { purged: since.clone(), since, at, form: Form::PreviewDelta, bytes });
         }
-        let base = self.fold(doc)?;
+        let base = self.settled_copy(doc)?;
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
         // What was purged here can no longer be told as a change.
         let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
@@ -87,6 +88,14 @@ impl Library {
             None => (Form::Delta, base.delta(&since.cut, &at.cut)),
         };
         Some(NetChange { since, at, purged, form, bytes: bytes.into() })
+    }
+
+    /// The document at its level. That is a fold, unless writing a large base again would gain little.
+    fn settled_copy(&mut self, doc: DocId) -> Option<Document> {
+        if !self.is_large(doc) || self.entry(doc).base.purged < self.purge_level(doc).index {
+            return self.fold(doc);
+        }
+        self.copy_at(doc, &self.level(doc).clone())
     }
 
     /// Replaces the base, unless it is as new already.
@@ -114,7 +123,10 @@ impl Library {
                 base
             }
             Form::Delta | Form::PreviewDelta => {
-                let old = self.copy_at(doc, &since, purged.index).ok_or(Unfit)?;
+                if since.index > Index(0) && purged.index > since.index {
+                    return Err(Unfit);
+                }
+                let old = self.copy_at(doc, &since).ok_or(Unfit)?;
                 old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?
             }
         };
@@ -127,14 +139,18 @@ impl Library {
         Ok(())
     }
 
-    /// What a delta from `since` is played on.
-    fn copy_at(&mut self, doc: DocId, since: &Checkpoint, purged: Index) -> Option<Document> {
-        if since.index == Index(0) {
+    /// The base, with the journal's changes up to `at`.
+    fn copy_at(&mut self, doc: DocId, at: &Checkpoint) -> Option<Document> {
+        if at.index == Index(0) {
             return Some(Document::new());
         }
-        let mut old = (purged <= since.index).then(|| self.load_base(doc))??;
-        self.changes(doc, |span| since.cut.covers(span)).iter().for_each(|change| apply(&mut old, change));
-        Some(old)
+        let mut copy = self.load_base(doc)?;
+        self.scan_journal(doc, |mut record, span| {
+            if at.cut.covers(span) {
+                read_change(&mut record).iter().for_each(|change| apply(&mut copy, change));
+            }
+        });
+        Some(copy)
     }
 
     fn install_base(&mut self, doc: DocId, base: Document, at: &Checkpoint, purged: &Checkpoint) {

@@ -71,7 +71,7 @@ impl Library {
         let (cut, mut kept) = (self.level(doc).cut.clone(), since.clone());
         // The neighbour's user may have typed next to anything that it has.
         kept.merge(have);
-        for edit in self.changes(doc, |_| true).iter().flat_map(|change| &change.edits) {
+        for edit in self.changes(doc, |span| !cut.covers(span)).iter().flat_map(|change| &change.edits) {
             kept.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
         }
         let thin = base.thinned(&kept, &cut);

@@ -31,8 +31,8 @@ impl Library {
     }
 
     pub fn text(&mut self, doc: DocId, confirmed: bool) -> Result<Reply, Rejection> {
-        let document = &self.view(doc)?.document;
-        let (text, markers) = (document.text(), document.markers());
+        let view = self.view(doc)?;
+        let (text, markers) = (view.document.text(), view.markers());
         Ok(Reply::Text { text, revision: self.entry(doc).revision, markers, confirmed })
     }
 
@@ -47,6 +47,7 @@ impl Library {
             self.want(doc, watching);
         }
         if !watching {
+            self.shed_view(doc);
             self.make_room_for(0);
             self.tidying.look_later(self.now);
         }
@@ -109,6 +110,10 @@ impl Library {
         let basis = self.shown(doc).index;
         // On the old copy, or on one that cleanup has passed by, a change would be dead at birth.
         let stranded = self.shows_old_copy(doc) || basis < self.progress.stable;
+        if stranded && self.has_shed(doc) {
+            // It is about to become the old copy.
+            self.make_view_whole(doc)?;
+        }
         let next = if stranded { &mut self.next_unsent } else { &mut self.next_sent };
         let first = *next.get_or_insert_with(|| Id { stream: me.stream(self.rng.random()), counter: 0 });
 
@@ -117,7 +122,7 @@ impl Library {
         let Some(change) = edits.map(|edits| Change { basis, edits }).filter(fits) else {
             // Only the view has been touched, and nobody has seen that.
             let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
-            self.view(doc)?.document = document;
+            self.view(doc)?.replace(document);
             return Err(Rejection::TooLarge);
         };
         let ids = change.span();

@@ -95,6 +95,7 @@ impl Library {
     }
 
     fn look_at_view(&mut self, doc: DocId, quiet: bool) {
+        self.shed_view(doc);
         let (now, level, interim) =
             (self.now, self.purge_level(doc).index, self.shows_old_copy(doc) || self.preview(doc).is_some());
         let entry = &mut self.entries[doc.0 as usize];
@@ -106,7 +107,7 @@ impl Library {
             view.weight = view.heap_bytes();
         }
         let unpurged = view.purged.0 < level && !interim;
-        let many = view.document.markers() * 8 > view.document.live_bytes() as u64;
+        let many = view.markers() * 8 > view.document.live_bytes() as u64;
         if unpurged && view.purging.is_none() && (quiet || many || now - view.purged.1 >= VIEW_WAIT) {
             (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
             self.tidying.to_purge.push(doc);
@@ -136,16 +137,20 @@ impl Library {
 
     /// Returns the work done, in bytes.
     fn purge_view(&mut self, doc: DocId) -> u64 {
-        let stable = self.purge_level(doc).clone();
+        let (stable, has_shed) = (self.purge_level(doc).clone(), self.has_shed(doc));
         let Some(view) = &mut self.entries[doc.0 as usize].view else { return 0 };
         let Some(cursor) = &mut view.purging else { return 0 };
-        let (markers, bytes) = (view.document.markers(), view.document.live_bytes() as u64);
-        if view.document.purge_some(&stable.cut, cursor, STEP_RUNS) {
+        let (markers, bytes) = (view.shed.markers + view.document.markers(), view.document.live_bytes() as u64);
+        if has_shed {
+            // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
+            view.purging = None;
+            let _same_text = self.make_view_whole(doc);
+        } else if view.document.purge_some(&stable.cut, cursor, STEP_RUNS) {
             view.purging = None;
         } else {
             self.tidying.to_purge.push(doc);
         }
-        if view.document.markers() < markers {
+        if self.entry(doc).view.as_ref().is_some_and(|view| view.markers() < markers) {
             self.witness(|library| Witness::Discarded { doc: library.name(doc).clone(), checkpoint: stable.index });
         }
         bytes + markers

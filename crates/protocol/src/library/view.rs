@@ -3,6 +3,7 @@
 use super::Library;
 use super::base::apply;
 use super::preview::{apply_all_to_preview, apply_to_preview};
+use super::shed::Shed;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::store::{self, Kind};
@@ -35,6 +36,7 @@ pub struct View {
     /// The checkpoint that it was last purged to, and when.
     pub purged: (Index, Time),
     pub purging: Option<PurgeCursor>,
+    pub shed: Shed,
 }
 
 impl View {
@@ -42,6 +44,19 @@ impl View {
     pub fn shifts_since(&self, base: Revision, current: Revision) -> Option<Vec<Shift>> {
         let since = self.history.iter().filter(|(revision, _)| revision.0 >= base.0);
         (self.oldest.0..=current.0).contains(&base.0).then(|| since.map(|&(_, shift)| shift).collect())
+    }
+
+    /// Those that it has shed are still kept, in the base.
+    pub fn markers(&self) -> u64 {
+        self.document.markers() + self.shed.markers
+    }
+
+    /// Returns what that does to its text.
+    pub fn replace(&mut self, document: Document) -> Vec<Splice> {
+        let splices = self.document.splices_to(&document);
+        (self.weight, self.document) = (document.heap_bytes(), document);
+        (self.purging, self.shed) = (None, Shed::default());
+        splices
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -66,16 +81,18 @@ impl Library {
         if self.entry(doc).view.is_none() {
             let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
             let weight = document.heap_bytes();
-            self.make_room_for(weight);
+            // One that is about to shed most of that need not crowd out the rest.
+            self.make_room_for(if document.markers() > self.thresholds.view_markers { 0 } else { weight });
             let (purged, oldest) = ((self.purge_level(doc).index, now), self.entry(doc).revision);
-            let view = View { document, history: VecDeque::new(), oldest, used: now, weight, purged, purging: None };
+            let (history, shed) = Default::default();
+            let view = View { document, history, oldest, used: now, weight, purged, purging: None, shed };
             self.entry_mut(doc).view = Some(Box::new(view));
             self.viewed.insert(doc);
             self.tidying.look_later(now);
         }
         let view = self.entry_mut(doc).view.as_deref_mut().expect("built above");
         view.used = now;
-        Ok(view)
+        if view.shed.stuck { Err(Rejection::Damaged) } else { Ok(view) }
     }
 
     /// What this peer's user sees of a document.
@@ -118,6 +135,10 @@ impl Library {
                 return;
             }
         }
+        if self.has_shed(doc) {
+            let splices = self.show_on_shed_view(doc, change);
+            return self.announce(doc, splices, Some(change.span()), None);
+        }
         let mut splices = Vec::new();
         match (&mut self.entries[doc.0 as usize].view, self.previews.get_mut(&doc)) {
             (Some(view), None) => {
@@ -149,9 +170,9 @@ impl Library {
                 None if self.shows_old_copy(doc) => self.old_copy(doc),
                 None => self.fleet_copy_or_fail(doc),
             };
-            splices = view.document.splices_to(&document);
-            (view.document, view.purging) = (document, None);
+            splices = view.replace(document);
             self.entry_mut(doc).view = Some(view);
+            self.shed_view(doc);
             if splices.is_empty() {
                 return;
             }

@@ -11,7 +11,7 @@ test: toolchain page
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cargo test --workspace --locked
-	$(MAKE) --no-print-directory --jobs=2 real-smoke real-every-fault
+	$(MAKE) --no-print-directory --jobs=3 real-smoke real-every-fault real-hosts
 	$(MAKE) --no-print-directory promises-short
 	$(MAKE) --no-print-directory test-page
 
@@ -46,6 +46,9 @@ chromium:
 # A scenario on real processes, with the programs that `cargo test` built. It spends its minute mostly waiting.
 real-%:
 	$(TARGET)/debug/driftline-lab run scenarios/$*.toml --mode real
+
+real-hosts:
+	cargo test --workspace --locked --test hosts -- --ignored
 
 # The binary embeds web/dist, so the page is built first.
 page: web/dist/index.html

@@ -10,7 +10,7 @@ use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Member};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -60,13 +60,22 @@ pub struct Reader {
     file: File,
     /// The start of an entry that is not all there yet.
     unread: Vec<u8>,
+    /// How many bytes the entries read so far take.
+    pub position: u64,
 }
 
 impl Reader {
     /// Empties the file.
     pub fn create(path: &Path) -> io::Result<Reader> {
         File::create(path)?;
-        Ok(Reader { file: File::open(path)?, unread: Vec::new() })
+        Reader::resume(path, 0)
+    }
+
+    /// Goes on from the `position` of an earlier reader.
+    pub fn resume(path: &Path, position: u64) -> io::Result<Reader> {
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(position))?;
+        Ok(Reader { file, unread: Vec::new(), position })
     }
 
     /// The entries since the last call.
@@ -79,6 +88,7 @@ impl Reader {
             entries.push(postcard::from_bytes(entry)?);
             rest = after;
         }
+        self.position += (self.unread.len() - rest.len()) as u64;
         self.unread = rest.to_vec();
         Ok(entries)
     }

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use driftline_lab::report::Report;
 use driftline_lab::scenario::{Scenario, parse_duration, show_seconds};
 use driftline_lab::{fuzz, real, sim};
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -43,6 +44,31 @@ pub struct Run {
 }
 
 #[derive(Args)]
+pub struct Host {
+    file: PathBuf,
+    #[command(flatten)]
+    share: real::Share,
+}
+
+#[derive(Args)]
+pub struct Merge {
+    file: PathBuf,
+    /// The record of each host.
+    #[arg(required = true)]
+    records: Vec<PathBuf>,
+    /// A host, by its number, that was destroyed with its disk. Its record stops early, so its peers' witness files
+    /// must lie beside it.
+    #[arg(long, value_name = "HOST")]
+    destroyed: Vec<usize>,
+    /// Where to write the report, as JSON.
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// Where to draw it, as a page with plots.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(Args)]
 pub struct Fuzz {
     /// How many seeds to run.
     #[arg(long)]
@@ -77,10 +103,28 @@ impl Run {
             Mode::Sim => with_progress(total, describe, |done| sim::run(&scenario, threads_or_all(self.threads), done)),
             Mode::Real => real::run(&scenario, &self.real)?,
         };
-        println!("{}\n{report}", self.file.display());
-        self.report.map_or(Ok(()), |path| report.write(&path))?;
-        Ok(report.passed)
+        publish(&report, &self.file, self.report)
     }
+}
+
+impl Host {
+    pub fn execute(self) -> Result<bool> {
+        real::host(&Scenario::read(&self.file)?, &self.share).map(|()| true)
+    }
+}
+
+impl Merge {
+    pub fn execute(self) -> Result<bool> {
+        let report = real::merge(&Scenario::read(&self.file)?, &self.records, &self.destroyed, self.html.as_deref())?;
+        publish(&report, &self.file, self.report)
+    }
+}
+
+/// Returns whether the run passed.
+fn publish(report: &Report, scenario: &Path, json: Option<PathBuf>) -> Result<bool> {
+    println!("{}\n{report}", scenario.display());
+    json.map_or(Ok(()), |path| report.write(&path))?;
+    Ok(report.passed)
 }
 
 impl Fuzz {

@@ -11,7 +11,7 @@ use crate::timeline::Timeline;
 use driftline_protocol::time::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const PAIRS_PER_FIGURE: f64 = 150_000.0;
 const AFTERMATH: Duration = Duration::from_secs(60);
 
 /// A saved edit and another peer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pair {
     pub author: usize,
     pub receiver: usize,
@@ -62,6 +62,12 @@ impl Odds {
         let rarest = [steady, open, looked_at].into_iter().find(|&count| count > 0.0).map_or(1.0, |n| n / looked_at);
         let chance = (PAIRS_PER_FIGURE / (pairs * rarest)).min(1.0);
         Odds { peers, chance, then_among_all: (PAIRS_PER_FIGURE / (pairs * chance)).min(1.0) }
+    }
+
+    /// Raises the chances as far as they go, to make up for keeping only this `share` of the pairs that are sampled.
+    pub fn making_up_for(self, share: f64) -> Odds {
+        let chance = (self.chance / share).min(1.0);
+        Odds { chance, then_among_all: (self.then_among_all * self.chance / share / chance).min(1.0), ..self }
     }
 }
 

@@ -4,7 +4,7 @@ mod commands;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use commands::{Fuzz, Run};
+use commands::{Fuzz, Host, Merge, Run};
 use driftline_lab::scenario::Scenario;
 use driftline_lab::timeline::Timeline;
 use driftline_lab::trace::{self, Trace};
@@ -24,6 +24,10 @@ struct Arguments {
 enum Command {
     /// Runs a scenario. Exits with 0 only if it passes.
     Run(Run),
+    /// Plays one host's share of a run on many, and keeps its record. If it is cut short, the same command resumes it.
+    Host(Host),
+    /// Checks the records of all the hosts of a run, and reports on it. Exits with 0 only if it passes.
+    Merge(Merge),
     /// Runs small random fleets through random faults, in the simulator. Exits with 0 only if all pass.
     Fuzz(Fuzz),
     /// Checks a scenario file, and lists what will happen in it.
@@ -56,6 +60,8 @@ enum Command {
 fn execute(command: Command) -> Result<bool> {
     match command {
         Command::Run(run) => run.execute(),
+        Command::Host(host) => host.execute(),
+        Command::Merge(merge) => merge.execute(),
         Command::Fuzz(fuzz) => fuzz.execute(),
         Command::Timeline { file } => {
             for cue in Timeline::new(&Scenario::read(&file)?).cues {

@@ -40,7 +40,10 @@ fn main() -> std::io::Result<()> {
     let sending = began.elapsed();
     std::thread::sleep(Duration::from_secs(1));
     let strain = emulator.take_strain();
-    let [median, p99, worst] = [0.5, 0.99, 1.0].map(|quantile| strain.lateness(quantile));
-    println!("{} of {total} packets sent in {sending:.1?}; late by {median:?} / {p99:?} / {worst:?}", strain.delivered);
+    let [median, p99, worst] = [0.5, 0.99, 1.0].map(|quantile| strain.late.quantile(quantile));
+    println!(
+        "{} of {total} packets sent in {sending:.1?}; late by {median:?} / {p99:?} / {worst:?}",
+        strain.late.count()
+    );
     Ok(())
 }

@@ -4,46 +4,38 @@
 //! long as the model says, then sent to B from A's front. So peers only ever see fronts, and replies come this way too.
 
 use crate::fabric::Fabric;
+use crate::lateness::Lateness;
 use crate::shard::Shard;
+use crate::trunk::Trunk;
 use mio::net::UdpSocket;
 use mio::{Interest, Poll, Registry, Token, Waker};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 /// The kernel grants less if it must.
 const FRONT_BUFFER_BYTES: usize = 4 << 20;
 
-/// How well the emulator kept up. Lateness is real time, beyond the moment at which the model delivers a packet.
-#[derive(Clone, Debug, Default)]
+/// Tells the trunk from the fronts, whose tokens are their peers' numbers.
+pub(crate) const TRUNK: usize = usize::MAX - 1;
+
+/// How well the emulator kept up, and the network between it and other hosts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Strain {
-    pub delivered: u64,
+    /// Of each packet that was delivered, in real time, beyond the moment at which the model delivers it.
+    pub late: Lateness,
     /// Packets that the kernel would not take.
     pub unsent: u64,
-    /// `late[n]` counts the packets that were less than 2^n microseconds late, and no less than half that.
-    late: [u64; 32],
-}
-
-impl Strain {
-    pub(crate) fn record(&mut self, late: Duration) {
-        let bits = u128::BITS - late.as_micros().leading_zeros();
-        self.late[(bits as usize).min(self.late.len() - 1)] += 1;
-        self.delivered += 1;
-    }
-
-    /// An upper bound on how late that share of the packets was, good to a factor of two.
-    pub fn lateness(&self, quantile: f64) -> Duration {
-        let mut left = (self.delivered as f64 * quantile).ceil() as u64;
-        let reached = self.late.iter().position(|&count| {
-            left = left.saturating_sub(count);
-            left == 0
-        });
-        Duration::from_micros(1 << reached.unwrap_or(self.late.len()))
-    }
+    pub sent_to_hosts: u64,
+    pub received_from_hosts: u64,
+    /// The least time that a packet took from each other host. It includes how far that host's clock is behind.
+    pub least_transit_micros: BTreeMap<usize, i64>,
 }
 
 /// The model, and the record of how well it was followed.
@@ -54,14 +46,22 @@ pub(crate) struct Model {
 
 pub(crate) struct Port {
     pub front: UdpSocket,
+    pub behind: Behind,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Behind {
     /// The peer's own socket.
-    pub behind: SocketAddr,
+    Peer(SocketAddr),
+    /// The number of the other host that runs it.
+    Host(usize),
 }
 
 #[derive(Default)]
 pub(crate) struct Ports {
     pub by_peer: FxHashMap<usize, Port>,
     pub peer_at: FxHashMap<SocketAddr, usize>,
+    pub trunk: Option<Trunk>,
 }
 
 pub(crate) struct Shared {
@@ -124,16 +124,40 @@ impl Emulator {
 
     /// Puts a peer of the fabric, whose one socket is at `behind`, on its site's link. Returns the address to advertise.
     pub fn attach(&self, peer: usize, behind: SocketAddr) -> io::Result<SocketAddr> {
+        self.ports().peer_at.insert(behind, peer);
+        self.open_front(peer, Behind::Peer(behind))
+    }
+
+    /// Returns the address at which the peers here can reach one that another host runs. It needs a trunk.
+    pub fn attach_afar(&self, peer: usize, host: usize) -> io::Result<SocketAddr> {
+        self.open_front(peer, Behind::Host(host))
+    }
+
+    /// Joins this emulator, at `hosts[own]`, to those of the others. All have the same fabric, and no site is split.
+    pub fn open_trunk(&self, hosts: Vec<SocketAddr>, own: usize) -> io::Result<()> {
+        let mut socket = UdpSocket::bind(hosts[own])?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, FRONT_BUFFER_BYTES)?;
+        rustix::net::sockopt::set_socket_send_buffer_size(&socket, FRONT_BUFFER_BYTES)?;
+        let mut ports = self.ports();
+        self.workers[0].registry.register(&mut socket, Token(TRUNK), Interest::READABLE)?;
+        ports.trunk = Some(Trunk { socket, hosts });
+        Ok(())
+    }
+
+    fn open_front(&self, peer: usize, behind: Behind) -> io::Result<SocketAddr> {
         let mut front = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into())?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&front, FRONT_BUFFER_BYTES)?;
         let address = front.local_addr()?;
         // One thread has all the packets for a site, so that it can queue them in order.
         let worker = &self.workers[self.fabric(|fabric| fabric.site_of(peer)) % self.workers.len()];
-        let mut ports = self.shared.ports.write().expect("no thread panics over the ports");
+        let mut ports = self.ports();
         worker.registry.register(&mut front, Token(peer), Interest::READABLE)?;
         ports.by_peer.insert(peer, Port { front, behind });
-        ports.peer_at.insert(behind, peer);
         Ok(address)
+    }
+
+    fn ports(&self) -> RwLockWriteGuard<'_, Ports> {
+        self.shared.ports.write().expect("no thread panics over the ports")
     }
 
     /// Reads or changes the model. All packets wait meanwhile.

@@ -4,6 +4,7 @@ use crate::queue::Queue;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// What IP and UDP add to each packet.
@@ -36,7 +37,7 @@ pub enum Hop {
 }
 
 /// What has been offered to a link, headers included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     /// For other sites, whether or not it got there.
     pub sent_bytes: u64,
@@ -47,6 +48,30 @@ pub struct Traffic {
     /// Packets that met a full queue.
     pub overflows: u64,
     pub oversized: u64,
+}
+
+impl Traffic {
+    /// What has been added to `earlier`.
+    pub fn since(self, earlier: Traffic) -> Traffic {
+        self.with(earlier, u64::saturating_sub)
+    }
+
+    fn with(self, other: Traffic, each: fn(u64, u64) -> u64) -> Traffic {
+        Traffic {
+            sent_bytes: each(self.sent_bytes, other.sent_bytes),
+            sent_packets: each(self.sent_packets, other.sent_packets),
+            received_bytes: each(self.received_bytes, other.received_bytes),
+            local_bytes: each(self.local_bytes, other.local_bytes),
+            overflows: each(self.overflows, other.overflows),
+            oversized: each(self.oversized, other.oversized),
+        }
+    }
+}
+
+impl std::iter::Sum for Traffic {
+    fn sum<All: Iterator<Item = Traffic>>(all: All) -> Traffic {
+        all.fold(Traffic::default(), |sum, one| sum.with(one, u64::saturating_add))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,13 +242,6 @@ impl Fabric {
 
     /// The sum over all sites.
     pub fn traffic(&self) -> Traffic {
-        self.sites.iter().map(|site| site.traffic).fold(Traffic::default(), |sum, site| Traffic {
-            sent_bytes: sum.sent_bytes + site.sent_bytes,
-            sent_packets: sum.sent_packets + site.sent_packets,
-            received_bytes: sum.received_bytes + site.received_bytes,
-            local_bytes: sum.local_bytes + site.local_bytes,
-            overflows: sum.overflows + site.overflows,
-            oversized: sum.oversized + site.oversized,
-        })
+        self.sites.iter().map(|site| site.traffic).sum()
     }
 }

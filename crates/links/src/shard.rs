@@ -1,7 +1,8 @@
 //! One thread of the emulator. It reads the fronts of some sites, and holds their packets until they are due.
 
-use crate::emulator::{Ports, Shared};
+use crate::emulator::{Behind, Ports, Shared, TRUNK};
 use crate::fabric::{Hop, MAX_PAYLOAD_BYTES};
+use crate::trunk::{self, LABEL_BYTES, Label};
 use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::collections::{BTreeMap, VecDeque};
@@ -45,8 +46,10 @@ impl Shard {
             self.wait(&mut events);
             let ports = shared.ports.read().expect("no thread panics over the ports");
             for _ in 0..self.readable.len() {
-                let to = self.readable.pop_front().expect("just counted");
-                self.receive(&ports, to);
+                match self.readable.pop_front().expect("just counted") {
+                    TRUNK => self.receive_from_hosts(&ports),
+                    to => self.receive(&ports, to),
+                }
                 self.release(&ports);
             }
             self.release(&ports);
@@ -95,6 +98,31 @@ impl Shard {
         self.readable.push_back(to);
     }
 
+    fn receive_from_hosts(&mut self, ports: &Ports) {
+        let Some(trunk) = &ports.trunk else { return };
+        let mut buffer = [0; LABEL_BYTES + MAX_PAYLOAD_BYTES];
+        for _ in 0..BURST {
+            let (len, source) = match trunk.socket.recv_from(&mut buffer) {
+                Ok(received) => received,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(_) => continue,
+            };
+            let Some((Label { from, to, transit_micros }, payload)) = trunk::unwrap(&buffer[..len]) else { continue };
+            let behind = |peer| ports.by_peer.get(&peer).map(|port| port.behind);
+            let (Some(Behind::Host(host)), Some(Behind::Peer(_))) = (behind(from), behind(to)) else { continue };
+            if trunk.hosts[host] == source {
+                let strain = &mut self.shared.model().strain;
+                strain.received_from_hosts += 1;
+                let least = strain.least_transit_micros.entry(host).or_insert(transit_micros);
+                *least = transit_micros.min(*least);
+            } else {
+                continue;
+            }
+            self.hold(self.shared.now(), Packet { from, to, bytes: payload.to_vec(), is_rising: true });
+        }
+        self.readable.push_back(TRUNK);
+    }
+
     fn hold(&mut self, due: u64, packet: Packet) {
         self.serial += 1;
         self.held.insert((due, self.serial), packet);
@@ -109,18 +137,29 @@ impl Shard {
             if !model.fabric.reaches(packet.from, packet.to) {
                 continue;
             }
-            if packet.is_rising {
-                // From when it was due, so that waking late here costs the packet nothing.
-                let arrival = model.fabric.descend(due, packet.to, packet.bytes.len());
-                drop(model);
-                if let Some(arrival) = arrival {
-                    self.hold(arrival, Packet { is_rising: false, ..packet });
+            let sent = match ports.by_peer[&packet.to].behind {
+                Behind::Host(host) => {
+                    model.strain.sent_to_hosts += 1;
+                    drop(model);
+                    let trunk = ports.trunk.as_ref();
+                    trunk.is_some_and(|trunk| trunk.send(host, packet.from, packet.to, &packet.bytes).is_ok())
                 }
-                continue;
-            }
-            model.strain.record(self.shared.real(self.shared.now() - due));
-            drop(model);
-            if ports.by_peer[&packet.from].front.send_to(&packet.bytes, ports.by_peer[&packet.to].behind).is_err() {
+                Behind::Peer(_) if packet.is_rising => {
+                    // From when it was due, so that waking late here costs the packet nothing.
+                    let arrival = model.fabric.descend(due, packet.to, packet.bytes.len());
+                    drop(model);
+                    if let Some(arrival) = arrival {
+                        self.hold(arrival, Packet { is_rising: false, ..packet });
+                    }
+                    continue;
+                }
+                Behind::Peer(address) => {
+                    model.strain.late.record(self.shared.real(self.shared.now() - due));
+                    drop(model);
+                    ports.by_peer[&packet.from].front.send_to(&packet.bytes, address).is_ok()
+                }
+            };
+            if !sent {
                 self.shared.model().strain.unsent += 1;
             }
         }

@@ -37,7 +37,7 @@ fn packets_come_in_order_from_the_senders_front_and_never_early() {
     b.send_to(b"roger", a_front).unwrap();
     assert_eq!(receive(&a), (b"roger".to_vec(), b_front));
     assert_eq!(emulator.fabric(|fabric| fabric.traffic().sent_bytes), 40 * 1100 + 45);
-    assert_eq!(emulator.take_strain().delivered, 41);
+    assert_eq!(emulator.take_strain().late.count(), 41);
 }
 
 #[test]

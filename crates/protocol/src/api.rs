@@ -50,7 +50,7 @@ pub enum Reply {
 }
 
 /// Why a request changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("this peer is still joining, and does not hold that document yet")]
     Joining,

@@ -25,14 +25,22 @@ pub fn found_fleet(
     for (folder, (_, settings, operator)) in folders.iter().zip(peers) {
         members.push((settings.profile(folder.create(settings)?.key(), settings.listen), *operator));
     }
-    for (folder, (me, _)) in folders.iter().zip(&members) {
-        folder.save_contacts(&Contacts::among(me, members.iter().map(|(profile, _)| profile)))?;
+    let fleet = u64::from_le_bytes(random());
+    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), birthmark: 0 })
+}
+
+/// Gives some of the founding members, whose folders have been created, their contacts and their first data.
+/// The birthmark is taken from the first folder, whatever `founding` says.
+pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
+    let members = || founding.members.iter().map(|(profile, _)| profile);
+    for folder in folders {
+        let key = folder.secret()?.key();
+        let me = members().find(|member| member.key == key).context("this peer is no founding member")?;
+        folder.save_contacts(&Contacts::among(me, members()))?;
     }
     let (first, others) = folders.split_first().context("a fleet needs a member")?;
-    let fleet = u64::from_le_bytes(random());
     let disk = FileDisk::open(&first.data())?;
-    let founding = Founding { fleet, members, policy, documents, wall: system_wall(), birthmark: first.birthmark()? };
-    found(Box::new(disk), founding)?;
+    found(Box::new(disk), Founding { birthmark: first.birthmark()?, ..founding })?;
     FileDisk::open(&first.data())?.compact()?;
     thread::scope(|scope| {
         let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));

@@ -7,7 +7,7 @@ mod founding;
 mod settings;
 
 pub use contacts::{Contact, Contacts};
-pub use founding::found_fleet;
+pub use founding::{found_fleet, found_in};
 pub use settings::Settings;
 
 use crate::transport::Secret;
@@ -64,13 +64,17 @@ impl Folder {
 
     /// Makes a new peer here, with a key and a token of its own, and no data yet.
     pub fn create(&self, settings: &Settings) -> Result<Secret> {
+        self.create_with(settings, Secret(random()))
+    }
+
+    /// The same, with a key that was made elsewhere.
+    pub fn create_with(&self, settings: &Settings, secret: Secret) -> Result<Secret> {
         settings.check()?;
         let shown = self.path.display();
         let has_data = fs::read_dir(self.data()).is_ok_and(|mut files| files.next().is_some());
         ensure!(!self.holds_a_peer() && !has_data, "{shown} already holds a peer; run it, or choose another --dir");
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
         made.with_context(|| format!("cannot create {shown}"))?;
-        let secret = Secret(random());
         self.write(KEY, &format!("{}\n", hex(&secret.0)))?;
         self.ensure_token()?;
         self.save_settings(settings)?;

@@ -75,7 +75,8 @@ impl Annals {
         self.chronicle().revoked.insert(peer);
     }
 
-    pub(super) fn cut(&self, checkpoint: Index, cut: &Version) {
+    /// A peer has read that this is the cut of `checkpoint`.
+    pub fn cut(&self, checkpoint: Index, cut: &Version) {
         let first = self.chronicle().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
         if *first != *cut {
             self.chronicle().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));

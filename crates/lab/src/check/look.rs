@@ -4,6 +4,7 @@ use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::Version;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -12,7 +13,7 @@ use std::sync::Arc;
 const SHORT_BYTES: usize = 400;
 
 /// Stands for a text. A short one is kept whole, to be shown when it is wrong.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Digest {
     Short(Box<str>),
     Long { bytes: usize, hash: u64 },
@@ -37,7 +38,7 @@ impl fmt::Display for Digest {
 }
 
 /// One document, as a peer shows it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shown {
     pub text: Digest,
     pub markers: u64,
@@ -58,7 +59,7 @@ pub struct Audit {
 }
 
 /// A peer at the end of a run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastLook {
     /// Shared with exactly the peers to which it has a path. None if it is not running, or not meant to be a member.
     pub island: Option<u32>,

@@ -7,13 +7,14 @@ use driftline_protocol::change::{Change, Index};
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const MAX_FAILURES: usize = 5;
 
 /// What a client's edit is meant to do, wherever in the text that is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ask {
     pub doc: Arc<str>,
     /// All that its patches insert, in order.
@@ -178,14 +179,11 @@ impl Record {
             Witness::Reissued { doc, change, claim } => self.write(doc, at, Origin::Reissued { claim: *claim }, change),
             Witness::Acknowledged { checkpoint, cut } => {
                 annals.cut(*checkpoint, cut);
-                if self.acknowledged.last().is_none_or(|(_, newest)| newest < checkpoint) {
-                    self.acknowledged.push((at, *checkpoint));
-                }
+                self.acknowledge(at, *checkpoint);
             }
             Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
                 annals.cut(*checkpoint, cut);
-                annals.licence(*checkpoint, *epoch, at, self.peer);
-                self.may_discard = *checkpoint;
+                self.allow_discarding(annals, at, *checkpoint, *epoch);
             }
             Witness::Discarded { doc, checkpoint } => {
                 annals.discard(doc, *checkpoint, at);
@@ -197,6 +195,21 @@ impl Record {
                 }
             }
             Witness::MayDiscard { .. } | Witness::Withdrawn { .. } | Witness::Grew { .. } => {}
+        }
+    }
+
+    /// A [`Witness::Acknowledged`] whose cut the annals are told apart.
+    pub fn acknowledge(&mut self, at: Time, checkpoint: Index) {
+        if self.acknowledged.last().is_none_or(|&(_, newest)| newest < checkpoint) {
+            self.acknowledged.push((at, checkpoint));
+        }
+    }
+
+    /// A [`Witness::MayDiscard`] whose cut the annals are told apart.
+    pub fn allow_discarding(&mut self, annals: &Annals, at: Time, checkpoint: Index, epoch: u64) {
+        if checkpoint > self.may_discard {
+            annals.licence(checkpoint, epoch, at, self.peer);
+            self.may_discard = checkpoint;
         }
     }
 

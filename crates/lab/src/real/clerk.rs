@@ -1,87 +1,175 @@
-//! Keeps the checker's record of one peer, and the times at which it saved and showed edits.
+//! Writes down what one peer was asked and what it said, and remembers the little of it that its seat needs.
 
-use super::Cast;
+use super::cast::Cast;
+use super::diary::{self, Entry, Page};
+use super::post::{Awaited, Letter};
 use super::user::Unanswered;
 use crate::chance::generator;
-use crate::check::Record;
-use crate::delay::Pair;
-use anyhow::{Context, Result};
+use crate::check::Ask;
+use crate::load::document_name;
+use anyhow::Result;
 use driftline::ids::Ids;
 use driftline::live::{FromClient, Wish};
 use driftline::testimony::{Reader, Testimony};
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Rejection, State, Witness};
+use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::Span;
 use rand::rngs::SmallRng;
+use std::collections::BTreeMap;
 
-/// A sampled pair, on its way from its author's thread to its receiver's.
-pub struct Awaited {
-    pub doc: usize,
-    pub ids: Span,
-    pub pair: Pair,
+/// How far a seat has come.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub cues_obeyed: usize,
+    pub testimony_read: u64,
+    edits_asked: u64,
+    pairs_awaited: u64,
+    may_discard: Index,
 }
 
-pub struct Clerk {
+pub struct Clerk<'a> {
+    cast: &'a Cast<'a>,
     peer: usize,
-    pub record: Record,
+    page: Vec<u8>,
     rng: SmallRng,
-    pub save_seconds: Vec<f64>,
-    /// An `await`'s tag is its place here.
-    pub awaited: Vec<Awaited>,
+    progress: Progress,
+    /// The document and the ids of each edit that the peer has called saved.
+    pub saved: Vec<(usize, Span)>,
+    /// The same for each pair that it has not shown, by tag.
+    awaited: BTreeMap<u64, (usize, Span)>,
 }
 
-impl Clerk {
-    pub fn new(peer: usize, name: &str, seed: u64) -> Clerk {
-        Clerk {
-            peer,
-            record: Record::new(peer, name),
-            rng: generator(seed, "pairs", peer),
-            save_seconds: Vec::new(),
-            awaited: Vec::new(),
+impl<'a> Clerk<'a> {
+    pub fn new(cast: &'a Cast<'a>, peer: usize) -> Clerk<'a> {
+        let (rng, progress) = (generator(cast.stage.scenario.seed, "pairs", peer), Progress::default());
+        Clerk { cast, peer, page: Vec::new(), rng, progress, saved: Vec::new(), awaited: BTreeMap::new() }
+    }
+
+    /// Goes on where an earlier runner's clerk stopped.
+    pub fn recall(&mut self, past: &[Page]) -> Result<Progress> {
+        for entry in diary::entries(past) {
+            self.remember(&entry?);
+        }
+        Ok(self.progress)
+    }
+
+    pub fn write(&mut self, entry: Entry) {
+        self.remember(&entry);
+        diary::add(&mut self.page, &entry);
+    }
+
+    fn remember(&mut self, entry: &Entry) {
+        let progress = &mut self.progress;
+        match *entry {
+            Entry::Asked(..) => progress.edits_asked += 1,
+            Entry::Saved { doc, ids, .. } => self.saved.push((doc, ids)),
+            Entry::MayDiscard { checkpoint, .. } => progress.may_discard = checkpoint.max(progress.may_discard),
+            Entry::TestimonyRead(bytes) => progress.testimony_read = bytes,
+            Entry::Obeyed => progress.cues_obeyed += 1,
+            Entry::Awaited(Awaited { doc, ids, .. }) => {
+                self.awaited.insert(progress.pairs_awaited, (doc, ids));
+                progress.pairs_awaited += 1;
+            }
+            Entry::Shown { tag, .. } => _ = self.awaited.remove(&tag),
+            _ => {}
         }
     }
 
+    pub fn flush(&mut self) {
+        if !self.page.is_empty() {
+            self.cast.diary.write(self.peer as u32, &self.page);
+            self.page.clear();
+        }
+    }
+
+    /// Returns the new edit's number.
+    pub fn ask(&mut self, now: Time, ask: Ask) -> u64 {
+        self.write(Entry::Asked(now, ask));
+        self.progress.edits_asked
+    }
+
+    pub fn rejected(&mut self, at: Time, number: u64, why: Rejection) {
+        self.write(Entry::Rejected { at, number, why });
+    }
+
+    pub fn turned_away(&mut self, edits: usize) {
+        self.write(Entry::TurnedAway(edits));
+    }
+
+    pub fn fail(&mut self, at: Time, what: String) {
+        self.write(Entry::Failed(at, what));
+    }
+
     /// Takes in all that the peer has written to its witness file since the last call.
-    pub fn read(&mut self, cast: &Cast, testimony: &mut Reader) -> Result<()> {
-        let number = |name: &str| cast.numbers.get(name).copied().with_context(|| format!("{name} is no peer"));
+    pub fn read(&mut self, testimony: &mut Reader) -> Result<()> {
+        let Cast { clock, diary, chronicler, .. } = self.cast;
         for (unix_micros, said) in testimony.read()? {
             match said {
-                Testimony::Witness(witness) => {
-                    self.record.witness(&cast.annals, cast.clock.at_unix_micros(unix_micros), &witness);
-                }
+                Testimony::Witness(witness) => self.witness(clock.at_unix_micros(unix_micros), witness),
                 Testimony::Standing { state, epoch } => {
-                    self.record.is_removed = state == State::Removed;
-                    let Some((epoch, members)) = epoch else { continue };
-                    let members = members.iter().map(|(name, admitted)| Ok((number(name)?, *admitted)));
-                    cast.annals.epoch(epoch, members.collect::<Result<_>>()?);
+                    self.write(Entry::IsRemoved(state == State::Removed));
+                    epoch.iter().try_for_each(|(epoch, members)| chronicler.epoch(diary, *epoch, members))?;
                 }
             }
+        }
+        if testimony.position != self.progress.testimony_read {
+            self.write(Entry::TestimonyRead(testimony.position));
         }
         Ok(())
     }
 
-    /// [`Clerk::read`] must come first.
-    pub fn saved(&mut self, cast: &Cast, now: Time, edit: Unanswered, ids: Span) {
-        self.record.saved(now, edit.number, ids);
-        self.save_seconds.push((now - edit.submitted).as_secs_f64());
-        for pair in cast.sampler.sample(&mut self.rng, self.peer, edit.doc, now) {
-            // A thread that has ended has failed the run.
-            let _ = cast.inboxes[pair.receiver].send(Awaited { doc: edit.doc, ids, pair });
+    fn witness(&mut self, at: Time, witness: Witness) {
+        let Cast { diary, chronicler, .. } = self.cast;
+        match witness {
+            Witness::Acknowledged { checkpoint, cut } => {
+                chronicler.cut(diary, checkpoint, &cut);
+                self.write(Entry::Acknowledged(at, checkpoint));
+            }
+            Witness::MayDiscard { checkpoint, cut, epoch } => {
+                chronicler.cut(diary, checkpoint, &cut);
+                self.write(Entry::MayDiscard { at, checkpoint, epoch });
+            }
+            // The checker wants only the first discard, and any that had no leave.
+            Witness::Discarded { ref doc, checkpoint }
+                if !chronicler.is_first_discard(doc, checkpoint, at) && checkpoint <= self.progress.may_discard => {}
+            witness => self.write(Entry::Witness(at, witness)),
         }
     }
 
-    /// Asks about each pair from `first` on that this peer has not shown.
-    pub fn awaits(&self, first: usize) -> impl Iterator<Item = FromClient> {
-        let waiting = self.awaited.iter().zip(0..).skip(first).filter(|(awaited, _)| awaited.pair.shown.is_none());
-        waiting.map(|(awaited, tag)| FromClient {
-            doc: Some(crate::load::document_name(awaited.doc).into()),
-            wish: Wish::Await { ids: Ids(awaited.ids), tag },
-        })
+    /// [`Clerk::read`] must come first.
+    pub fn saved(&mut self, at: Time, Unanswered { number, doc, .. }: Unanswered, ids: Span) {
+        let Cast { stage, sampler, correspondents, .. } = self.cast;
+        self.write(Entry::Saved { at, number, doc, ids });
+        let mut pairs = sampler.sample(&mut self.rng, self.peer, doc, at);
+        pairs.retain(|pair| correspondents.contains(&stage.hosts.of(&stage.timeline.layout, pair.receiver)));
+        if !pairs.is_empty() {
+            self.write(Entry::Sampled(pairs.len()));
+            // Or a runner that is killed now could leave a pair whose edit was never saved.
+            self.flush();
+        }
+        pairs.into_iter().for_each(|pair| self.cast.send(Letter::Awaited(Awaited { doc, ids, pair })));
+    }
+
+    /// Returns the question to put to the peer.
+    pub fn expect(&mut self, awaited: Awaited) -> FromClient {
+        let question = question((&self.progress.pairs_awaited, &(awaited.doc, awaited.ids)));
+        self.write(Entry::Awaited(awaited));
+        question
+    }
+
+    /// Asks about each pair that this peer has not shown.
+    pub fn awaits(&self) -> impl Iterator<Item = FromClient> {
+        self.awaited.iter().map(question)
     }
 
     pub fn shown(&mut self, tag: u64, at: Time) {
-        if let Some(Awaited { pair, .. }) = self.awaited.get_mut(tag as usize) {
-            pair.shown.get_or_insert(at.max(pair.saved));
+        if self.awaited.contains_key(&tag) {
+            self.write(Entry::Shown { tag, at });
         }
     }
+}
+
+fn question((&tag, &(doc, ids)): (&u64, &(usize, Span))) -> FromClient {
+    FromClient { doc: Some(document_name(doc).into()), wish: Wish::Await { ids: Ids(ids), tag } }
 }

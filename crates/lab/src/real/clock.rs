@@ -11,9 +11,11 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn starting_in(wait: Duration, scale: f64) -> Clock {
-        let start_unix_micros = (driftline::since_1970() + wait).as_micros() as u64;
-        Clock { start: Instant::now() + wait, start_unix_micros, scale }
+    /// `start` is counted from 1970, and may have passed.
+    pub fn starting_at(start: Duration, scale: f64) -> Clock {
+        let (instant, now) = (Instant::now(), driftline::since_1970());
+        let start_unix_micros = start.as_micros() as u64;
+        Clock { start: instant + start.saturating_sub(now) - now.saturating_sub(start), start_unix_micros, scale }
     }
 
     pub fn now(&self) -> Time {

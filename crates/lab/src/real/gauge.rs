@@ -1,25 +1,34 @@
 //! What the kernel says that processes use. They are not asked.
 
+use serde::{Deserialize, Serialize};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Work {
     pub cpu_seconds: f64,
     /// In whole pages, as they go to the disk.
     pub written_bytes: f64,
 }
 
+/// What one peer has used since its last reading.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Reading {
+    pub work: Work,
+    /// None while it is stopped.
+    pub resident_bytes: Option<u64>,
+    pub peak_resident_bytes: u64,
+    pub peak_disk_bytes: u64,
+}
+
 /// One peer, over all its starts.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Gauge {
     data: PathBuf,
     /// The process last read, and its totals then.
     counted: (u32, Work),
-    pub work: Work,
-    pub peak_resident_bytes: u64,
-    pub peak_disk_bytes: u64,
+    reading: Reading,
 }
 
 impl Gauge {
@@ -28,14 +37,21 @@ impl Gauge {
     }
 
     pub fn read(&mut self, pid: Option<u32>) {
-        self.peak_disk_bytes = self.peak_disk_bytes.max(disk_bytes(&self.data));
+        let reading = &mut self.reading;
+        reading.peak_disk_bytes = reading.peak_disk_bytes.max(disk_bytes(&self.data));
+        let memory = |label| Some(field(pid?, "status", label)? * 1024);
+        reading.resident_bytes = memory("VmRSS:");
+        reading.peak_resident_bytes = reading.peak_resident_bytes.max(memory("VmHWM:").unwrap_or(0));
         let Some((pid, cpu_seconds)) = pid.and_then(|pid| Some((pid, cpu_seconds(pid)?))) else { return };
         let counted = if self.counted.0 == pid { self.counted.1 } else { Work::default() };
         let written_bytes = field(pid, "io", "\nwrite_bytes:").map_or(counted.written_bytes, |bytes| bytes as f64);
-        self.work.cpu_seconds += cpu_seconds - counted.cpu_seconds;
-        self.work.written_bytes += written_bytes - counted.written_bytes;
+        reading.work.cpu_seconds += cpu_seconds - counted.cpu_seconds;
+        reading.work.written_bytes += written_bytes - counted.written_bytes;
         self.counted = (pid, Work { cpu_seconds, written_bytes });
-        self.peak_resident_bytes = self.peak_resident_bytes.max(field(pid, "status", "VmHWM:").unwrap_or(0) * 1024);
+    }
+
+    pub fn take(&mut self) -> Reading {
+        std::mem::take(&mut self.reading)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the lab reads from a peer over HTTP.
 
-use crate::check::{Digest, LastLook, Record, Shown};
+use crate::check::{Digest, LastLook, Shown};
+use crate::load::document_name;
 use crate::report::{document_multiple, peer_multiple};
 use anyhow::Result;
 use driftline::Client;
@@ -12,7 +13,7 @@ use driftline::ids::Ids;
 use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Event;
-use driftline_text::Version;
+use driftline_text::{Span, Version};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -42,11 +43,17 @@ pub async fn memory_multiple(client: Client) -> Result<f64> {
 }
 
 /// `status` is from the very end of the run: a peer may go on cleaning up while it is read.
-pub async fn last_look(client: &Client, status: Status, island: Option<u32>, record: &Record) -> Result<LastLook> {
+/// `saved` has the document and the ids of each of its own edits.
+pub async fn last_look(
+    client: &Client,
+    status: Status,
+    island: Option<u32>,
+    saved: &[(usize, Span)],
+) -> Result<LastLook> {
     let (mut have, read) = holdings(client).await?;
     let mut documents = BTreeMap::new();
     if island.is_none() {
-        have = still_shown(client, record).await?;
+        have = still_shown(client, saved).await?;
     } else if status.state != State::Joining {
         documents = read_documents(client).await?;
     }
@@ -68,10 +75,10 @@ async fn read_documents(client: &Client) -> Result<BTreeMap<std::sync::Arc<str>,
 }
 
 /// Those of its own saved edits that its reads include.
-async fn still_shown(client: &Client, record: &Record) -> Result<Version> {
+async fn still_shown(client: &Client, saved: &[(usize, Span)]) -> Result<Version> {
     let mut shown = Version::default();
-    for (doc, ids) in record.saved_edits() {
-        let path = format!("{}/reach?ids={}", document_path(doc), String::from(Ids(ids)));
+    for &(doc, ids) in saved {
+        let path = format!("{}/reach?ids={}", document_path(&document_name(doc)), String::from(Ids(ids)));
         if client.get::<Progress>(&path).await.is_ok_and(|reach| reach.shown) {
             shown.insert(ids);
         }

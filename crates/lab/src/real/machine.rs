@@ -11,6 +11,7 @@ use driftline_powercut::Watch;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub struct Running {
     pub process: Process,
@@ -28,7 +29,6 @@ pub struct Machine<'a> {
     pub is_paused: bool,
     clock_off_by_seconds: i64,
     pub gauge: Gauge,
-    pub writes_lost: usize,
 }
 
 impl<'a> Machine<'a> {
@@ -36,17 +36,7 @@ impl<'a> Machine<'a> {
         let folder = Folder::new(&stage.folder(peer));
         let gauge = Gauge::new(folder.data());
         let (watch, running) = (None, None);
-        Machine {
-            stage,
-            peer,
-            folder,
-            watch,
-            running,
-            is_paused: false,
-            clock_off_by_seconds: 0,
-            gauge,
-            writes_lost: 0,
-        }
+        Machine { stage, peer, folder, watch, running, is_paused: false, clock_off_by_seconds: 0, gauge }
     }
 
     /// The peer's API, if it can answer now.
@@ -56,19 +46,27 @@ impl<'a> Machine<'a> {
 
     /// Prepares the folder of a new peer, as its user would.
     pub fn join(&self, ticket: &str) -> Result<()> {
-        let settings = &self.stage.settings[self.peer];
+        let settings = self.stage.settings(self.peer);
         let mut command = std::process::Command::new(&self.stage.program);
         command.args(["join", ticket, "--name", &settings.name, "--site", &settings.site]);
-        command.args(["--listen", &settings.listen.to_string(), "--http", &settings.http.to_string()]);
-        command.args(["--advertise", &self.stage.fronts[self.peer].to_string()]);
-        command.args(["--up-kbit", &settings.up_kbit.to_string(), "--down-kbit", &settings.down_kbit.to_string()]);
         let output = command.arg("--dir").arg(self.stage.folder(self.peer)).output()?;
         ensure!(output.status.success(), "cannot join: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        self.folder.save_settings(&settings)
+    }
+
+    /// Takes over from an earlier runner, once the peer that it left has stopped. Returns what was left unread.
+    pub async fn take_over(&self, testimony_read: u64) -> Result<Option<Reader>> {
+        if self.folder.holds_a_peer() {
+            while self.folder.lock().is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            self.folder.save_settings(&self.stage.settings(self.peer))?;
+        }
+        Ok(Reader::resume(&self.stage.witness_file(self.peer), testimony_read).ok())
     }
 
     pub async fn start(&mut self) -> Result<()> {
-        let (stage, witness_file) = (self.stage, self.beside("witness"));
+        let (stage, witness_file) = (self.stage, self.stage.witness_file(self.peer));
         let needs_watch = |action: &Action| match *action {
             Action::Stop { peer, how: Ending::PowerLoss } | Action::Backup { peer, .. } => peer == self.peer,
             _ => false,
@@ -77,7 +75,7 @@ impl<'a> Machine<'a> {
             self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
         }
         let testimony = Reader::create(&witness_file)?;
-        let log = stage.logs.join(format!("{}.log", stage.name(self.peer)));
+        let log = stage.places.logs.join(format!("{}.log", stage.name(self.peer)));
         let mut process =
             Process::start(&stage.program, &stage.folder(self.peer), stage.scenario.clock_scale, &log, |command| {
                 command.arg("--adjustable-clock").arg("--witness").arg(&witness_file);
@@ -98,10 +96,12 @@ impl<'a> Machine<'a> {
             Ending::Clean => running.process.stop()?,
             Ending::Kill | Ending::PowerLoss => running.process.kill(),
         }
-        if how == Ending::PowerLoss {
-            self.writes_lost += self.watch().lose_unsynced()?;
-        }
         Ok(Some(running))
+    }
+
+    /// Returns how many writes were lost.
+    pub fn lose_unsynced(&self) -> Result<usize> {
+        Ok(self.watch.as_ref().map_or(Ok(0), Watch::lose_unsynced)?)
     }
 
     pub fn pause(&mut self) -> Result<()> {
@@ -148,15 +148,11 @@ impl<'a> Machine<'a> {
         self.gauge.read(self.running.as_ref().map(|running| running.process.id()));
     }
 
-    fn watch(&self) -> &Watch {
-        self.watch.as_ref().expect("a peer that loses power was started under watch")
-    }
-
     fn backup(&self, number: usize) -> PathBuf {
         self.beside(&format!("backup-{number}"))
     }
 
     fn beside(&self, what: &str) -> PathBuf {
-        self.stage.scratch.path().join(format!("{}.{what}", self.stage.name(self.peer)))
+        self.stage.places.peers.join(format!("{}.{what}", self.stage.name(self.peer)))
     }
 }

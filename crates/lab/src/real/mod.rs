@@ -1,46 +1,37 @@
 //! Plays a scenario on real `driftline` processes, through their public interface. `docs/lab.md` explains it.
 //!
-//! The `stage` is set, and each peer gets a `seat`: a thread that plays its faults and its `user`, and keeps the
-//! checker's record. This thread plays the links and the `operator`s, and gives the `verdict`.
+//! Each of the `hosts` sets a `stage` for its share of the sites, and its `cast` plays them: each peer gets a `seat`, a
+//! thread that plays its faults and its `user`. All that they see goes into the host's `diary`. Afterwards `merge` reads
+//! the diaries, and gives them to the checker. A run on one machine is a run with one host.
 
+mod cast;
+mod chronicler;
 mod clerk;
 mod clock;
+mod diary;
 mod gauge;
+mod hosts;
 mod look;
 mod machine;
+mod merge;
 mod operator;
+mod post;
 mod seat;
 mod socket;
 mod stage;
 mod usage;
 mod user;
-mod verdict;
 
-use crate::check::Annals;
-use crate::delay::Sampler;
-use crate::link::Switchboard;
+pub use merge::merge;
+
 use crate::report::Report;
-use crate::scenario::{START, Scenario};
-use anyhow::{Context, Result, bail};
-use clerk::Awaited;
-use clock::Clock;
-use driftline::Client;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use machine::{Machine, Running};
-use rustc_hash::FxHashMap;
-use seat::Seat;
-use stage::Stage;
+use crate::scenario::Scenario;
+use anyhow::{Context, Result};
+use driftline::local::Scratch;
+use hosts::Hosts;
+use stage::{Places, Stage};
 use std::path::PathBuf;
-use std::thread;
 use std::time::{Duration, Instant};
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Semaphore, mpsc};
-use usage::Usage;
-
-/// For all founding members to find each other, in real time.
-const WARM_UP_LIMIT: Duration = Duration::from_secs(120);
-/// For every seat to open its socket and its documents before the scenario starts.
-const CURTAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Real mode")]
@@ -54,102 +45,57 @@ pub struct Options {
     /// Keeps each peer's log there
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
+    /// Draws the report there, as a page with plots
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
 }
 
-/// What the seats share while the scenario plays.
-struct Cast<'a> {
-    clock: Clock,
-    annals: Annals,
-    sampler: Sampler<'a>,
-    numbers: FxHashMap<&'a str, usize>,
-    inboxes: Vec<mpsc::UnboundedSender<Awaited>>,
-    /// Reading every document of a peer keeps a core busy.
-    turns_to_look: Semaphore,
+/// One host's part in a run on many.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Share {
+    /// All the hosts, in the same order for each. A host uses that UDP port and the next
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    pub hosts: Vec<String>,
+    /// This host's place among them, from 0
+    #[arg(long)]
+    pub index: usize,
+    /// When the scenario starts, in seconds since 1970. Leave every host time to set up
+    #[arg(long, value_name = "SECONDS")]
+    pub start: u64,
+    /// Where the peers' folders go
+    #[arg(long, value_name = "DIR")]
+    pub dir: PathBuf,
+    /// Where its record goes, as INDEX.record, with the peers' logs. Use a disk that the faults spare
+    #[arg(long, value_name = "DIR")]
+    pub notes: PathBuf,
+    /// The `driftline` to run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
 }
 
+/// Plays all of a scenario here, as soon as the peers have found each other.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
-    let (began, runtime) = (Instant::now(), runtime());
-    let stage = &Stage::new(scenario, options)?;
-    let peers = stage.settings.len();
-    let say = |what: &str| eprintln!("[{:>5.0} s] {what}", began.elapsed().as_secs_f64());
-    say(&format!("founding a fleet of {} in {}", stage.founders(), stage.scratch.path().display()));
-    let documents = stage.found_fleet()?;
-    say("starting the peers");
-    let mut machines: Vec<_> = (0..peers).map(|peer| Machine::new(stage, peer)).collect();
-    runtime.block_on(warm_up(stage, &mut machines))?;
-    let (first_cut, _) = runtime.block_on(look::holdings(&stage.client(0)?))?;
-
-    let (inboxes, letters): (Vec<_>, Vec<_>) = (0..peers).map(|_| mpsc::unbounded_channel()).unzip();
-    let cast = &Cast {
-        annals: Annals::new(&documents, &first_cut),
-        sampler: Sampler::new(&stage.timeline, &stage.paths, &stage.load),
-        numbers: (0..peers).map(|peer| (stage.name(peer), peer)).collect(),
-        inboxes,
-        turns_to_look: Semaphore::new(cores()),
-        clock: Clock::starting_in(CURTAIN, scenario.clock_scale),
-    };
-    let set_up = began.elapsed();
-    say(&format!("playing for {:.0} s", (cast.clock.instant(scenario.ends()) - Instant::now()).as_secs_f64()));
-    let (outcomes, usage, removals) = thread::scope(|scope| {
-        let seats = machines.into_iter().zip(letters).enumerate().map(|(peer, (machine, inbox))| {
-            scope.spawn(move || self::runtime().block_on(Seat::new(stage, cast, peer, machine).perform(inbox)))
-        });
-        let seats = Vec::from_iter(seats);
-        let (usage, removals, ()) = runtime.block_on(async {
-            let clock = cast.clock;
-            tokio::join!(Usage::follow(stage, clock), operator::remove_all(stage, clock), work_links(stage, clock))
-        });
-        say("reading every document from every peer");
-        (seats.into_iter().map(|seat| seat.join().expect("a seat does not panic")).collect(), usage, removals)
-    });
-    say("checking");
-    let mut report = verdict::give(stage, cast, outcomes, &usage, &removals);
+    let (began, parent) = (Instant::now(), options.scratch.clone().unwrap_or_else(std::env::temp_dir));
+    let scratch = Scratch::new(&parent, "driftline-lab-").context("cannot make a folder for the peers")?;
+    let notes = scratch.path().join("notes");
+    let logs = options.logs.clone().unwrap_or_else(|| notes.clone());
+    let places = Places { peers: scratch.path().into(), notes, logs, program: options.program.clone() };
+    let stage = Stage::new(scenario, Hosts::alone(), places)?;
+    let set_up = cast::play(&stage, None)? - began;
+    let mut report = merge(scenario, &[stage.record()], &[], options.html.as_deref())?;
     report.note("set_up_seconds", set_up.as_secs());
     report.note("wall_seconds", began.elapsed().as_secs());
     Ok(report)
 }
 
-fn runtime() -> Runtime {
-    Builder::new_current_thread().enable_all().build().expect("the stage has allowed for enough open files")
+/// Plays one host's share, or what is left of it.
+pub fn host(scenario: &Scenario, share: &Share) -> Result<()> {
+    let Share { hosts, index, start, dir, notes, program } = share.clone();
+    let places = Places { peers: dir, logs: notes.clone(), notes, program };
+    let stage = Stage::new(scenario, Hosts::resolve(&hosts, index)?, places)?;
+    cast::play(&stage, Some(Duration::from_secs(start))).map(drop)
 }
 
 fn cores() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Starts the founding members, and waits until each is in contact with all.
-async fn warm_up(stage: &Stage<'_>, machines: &mut [Machine<'_>]) -> Result<()> {
-    let founders = stage.founders();
-    stream::iter(&mut machines[..founders]).map(Ok).try_for_each_concurrent(cores(), Machine::start).await?;
-    for Running { client, .. } in machines.iter_mut().flat_map(|machine| &mut machine.running) {
-        // Its connection belongs to this thread's event loop, and the seat will have its own.
-        *client = Client::new(client.address, client.token.clone());
-    }
-    let began = Instant::now();
-    for peer in 0..founders {
-        let client = stage.client(peer)?;
-        loop {
-            let status = look::status(&client).await.with_context(|| format!("{} has stopped", stage.name(peer)))?;
-            if status.confirmed && status.in_contact == founders {
-                break;
-            } else if began.elapsed() > WARM_UP_LIMIT {
-                bail!("on good links, {} has found only {} of {founders} peers", stage.name(peer), status.in_contact);
-            }
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-    Ok(())
-}
-
-/// Cuts and restores links on cue. At the end it parts everyone, so that nothing arrives while the peers are read.
-async fn work_links(stage: &Stage<'_>, clock: Clock) {
-    let (Stage { timeline, emulator, .. }, mut switchboard) = (stage, Switchboard::default());
-    clock.sleep_until(START).await;
-    for cue in timeline.cues.iter().filter(|cue| cue.at < timeline.ends) {
-        clock.sleep_until(cue.at).await;
-        emulator.fabric(|fabric| switchboard.apply(timeline, &cue.action, fabric));
-    }
-    clock.sleep_until(timeline.ends).await;
-    let everyone = Vec::from_iter(0..timeline.layout.peers.len());
-    emulator.fabric(|fabric| fabric.partition(&everyone, Some(&everyone), false));
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -1,20 +1,24 @@
 //! One peer's part in a run: its faults, its user, and the watch kept on both. Each seat has a thread to itself.
 
-use super::clerk::{Awaited, Clerk};
-use super::gauge::{Gauge, Work};
+use super::cast::Cast;
+use super::clerk::Clerk;
+use super::diary::{Entry, Page};
+use super::look;
 use super::machine::Machine;
+use super::post::Letter;
 use super::socket::Socket;
 use super::stage::Stage;
 use super::user::User;
-use super::{Cast, look, operator};
-use crate::check::{Backup, LastLook};
+use crate::check::LastLook;
 use crate::scenario::START;
 use crate::timeline::{Action, Cue, Ending};
 use anyhow::{Context, Result};
+use driftline::http::status::Status;
 use driftline::live::FromPeer;
+use driftline_links::Lateness;
 use driftline_protocol::time::Time;
 use driftline_text::Splice;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
@@ -23,18 +27,6 @@ use tokio::task::JoinSet;
 const ROUND: Duration = Duration::from_secs(2);
 const MINUTE: Duration = Duration::from_secs(60);
 
-pub struct Outcome {
-    pub clerk: Clerk,
-    pub look: Option<LastLook>,
-    pub gauge: Gauge,
-    /// The work that the peer had done at each round, the first being at the start.
-    pub work: Vec<(Time, Work)>,
-    pub memory_multiple: Option<f64>,
-    pub writes_lost: usize,
-    /// By how many real seconds each wake of this thread was late.
-    pub late_seconds: Vec<f64>,
-}
-
 pub struct Seat<'a> {
     stage: &'a Stage<'a>,
     cast: &'a Cast<'a>,
@@ -42,53 +34,52 @@ pub struct Seat<'a> {
     machine: Machine<'a>,
     socket: Option<Socket>,
     user: User<'a>,
-    clerk: Clerk,
-    backups: BTreeMap<usize, Backup>,
-    memory_samples: JoinSet<Result<f64>>,
-    work: Vec<(Time, Work)>,
-    late_seconds: Vec<f64>,
+    clerk: Clerk<'a>,
+    inbox: UnboundedReceiver<Letter>,
+    ticket: Option<String>,
+    /// Questions to the peer that the user does not wait for. One that a fault cuts short has no answer.
+    samples: JoinSet<Result<Entry>>,
+    late: Lateness,
 }
 
 impl<'a> Seat<'a> {
-    pub fn new(stage: &'a Stage<'a>, cast: &'a Cast<'a>, peer: usize, machine: Machine<'a>) -> Seat<'a> {
+    pub fn new(cast: &'a Cast<'a>, peer: usize, machine: Machine<'a>, inbox: UnboundedReceiver<Letter>) -> Seat<'a> {
+        let stage = cast.stage;
         Seat {
             stage,
             cast,
             peer,
             machine,
             socket: None,
-            user: User::new(&stage.load, peer, stage.scenario.load_ends()),
-            clerk: Clerk::new(peer, stage.name(peer), stage.scenario.seed),
-            backups: BTreeMap::new(),
-            memory_samples: JoinSet::new(),
-            work: Vec::new(),
-            late_seconds: Vec::new(),
+            user: User::new(&stage.load, peer, cast.resumed.unwrap_or(START), stage.scenario.load_ends()),
+            clerk: Clerk::new(cast, peer),
+            inbox,
+            ticket: None,
+            samples: JoinSet::new(),
+            late: Lateness::default(),
         }
     }
 
-    /// Whatever goes wrong fails the run, and the other seats play on.
-    pub async fn perform(mut self, inbox: UnboundedReceiver<Awaited>) -> Outcome {
-        let played = self.play(inbox).await;
-        self.machine.measure();
-        let gauge = self.machine.gauge.clone();
-        self.work.push((self.stage.timeline.ends, gauge.work));
-        let looked = match played {
-            Ok(()) => tokio::time::timeout(look::PATIENCE, self.last_look()).await.context("hangs").flatten(),
-            Err(error) => Err(error),
+    /// `past` is what earlier runners recorded. Whatever goes wrong fails the run, and the other seats play on.
+    pub async fn perform(mut self, past: &[Page<'_>]) {
+        let looked = async {
+            self.play(past).await?;
+            tokio::time::timeout(look::PATIENCE, self.last_look()).await.context("hangs")?
         };
-        let now = self.cast.clock.now();
-        let look = looked.inspect_err(|error| self.clerk.record.fail(now, format!("{error:#}"))).ok();
-        // A sample that a fault cut short is no sample.
-        let samples = std::iter::from_fn(|| self.memory_samples.try_join_next()).flatten().flatten();
-        let memory_multiple = samples.chain(look.iter().filter_map(|(_, multiple)| *multiple)).reduce(f64::max);
-        let Seat { clerk, work, late_seconds, machine: Machine { writes_lost, .. }, .. } = self;
-        let look = look.map(|(look, _)| look);
-        Outcome { clerk, look, gauge, work, memory_multiple, writes_lost, late_seconds }
+        match looked.await {
+            Ok(look) => self.clerk.write(Entry::Look(Box::new(look))),
+            Err(error) => self.clerk.fail(self.cast.clock.now(), format!("{error:#}")),
+        }
+        self.clerk.flush();
     }
 
-    async fn play(&mut self, mut inbox: UnboundedReceiver<Awaited>) -> Result<()> {
+    async fn play(&mut self, past: &[Page<'_>]) -> Result<()> {
         let (Stage { timeline, scenario, paths, .. }, clock) = (self.stage, self.cast.clock);
         let mut cues: VecDeque<&Cue> = timeline.cues.iter().filter(|cue| self.is_concerned(&cue.action)).collect();
+        if self.cast.resumed.is_some() {
+            self.take_over(past, &mut cues).await?;
+        }
+        let mut slices = self.cast.slices_to_come().peekable();
         let (mut round, mut minute) = (START, START + MINUTE);
         self.connect().await?;
         self.flush().await;
@@ -97,36 +88,81 @@ impl<'a> Seat<'a> {
             let now = clock.now();
             while let Some(cue) = cues.pop_front_if(|cue| cue.at <= now) {
                 self.obey(&cue.action).await?;
+                self.clerk.write(Entry::Obeyed);
+                self.clerk.flush();
+            }
+            while let Some((slice, _)) = slices.next_if(|&(_, ends)| ends <= now) {
+                self.end_slice(slice);
             }
             if now >= timeline.ends {
                 return Ok(());
             }
-            self.user.advance(clock.now(), self.machine.client().is_some(), &mut self.clerk.record);
+            self.user.advance(clock.now(), self.machine.client().is_some(), &mut self.clerk);
             if round <= now {
                 round = now + ROUND.mul_f64(scenario.clock_scale);
-                self.do_round(now)?;
+                self.machine.measure();
+                self.user.ask_for_texts(false);
+                self.read_testimony()?;
             }
             if minute <= now {
-                minute = minute + MINUTE;
+                // On a fast clock, a sample each minute would be most of a peer's work.
+                minute = round.max(now + MINUTE);
                 let client = self.machine.client().filter(|_| paths.is_calm(now, scenario.settle)).cloned();
-                self.memory_samples.extend(client.map(look::memory_multiple));
+                let sample = |client| async { look::memory_multiple(client).await.map(Entry::MemoryMultiple) };
+                self.samples.extend(client.map(sample));
             }
             self.flush().await;
 
             let next_cue = cues.front().map_or(timeline.ends, |cue| cue.at);
-            let deadline = [round, minute, next_cue, timeline.ends].into_iter().fold(self.user.deadline(), Time::min);
+            let next_slice = slices.peek().map_or(timeline.ends, |&(_, ends)| ends);
+            let deadline = [round, minute, next_cue, next_slice].into_iter().fold(self.user.deadline(), Time::min);
             tokio::select! {
-                late = clock.sleep_until(deadline) => self.late_seconds.push(late.as_secs_f64()),
+                late = clock.sleep_until(deadline) => self.late.record(late),
                 Some(heard) = async { Some(self.socket.as_mut()?.next().await) } => match heard {
                     Some(message) => self.hear(message?)?,
                     None => self.recover().await?,
                 },
-                Some(awaited) = inbox.recv() => {
-                    self.clerk.awaited.push(awaited);
-                    self.user.outbox.extend(self.clerk.awaits(self.clerk.awaited.len() - 1));
-                }
+                Some(letter) = self.inbox.recv() => self.open(letter),
+                Some(Ok(Ok(sample))) = self.samples.join_next() => self.clerk.write(sample),
             }
         }
+    }
+
+    /// Puts the peer as the cues that were obeyed have left it. Those that fell due since are then obeyed in a rush.
+    async fn take_over(&mut self, past: &[Page<'_>], cues: &mut VecDeque<&Cue>) -> Result<()> {
+        let progress = self.clerk.recall(past)?;
+        if let Some(mut testimony) = self.machine.take_over(progress.testimony_read).await? {
+            self.clerk.read(&mut testimony)?;
+        }
+        let mut runs = self.peer < self.stage.founders();
+        for cue in cues.drain(..progress.cues_obeyed) {
+            match cue.action {
+                Action::Stop { .. } => runs = false,
+                Action::Start { .. } => runs = true,
+                Action::Pause { .. } | Action::Resume { .. } => {
+                    self.machine.is_paused = matches!(cue.action, Action::Pause { .. });
+                }
+                Action::Clock { off_by_seconds, .. } => self.machine.set_clock(off_by_seconds).await?,
+                _ => {}
+            }
+        }
+        if runs { self.start_machine().await } else { Ok(()) }
+    }
+
+    fn open(&mut self, letter: Letter) {
+        match letter {
+            Letter::Awaited(awaited) => self.user.outbox.push(self.clerk.expect(awaited)),
+            Letter::Ticket { ticket, .. } => self.ticket = Some(ticket),
+        }
+    }
+
+    async fn ticket(&mut self) -> Option<String> {
+        let ends = self.cast.clock.instant(self.stage.timeline.ends).into();
+        while self.ticket.is_none() {
+            let letter = tokio::time::timeout_at(ends, self.inbox.recv()).await.ok()??;
+            self.open(letter);
+        }
+        self.ticket.take()
     }
 
     fn is_concerned(&self, action: &Action) -> bool {
@@ -156,7 +192,7 @@ impl<'a> Seat<'a> {
             }
             Action::Backup { number, .. } => {
                 self.entrust().await?;
-                self.backups.insert(number, self.clerk.record.backup());
+                self.clerk.write(Entry::BackedUp(number));
                 self.machine.back_up(number)?;
             }
             // Edits that this peer holds now are not destroyed with the other's disk.
@@ -164,10 +200,9 @@ impl<'a> Seat<'a> {
             Action::OldDisk { number, .. } => self.swap_disk(Some(number))?,
             Action::EmptyDisk { .. } => self.swap_disk(None)?,
             Action::Clock { off_by_seconds, .. } => self.machine.set_clock(off_by_seconds).await?,
-            Action::Join { via, .. } => {
-                let ends = self.cast.clock.instant(self.stage.timeline.ends).into();
-                let ticket = tokio::time::timeout_at(ends, operator::invite(self.stage, via)).await;
-                self.machine.join(&ticket.context("was never given a ticket")?)?;
+            Action::Join { .. } => {
+                let ticket = self.ticket().await.context("was never given a ticket")?;
+                self.machine.join(&ticket)?;
             }
             _ => {}
         }
@@ -175,15 +210,22 @@ impl<'a> Seat<'a> {
     }
 
     async fn start(&mut self) -> Result<()> {
-        self.machine.start().await?;
+        self.start_machine().await?;
         self.connect().await
+    }
+
+    /// A start empties the witness file.
+    async fn start_machine(&mut self) -> Result<()> {
+        self.clerk.write(Entry::TestimonyRead(0));
+        self.clerk.flush();
+        self.machine.start().await
     }
 
     async fn connect(&mut self) -> Result<()> {
         if let Some(client) = self.machine.client() {
             self.socket = Some(Socket::open(client).await?);
             self.user.begin();
-            self.user.outbox.extend(self.clerk.awaits(0));
+            self.user.outbox.extend(self.clerk.awaits());
         }
         Ok(())
     }
@@ -191,7 +233,10 @@ impl<'a> Seat<'a> {
     async fn stop(&mut self, how: Ending) -> Result<()> {
         self.user.end_runs();
         if let Some(mut stopped) = self.machine.stop(how)? {
-            self.clerk.read(self.cast, &mut stopped.testimony)?;
+            self.clerk.read(&mut stopped.testimony)?;
+            if how == Ending::PowerLoss {
+                self.clerk.write(Entry::WritesLost(self.machine.lose_unsynced()?));
+            }
         }
         // What it said before it ended still counts.
         if let Some(mut socket) = self.socket.take() {
@@ -205,7 +250,7 @@ impl<'a> Seat<'a> {
     /// The socket closed, and the scenario did not ask for that.
     async fn recover(&mut self) -> Result<()> {
         let words = self.machine.running.as_ref().map(|running| running.process.last_words()).unwrap_or_default();
-        self.clerk.record.fail(self.cast.clock.now(), format!("closed its socket or crashed: {words}"));
+        self.clerk.fail(self.cast.clock.now(), format!("closed its socket or crashed: {words}"));
         self.socket = None;
         self.stop(Ending::Kill).await?;
         self.start().await
@@ -213,29 +258,33 @@ impl<'a> Seat<'a> {
 
     fn swap_disk(&mut self, backup: Option<usize>) -> Result<()> {
         self.user.give_up_edits();
-        self.clerk.record.lose_disk(backup.and_then(|number| self.backups.remove(&number)).unwrap_or_default());
+        self.clerk.write(Entry::LostDisk { backup });
         self.machine.swap_disk(backup)
     }
 
     async fn entrust(&mut self) -> Result<()> {
         if let Some(client) = self.machine.client() {
-            self.clerk.record.entrust(&look::holdings(client).await?.0);
+            self.clerk.write(Entry::Entrusted(look::holdings(client).await?.0));
         }
         Ok(())
     }
 
-    fn do_round(&mut self, now: Time) -> Result<()> {
+    fn end_slice(&mut self, slice: usize) {
         self.machine.measure();
-        self.work.push((now, self.machine.gauge.work));
-        self.user.ask_for_texts(false);
-        self.read_testimony()
+        let (reading, late) = (self.machine.gauge.take(), Box::new(std::mem::take(&mut self.late)));
+        self.clerk.write(Entry::Reading { slice, reading, late });
+        let census = move |Status { markers, in_contact, .. }| Entry::Census { slice, markers, in_contact };
+        let ask = |client| async move { look::status(&client).await.map(census) };
+        self.samples.extend(self.machine.client().cloned().map(ask));
     }
 
     fn read_testimony(&mut self) -> Result<()> {
-        self.machine.running.iter_mut().try_for_each(|running| self.clerk.read(self.cast, &mut running.testimony))
+        self.machine.running.iter_mut().try_for_each(|running| self.clerk.read(&mut running.testimony))
     }
 
+    /// The record comes first, so that it has every edit that the peer was asked for.
     async fn flush(&mut self) {
+        self.clerk.flush();
         match &mut self.socket {
             Some(socket) if !self.machine.is_paused && !self.user.outbox.is_empty() => {
                 socket.send(self.user.outbox.drain(..)).await;
@@ -246,19 +295,19 @@ impl<'a> Seat<'a> {
     }
 
     fn hear(&mut self, message: FromPeer) -> Result<()> {
-        let (now, record) = (self.cast.clock.now(), &mut self.clerk.record);
+        let (now, clerk) = (self.cast.clock.now(), &mut self.clerk);
         match message {
-            FromPeer::Text { doc, text, version, .. } => self.user.hear_text(now, &doc, &text, version, record),
+            FromPeer::Text { doc, text, version, .. } => self.user.hear_text(now, &doc, &text, version, clerk),
             FromPeer::Change { doc, version, patches, id, .. } => {
                 let splices: Vec<Splice> = patches.into_iter().map(Splice::from).collect();
                 let heard = self.user.hear_change(&doc, version, &splices, id.as_deref());
-                heard.unwrap_or_else(|what| record.fail(now, what));
+                heard.unwrap_or_else(|what| clerk.fail(now, what));
             }
             FromPeer::Saved { id, ids, .. } => {
                 self.read_testimony()?;
                 let edit =
                     self.user.take_answered(&id).with_context(|| format!("saved {id}, which was not waiting"))?;
-                self.clerk.saved(self.cast, now, edit, ids.0);
+                self.clerk.saved(now, edit, ids.0);
             }
             FromPeer::Shown { tag, at_micros } => {
                 let at = self.cast.clock.at_unix_micros(at_micros);
@@ -267,8 +316,8 @@ impl<'a> Seat<'a> {
                 }
             }
             FromPeer::Error { doc, id, code, detail, .. } => {
-                if !self.user.hear_error(now, &doc.unwrap_or_default(), id.as_deref(), code, record) {
-                    record.fail(now, format!("rejected a valid request: {detail}"));
+                if !self.user.hear_error(now, &doc.unwrap_or_default(), id.as_deref(), code, clerk) {
+                    clerk.fail(now, format!("rejected a valid request: {detail}"));
                 }
             }
             FromPeer::State { .. } => {}
@@ -277,15 +326,17 @@ impl<'a> Seat<'a> {
     }
 
     /// No packets pass any more, so a peer that is down can be started and asked what its disk holds.
-    async fn last_look(&mut self) -> Result<(LastLook, Option<f64>)> {
+    async fn last_look(&mut self) -> Result<LastLook> {
         let island = self.stage.paths.islands(self.stage.timeline.ends)[self.peer];
         self.machine.resume().await?;
         if self.machine.running.is_none() {
-            self.machine.start().await?;
+            self.start_machine().await?;
         }
         let client = self.machine.client().expect("it was just started").clone();
         let status = look::status(&client).await?;
-        let multiple = if island.is_some() { Some(look::memory_multiple(client.clone()).await?) } else { None };
+        if island.is_some() {
+            self.clerk.write(Entry::MemoryMultiple(look::memory_multiple(client.clone()).await?));
+        }
 
         self.user.ask_for_texts(true);
         self.flush().await;
@@ -295,6 +346,6 @@ impl<'a> Seat<'a> {
         }
         self.read_testimony()?;
         let _turn = self.cast.turns_to_look.acquire().await?;
-        Ok((look::last_look(&client, status, island, &self.clerk.record).await?, multiple))
+        look::last_look(&client, status, island, &self.clerk.saved).await
     }
 }

@@ -1,102 +1,180 @@
-//! Setting a run up: folders, links and a founded fleet. None of this is measured.
+//! Setting up one host's share of a run: folders, links and a founded fleet. None of this is measured.
 
-use super::Options;
+use super::hosts::Hosts;
+use crate::chance::generator;
 use crate::link;
 use crate::load::{Load, document_name};
 use crate::paths::Paths;
-use crate::scenario::Scenario;
+use crate::scenario::{Layout, Scenario};
 use crate::timeline::Timeline;
 use anyhow::{Context, Result, ensure};
-use driftline::local::Scratch;
+use driftline::folder::found_in;
+use driftline::transport::Secret;
 use driftline::{Client, Folder, Settings};
 use driftline_links::Emulator;
+use driftline_protocol::Founding;
 use driftline_protocol::ledger::Policy;
+use driftline_protocol::time::Wall;
+use rand::Rng;
 use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-/// A front, a pipe, a socket or two, a witness file, and the descriptors of a thread's event loop.
-const FILES_PER_PEER: u64 = 10;
+/// A pipe, a socket or two, a witness file, and the descriptors of a thread's event loop.
+const FILES_PER_PEER: usize = 9;
 const PEERS_PER_EMULATOR_THREAD: usize = 150;
+/// Nobody dials it: each peer's settings have the fronts that its own host keeps for all the others.
+const ADVERTISED: &str = "127.0.0.1:9";
+
+pub struct Places {
+    /// For the peers' folders and their backups.
+    pub peers: PathBuf,
+    /// For the record and the witness files.
+    pub notes: PathBuf,
+    pub logs: PathBuf,
+    pub program: Option<PathBuf>,
+}
 
 pub struct Stage<'a> {
     pub scenario: &'a Scenario,
     pub timeline: Timeline,
     pub paths: Paths,
     pub load: Load,
+    pub hosts: Hosts,
+    /// This host's peers, each with its own socket.
+    pub listens: BTreeMap<usize, SocketAddr>,
     pub emulator: Emulator,
+    /// For every peer of the fleet.
     pub fronts: Vec<SocketAddr>,
-    pub settings: Vec<Settings>,
     pub program: PathBuf,
-    pub logs: PathBuf,
-    pub scratch: Scratch,
+    pub places: Places,
 }
 
 impl Stage<'_> {
-    pub fn new<'a>(scenario: &'a Scenario, options: &Options) -> Result<Stage<'a>> {
+    pub fn new(scenario: &Scenario, hosts: Hosts, places: Places) -> Result<Stage<'_>> {
         ensure!(cfg!(target_os = "linux"), "real mode needs Linux");
-        let program = options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("driftline"));
+        let program = places.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("driftline"));
         ensure!(program.is_file(), "{} is missing; build it with `cargo build --workspace`", program.display());
         let timeline = Timeline::new(scenario);
         let (layout, peers) = (&timeline.layout, timeline.layout.peers.len());
-        allow_files(100 + FILES_PER_PEER * peers as u64)?;
+        ensure!(hosts.count() <= layout.sites.len(), "there are more hosts than the scenario has sites");
+        for folder in [&places.peers, &places.notes, &places.logs] {
+            std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        }
 
-        let parent = options.scratch.clone().unwrap_or_else(std::env::temp_dir);
-        let scratch = Scratch::new(&parent, "driftline-lab-").context("cannot make a folder for the peers")?;
-        let logs = options.logs.clone().unwrap_or_else(|| scratch.path().join("logs"));
-        std::fs::create_dir_all(&logs)?;
-
-        let threads = peers.div_ceil(PEERS_PER_EMULATOR_THREAD);
-        let emulator = Emulator::start(link::fabric(layout, scenario.seed), scenario.clock_scale, threads)?;
         // A peer keeps its address through restarts, so each gets a loopback address to itself, on a port below those
         // that the kernel hands out. Chance keeps two runs on one machine apart.
         let [network, port @ ..]: [u8; 3] = driftline::random();
         let first = Ipv4Addr::new(127, 1 + network % 250, 0, 1).to_bits();
         let port = 10_000 + u16::from_le_bytes(port) % 20_000;
-        let (mut fronts, mut settings) = (Vec::new(), Vec::new());
-        for (peer, seat) in layout.peers.iter().enumerate() {
-            let listen = (Ipv4Addr::from_bits(first + peer as u32), port).into();
-            let (front, group) = (emulator.attach(peer, listen)?, layout.group_of(peer));
-            fronts.push(front);
-            settings.push(Settings {
-                listen,
-                advertise: Some(front.to_string()),
-                http: (Ipv4Addr::LOCALHOST, 0).into(),
-                up_kbit: group.up_kbit.ceil() as u32,
-                down_kbit: group.down_kbit.ceil() as u32,
-                ..Settings::new(&seat.name, &layout.sites[seat.site].name)
-            });
+        let listen = |peer| (peer, (Ipv4Addr::from_bits(first + peer as u32), port).into());
+        let listens: BTreeMap<_, _> = (0..peers).filter(|&peer| hosts.runs(layout, peer)).map(listen).collect();
+        allow_files((100 + peers + FILES_PER_PEER * listens.len()) as u64)?;
+
+        let threads = listens.len().div_ceil(PEERS_PER_EMULATOR_THREAD);
+        let emulator = Emulator::start(link::fabric(layout, scenario.seed), scenario.clock_scale, threads)?;
+        let front = |peer| match listens.get(&peer) {
+            Some(&listen) => emulator.attach(peer, listen),
+            None => emulator.attach_afar(peer, hosts.of(layout, peer)),
+        };
+        let fronts = (0..peers).map(front).collect::<Result<_, _>>()?;
+        if let Some(address) = hosts.addresses.get(hosts.own) {
+            let opened = emulator.open_trunk(hosts.addresses.clone(), hosts.own);
+            opened.with_context(|| format!("cannot listen on {address}"))?;
         }
         let (paths, load) = (Paths::new(&timeline), Load::new(scenario, &timeline));
-        Ok(Stage { scenario, timeline, paths, load, emulator, fronts, settings, program, logs, scratch })
+        Ok(Stage { scenario, timeline, paths, load, hosts, listens, emulator, fronts, program, places })
     }
 
-    /// Gives each founding member its folder, and returns the documents that they all hold.
-    pub fn found_fleet(&self) -> Result<Vec<(String, String)>> {
-        let document = |doc| (document_name(doc), self.load.initial_text(doc));
-        let documents: Vec<_> = (0..self.load.initial_sizes.len()).into_par_iter().map(document).collect();
-        let members = (0..self.founders()).map(|peer| (self.folder(peer), self.settings[peer].clone(), true));
-        driftline::found_fleet(&Vec::from_iter(members), documents.clone(), Policy::NEVER_REMOVE)?;
-        Ok(documents)
+    /// Gives each founding member here its folder.
+    pub fn found_fleet(&self) -> Result<()> {
+        let mut folders = Vec::new();
+        for (&peer, _) in self.listens.range(..self.founders()) {
+            let folder = Folder::new(&self.folder(peer));
+            folder.create_with(&self.settings(peer), secret(self.scenario.seed, peer))?;
+            folders.push(folder);
+        }
+        found_in(&folders, founding(self.scenario.seed, &self.timeline.layout, &self.load))
+    }
+
+    /// Of one of this host's peers.
+    pub fn settings(&self, peer: usize) -> Settings {
+        let address = |(peer, front): (usize, &SocketAddr)| (self.name(peer).to_owned(), front.to_string());
+        Settings {
+            listen: self.listens[&peer],
+            http: (Ipv4Addr::LOCALHOST, 0).into(),
+            addresses: self.fronts.iter().enumerate().map(address).collect(),
+            ..public_settings(&self.timeline.layout, peer)
+        }
     }
 
     /// They are the first peers.
     pub fn founders(&self) -> usize {
-        self.timeline.layout.peers.iter().filter(|seat| seat.joins.is_none()).count()
+        founders(&self.timeline.layout)
     }
 
     pub fn name(&self, peer: usize) -> &str {
-        &self.settings[peer].name
+        &self.timeline.layout.peers[peer].name
     }
 
     pub fn folder(&self, peer: usize) -> PathBuf {
-        self.scratch.path().join(self.name(peer))
+        self.places.peers.join(self.name(peer))
+    }
+
+    pub fn witness_file(&self, peer: usize) -> PathBuf {
+        self.places.notes.join(witness_name(self.name(peer)))
+    }
+
+    pub fn record(&self) -> PathBuf {
+        self.places.notes.join(format!("{}.record", self.hosts.own))
     }
 
     /// Good until that peer next starts.
     pub fn client(&self, peer: usize) -> Result<Client> {
         Client::of(&Folder::new(&self.folder(peer)))
+    }
+}
+
+pub fn witness_name(peer: &str) -> String {
+    format!("{peer}.witness")
+}
+
+/// All of it follows from the scenario, so every host founds the same fleet without asking any other.
+pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
+    let member = |peer| {
+        let settings = public_settings(layout, peer);
+        (settings.profile(secret(seed, peer).key(), settings.listen), true)
+    };
+    let document = |doc| (document_name(doc), load.initial_text(doc));
+    Founding {
+        fleet: generator(seed, "fleet", 0).random(),
+        members: (0..founders(layout)).map(member).collect(),
+        policy: Policy::NEVER_REMOVE,
+        documents: (0..load.initial_sizes.len()).into_par_iter().map(document).collect(),
+        wall: Wall::default(),
+        birthmark: 0,
+    }
+}
+
+fn founders(layout: &Layout) -> usize {
+    layout.peers.partition_point(|seat| seat.joins.is_none())
+}
+
+/// No secret from anyone who has the scenario.
+fn secret(seed: u64, peer: usize) -> Secret {
+    Secret(generator(seed, "key", peer).random())
+}
+
+/// As much as the roster has of them.
+fn public_settings(layout: &Layout, peer: usize) -> Settings {
+    let (seat, group) = (&layout.peers[peer], layout.group_of(peer));
+    Settings {
+        advertise: Some(ADVERTISED.into()),
+        up_kbit: group.up_kbit.ceil() as u32,
+        down_kbit: group.down_kbit.ceil() as u32,
+        ..Settings::new(&seat.name, &layout.sites[seat.site].name)
     }
 }
 

@@ -1,65 +1,67 @@
-//! How the links, the lab and the whole machine were used, slice by slice.
+//! How a host's links, its lab and its whole machine were used, slice by slice.
 
-use super::clock::Clock;
+use super::cast::Cast;
+use super::diary::HostEntry;
 use super::gauge;
+use super::hosts::host_of;
 use super::stage::Stage;
 use driftline_links::{Strain, Traffic};
-use driftline_protocol::time::Time;
+use serde::{Deserialize, Serialize};
 use std::time::Instant;
 
-const SLICES: u64 = 36;
-
-/// Running totals at one moment.
-pub struct Reading {
-    pub at: Time,
-    pub real: Instant,
-    pub traffic: Traffic,
+/// In one slice, or the part of it for which a runner was there.
+#[derive(Serialize, Deserialize)]
+pub struct Usage {
+    pub slice: usize,
+    pub real_seconds: f64,
+    /// For each of its sites.
+    pub traffic: Vec<(usize, Traffic)>,
     pub lab_cpu_seconds: f64,
     pub idle_seconds: f64,
-}
-
-pub struct Usage {
-    /// From the start to the end.
-    pub readings: Vec<Reading>,
-    /// For each site, the bytes that it sent and received between those two.
-    pub site_bytes: Vec<(u64, u64)>,
     pub strain: Strain,
+    /// Packets that met a full socket, in this runner's time. They are counted only in the last slice.
     pub dropped_at_emulator: u64,
     pub dropped_at_peers: u64,
 }
 
-impl Usage {
-    pub async fn follow(stage: &Stage<'_>, clock: Clock) -> Usage {
-        let Stage { emulator, timeline, .. } = stage;
-        let by_site = || {
-            emulator
-                .fabric(|fabric| Vec::from_iter((0..timeline.layout.sites.len()).map(|site| fabric.site_traffic(site))))
-        };
-        let (mut readings, mut before) = (Vec::new(), Vec::new());
-        for slice in 0..=SLICES {
-            let at = Time { micros: timeline.ends.micros * slice / SLICES };
-            clock.sleep_until(at).await;
-            if slice == 0 {
-                before = by_site();
-                emulator.take_strain();
-            }
-            readings.push(Reading {
-                at,
-                real: Instant::now(),
-                traffic: emulator.fabric(|fabric| fabric.traffic()),
-                lab_cpu_seconds: gauge::cpu_seconds(std::process::id()).unwrap_or(0.0),
-                idle_seconds: gauge::idle_seconds().unwrap_or(0.0),
-            });
+/// Running totals at one moment.
+struct Totals {
+    at: Instant,
+    traffic: Vec<(usize, Traffic)>,
+    lab_cpu_seconds: f64,
+    idle_seconds: f64,
+}
+
+impl Totals {
+    fn read(Stage { emulator, timeline, hosts, .. }: &Stage) -> Totals {
+        let sites = (0..timeline.layout.sites.len()).filter(|&site| host_of(site, hosts.count()) == hosts.own);
+        Totals {
+            at: Instant::now(),
+            traffic: emulator.fabric(|fabric| sites.map(|site| (site, fabric.site_traffic(site))).collect()),
+            lab_cpu_seconds: gauge::cpu_seconds(std::process::id()).unwrap_or(0.0),
+            idle_seconds: gauge::idle_seconds().unwrap_or(0.0),
         }
-        let since = |(then, now): (Traffic, Traffic)| {
-            (now.sent_bytes - then.sent_bytes, now.received_bytes - then.received_bytes)
-        };
-        Usage {
-            readings,
-            site_bytes: before.into_iter().zip(by_site()).map(since).collect(),
-            strain: emulator.take_strain(),
-            dropped_at_emulator: gauge::packets_dropped(stage.fronts.iter().copied()),
-            dropped_at_peers: gauge::packets_dropped(stage.settings.iter().map(|settings| settings.listen)),
-        }
+    }
+}
+
+pub async fn follow(cast: &Cast<'_>) {
+    let (stage, mut then) = (cast.stage, Totals::read(cast.stage));
+    for (slice, ends) in cast.slices_to_come() {
+        cast.clock.sleep_until(ends).await;
+        let (now, is_last) = (Totals::read(stage), ends == stage.timeline.ends);
+        let since = |((site, now), (_, then)): (&(usize, Traffic), &(usize, Traffic))| (*site, now.since(*then));
+        let dropped = |sockets: &mut dyn Iterator<Item = _>| if is_last { gauge::packets_dropped(sockets) } else { 0 };
+        let trunk = stage.hosts.addresses.get(stage.hosts.own);
+        cast.diary.note(&HostEntry::Usage(Box::new(Usage {
+            slice,
+            real_seconds: (now.at - then.at).as_secs_f64(),
+            traffic: now.traffic.iter().zip(&then.traffic).map(since).collect(),
+            lab_cpu_seconds: now.lab_cpu_seconds - then.lab_cpu_seconds,
+            idle_seconds: now.idle_seconds - then.idle_seconds,
+            strain: stage.emulator.take_strain(),
+            dropped_at_emulator: dropped(&mut stage.fronts.iter().chain(trunk).copied()),
+            dropped_at_peers: dropped(&mut stage.listens.values().copied()),
+        })));
+        then = now;
     }
 }

@@ -2,9 +2,9 @@
 //!
 //! It knows a text only from what the socket has said, so each edit names the version that it was made in.
 
-use crate::check::{Ask, Mirror, Record, edit_id};
+use super::clerk::Clerk;
+use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
-use crate::scenario::START;
 use driftline::ids::Version;
 use driftline::live::{FromClient, Wish};
 use driftline::problem::Code;
@@ -42,7 +42,6 @@ struct Typing {
 pub struct Unanswered {
     pub number: u64,
     pub doc: usize,
-    pub submitted: Time,
     message: FromClient,
 }
 
@@ -59,14 +58,15 @@ pub struct User<'a> {
 }
 
 impl<'a> User<'a> {
-    pub fn new(load: &'a Load, peer: usize, load_ends: Time) -> User<'a> {
+    /// It knows nothing of what was due before `from`.
+    pub fn new(load: &'a Load, peer: usize, from: Time, load_ends: Time) -> User<'a> {
         let open = |doc| (document_name(doc).into(), Window { is_open: true, ..Window::default() });
         User {
             load,
             load_ends,
-            runs: load.runs.iter().filter(|run| run.author == peer).copied().collect(),
-            reopens: load.opens.changes(peer).into(),
-            windows: load.opens.at(peer, START).map(open).collect(),
+            runs: load.runs.iter().filter(|run| run.author == peer && run.at >= from).copied().collect(),
+            reopens: load.opens.changes(peer).into_iter().filter(|reopen| reopen.at > from).collect(),
+            windows: load.opens.at(peer, from).map(open).collect(),
             typing: Vec::new(),
             unanswered: BTreeMap::new(),
             outbox: Vec::new(),
@@ -111,7 +111,7 @@ impl<'a> User<'a> {
     }
 
     /// Does what is due. Runs are turned away unless the peer `is_there`.
-    pub fn advance(&mut self, now: Time, is_there: bool, record: &mut Record) {
+    pub fn advance(&mut self, now: Time, is_there: bool, clerk: &mut Clerk) {
         while let Some(Reopen { closes, opens, .. }) = self.reopens.pop_front_if(|reopen| reopen.at <= now) {
             for (doc, is_open) in [(closes, false), (opens, true)] {
                 let name: Arc<str> = document_name(doc).into();
@@ -122,7 +122,7 @@ impl<'a> User<'a> {
         }
         while let Some(run) = self.runs.pop_front_if(|run| run.at <= now) {
             if !is_there {
-                record.turned_away(run.edits);
+                clerk.turned_away(run.edits);
                 continue;
             }
             let name: Arc<str> = document_name(run.doc).into();
@@ -133,7 +133,7 @@ impl<'a> User<'a> {
         }
         for at in 0..self.typing.len() {
             if self.typing[at].due <= now.min(self.load_ends) {
-                self.strike_key(at, now, record);
+                self.strike_key(at, now, clerk);
             }
         }
         self.typing
@@ -141,7 +141,7 @@ impl<'a> User<'a> {
         self.close_unused();
     }
 
-    fn strike_key(&mut self, at: usize, now: Time, record: &mut Record) {
+    fn strike_key(&mut self, at: usize, now: Time, clerk: &mut Clerk) {
         let typing = &mut self.typing[at];
         let Some(keystroke) = typing.typist.as_mut().and_then(|typist| typist.propose(self.load)) else { return };
         typing.due = typing.due + KEYSTROKE_GAP;
@@ -150,19 +150,19 @@ impl<'a> User<'a> {
         match keystroke {
             Keystroke::Patch(splice) => {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
-                number = record.ask(Ask { doc: doc.clone(), inserted, deleted, has_base: true });
+                number = clerk.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
                 wish = Wish::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {
-                number = record.ask(Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
+                number = clerk.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
                 wish = Wish::Append { id: edit_id(number), text };
             }
         }
         let message = FromClient { doc: Some(doc), wish };
         self.outbox.push(message.clone());
-        self.unanswered.insert(edit_id(number), Unanswered { number, doc: typing.run.doc, submitted: now, message });
+        self.unanswered.insert(edit_id(number), Unanswered { number, doc: typing.run.doc, message });
     }
 
     fn close_unused(&mut self) {
@@ -176,13 +176,13 @@ impl<'a> User<'a> {
         self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), wish: Wish::Unwatch }));
     }
 
-    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, record: &mut Record) {
+    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, clerk: &mut Clerk) {
         let Some(window) = self.windows.get_mut(doc) else { return };
         window.texts_due = window.texts_due.saturating_sub(1);
         let (mirror, length) = (Mirror::new(text), text.chars().count());
         if window.text.replace(Text { mirror: mirror.clone(), length, version }).is_some_and(|old| old.mirror != mirror)
         {
-            record.fail(now, format!("sent changes to {doc} that do not add up to its text"));
+            clerk.fail(now, format!("sent changes to {doc} that do not add up to its text"));
         }
         for typing in self.typing.iter_mut().filter(|typing| *typing.name == *doc && typing.typist.is_none()) {
             (typing.typist, typing.due) = (Some(Typist::new(self.load, &typing.run, length)), now);
@@ -230,7 +230,7 @@ impl<'a> User<'a> {
     }
 
     /// Returns false if the error has no excuse.
-    pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, record: &mut Record) -> bool {
+    pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, clerk: &mut Clerk) -> bool {
         let why = match code {
             // The socket is about to close, and edits will be sent again.
             Code::Stopping => return true,
@@ -241,11 +241,11 @@ impl<'a> User<'a> {
             _ => return false,
         };
         if let Some(id) = id {
-            self.unanswered.remove(id).inspect(|edit| record.rejected(now, edit.number, &why));
+            self.unanswered.remove(id).inspect(|edit| clerk.rejected(now, edit.number, why));
         } else if let Some(window) = self.windows.get_mut(doc) {
             window.texts_due = window.texts_due.saturating_sub(1);
             let waiting = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_none());
-            record.turned_away(waiting.map(|typing| typing.run.edits).sum());
+            clerk.turned_away(waiting.map(|typing| typing.run.edits).sum());
         }
         true
     }

@@ -23,12 +23,26 @@ pub struct Founding {
     pub birthmark: u64,
 }
 
+impl Founding {
+    /// The ids of all its documents' texts.
+    pub fn cut(&self) -> Version {
+        let len = self.documents.iter().map(|(_, text)| ids_of(text)).sum();
+        Version::from_iter([Span { start: self.first_id(), len }])
+    }
+
+    fn first_id(&self) -> Id {
+        Id { stream: PeerId(0).stream(self.fleet), counter: 0 }
+    }
+}
+
+fn ids_of(text: &str) -> u64 {
+    text.chars().count().max(1) as u64
+}
+
 /// Writes a first ledger and the documents. Nothing in it belongs to one peer, so every member may start from a copy.
 pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
+    let (first, cut) = (founding.first_id(), founding.cut());
     let Founding { fleet, members, policy, documents, wall, birthmark } = founding;
-    let first = Id { stream: PeerId(0).stream(fleet), counter: 0 };
-    let ids_of = |text: &str| text.chars().count().max(1) as u64;
-    let cut = Version::from_iter([Span { start: first, len: documents.iter().map(|(_, text)| ids_of(text)).sum() }]);
 
     let config = Config::new(members[0].0.clone());
     let ledger = Ledger::found(fleet, members, policy, cut, wall);

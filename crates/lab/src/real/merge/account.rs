@@ -1,0 +1,107 @@
+//! What a record says of one peer, read back into the checker's terms.
+
+use crate::check::{Annals, Backup, LastLook, Record};
+use crate::real::diary::Entry;
+use crate::real::gauge::Reading;
+use crate::real::post::Awaited;
+use anyhow::{Context, Result};
+use driftline::testimony::{Reader, Testimony};
+use driftline_links::Lateness;
+use driftline_protocol::time::Time;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+pub struct Account {
+    pub record: Record,
+    pub look: Option<LastLook>,
+    pub seen: Seen,
+    testimony_read: u64,
+}
+
+/// What was measured, which the checker has no use for.
+#[derive(Default)]
+pub struct Seen {
+    pub save_seconds: Vec<f64>,
+    /// How many pairs it was the author of.
+    pub sampled: usize,
+    /// The pairs that it was the receiver of. Each was `saved` by the clock of its author's host.
+    pub awaited: Vec<Awaited>,
+    /// These three are by slice.
+    pub readings: BTreeMap<usize, Reading>,
+    pub markers: BTreeMap<usize, u64>,
+    pub in_contact: BTreeMap<usize, usize>,
+    pub memory_multiple: Option<f64>,
+    pub writes_lost: usize,
+    /// Of each wake of its seat.
+    pub late: Lateness,
+}
+
+impl Account {
+    /// `set` turns the times of its host into those of the run.
+    pub fn read(
+        peer: usize,
+        name: &str,
+        entries: impl Iterator<Item = Result<Entry>>,
+        annals: &Annals,
+        set: impl Fn(Time) -> Time,
+    ) -> Result<Account> {
+        let (mut record, mut look, mut seen) = (Record::new(peer, name), None, Seen::default());
+        let mut testimony_read = 0;
+        let (mut submitted, mut backups) = (BTreeMap::new(), BTreeMap::<usize, Backup>::new());
+        for entry in entries {
+            match entry.with_context(|| format!("cannot read what {name} did"))? {
+                Entry::Asked(at, ask) => _ = submitted.insert(record.ask(ask), at),
+                Entry::Saved { at, number, ids, .. } => {
+                    seen.save_seconds.extend(submitted.remove(&number).map(|asked| (at - asked).as_secs_f64()));
+                    record.saved(set(at), number, ids);
+                }
+                Entry::Rejected { at, number, why } => record.rejected(set(at), number, &why),
+                Entry::TurnedAway(edits) => record.turned_away(edits),
+                Entry::Failed(at, what) => record.fail(set(at), what),
+                Entry::Witness(at, witness) => record.witness(annals, set(at), &witness),
+                Entry::Acknowledged(at, checkpoint) => record.acknowledge(set(at), checkpoint),
+                Entry::MayDiscard { at, checkpoint, epoch } => {
+                    record.allow_discarding(annals, set(at), checkpoint, epoch)
+                }
+                Entry::IsRemoved(is_removed) => record.is_removed = is_removed,
+                Entry::Entrusted(ids) => record.entrust(&ids),
+                Entry::BackedUp(number) => _ = backups.insert(number, record.backup()),
+                Entry::LostDisk { backup } => {
+                    record.lose_disk(backup.and_then(|number| backups.remove(&number)).unwrap_or_default());
+                }
+                Entry::Look(last) => look = Some(*last),
+
+                Entry::WritesLost(writes) => seen.writes_lost += writes,
+                Entry::Sampled(pairs) => seen.sampled += pairs,
+                Entry::Awaited(awaited) => seen.awaited.push(awaited),
+                Entry::Shown { tag, at } => seen.awaited[tag as usize].pair.shown = Some(set(at)),
+                Entry::Reading { slice, reading, late } => {
+                    seen.readings.insert(slice, reading);
+                    seen.late.merge(&late);
+                }
+                Entry::Census { slice, markers, in_contact } => {
+                    seen.markers.insert(slice, markers);
+                    seen.in_contact.insert(slice, in_contact);
+                }
+                Entry::MemoryMultiple(multiple) => {
+                    seen.memory_multiple = Some(seen.memory_multiple.map_or(multiple, |worst| worst.max(multiple)));
+                }
+                Entry::TestimonyRead(bytes) => testimony_read = bytes,
+                Entry::Obeyed => {}
+            }
+        }
+        Ok(Account { record, look, seen, testimony_read })
+    }
+
+    /// Its host was destroyed. A seat reads a little behind its peer, so the end of the `witness` file is still news.
+    pub fn destroy(&mut self, witness: &Path, annals: &Annals, at: impl Fn(u64) -> Time) -> Result<()> {
+        let unread = Reader::resume(witness, self.testimony_read);
+        for (unix_micros, said) in unread.with_context(|| format!("cannot read {}", witness.display()))?.read()? {
+            if let Testimony::Witness(witness) = said {
+                self.record.witness(annals, at(unix_micros), &witness);
+            }
+        }
+        self.record.lose_disk(Backup::default());
+        Ok(())
+    }
+}

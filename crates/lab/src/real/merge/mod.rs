@@ -1,0 +1,154 @@
+//! Makes one report out of the records of all the hosts of a run.
+//!
+//! Each record gives the `story` of its host, and an `account` of each of its peers. Once the hosts' `clocks` are set by
+//! one another, the checker judges those. `resources` adds what was used, and `page` draws it.
+
+mod account;
+mod clocks;
+mod page;
+mod plot;
+mod resources;
+mod story;
+
+use super::clock::Clock;
+use super::diary::{self, Opening, Record};
+use super::hosts::host_of;
+use super::stage;
+use crate::check::{self, Annals, Evidence};
+use crate::delay;
+use crate::load::Load;
+use crate::paths::Paths;
+use crate::report::{Report, percentile};
+use crate::scenario::Scenario;
+use crate::timeline::{Action, Timeline};
+use account::Account;
+use anyhow::{Context, Result, bail, ensure};
+use clocks::Clocks;
+use rayon::prelude::*;
+use resources::{Resources, spread};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use story::Story;
+
+/// The `destroyed` hosts lost their disks where their records stop, and their witness files lie beside those.
+pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: Option<&Path>) -> Result<Report> {
+    let read = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let bytes: Vec<Vec<u8>> = files.iter().map(read).collect::<Result<_>>()?;
+    let (start, files, records) = in_order(scenario, files, &bytes)?;
+    let clock = Clock::starting_at(start, scenario.clock_scale);
+    let timeline = &Timeline::new(scenario);
+    let (layout, paths) = (&timeline.layout, &Paths::new(timeline));
+    let annals = {
+        let founding = stage::founding(scenario.seed, layout, &Load::new(scenario, timeline));
+        &Annals::new(&founding.documents, &founding.cut())
+    };
+    let stories: Vec<Story> = records.par_iter().map(|record| Story::read(record, annals)).collect();
+    let clocks = Clocks::compare(&stories, scenario.clock_scale);
+    let account = |peer: usize| {
+        let (host, name) = (host_of(layout.peers[peer].site, records.len()), &layout.peers[peer].name);
+        let entries = diary::entries(records[host].pages_of(peer));
+        let mut account = Account::read(peer, name, entries, annals, |at| clocks.set(host, at))?;
+        if destroyed.contains(&host) {
+            let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
+            account.destroy(&files[host].with_file_name(stage::witness_name(name)), annals, at)?;
+        }
+        Ok(account)
+    };
+    let mut accounts: Vec<Account> = (0..layout.peers.len()).into_par_iter().map(account).collect::<Result<_>>()?;
+    record_removals(timeline, &stories, &mut accounts);
+
+    let mut report = Report::new("real");
+    for (host, story) in stories.iter().enumerate() {
+        let is_gone = destroyed.contains(&host);
+        if story.has_ended == is_gone {
+            let what = if is_gone { "was not destroyed, since it reached the end" } else { "did not reach the end" };
+            report.fail(format!("host {host} {what}"));
+        }
+    }
+    let resumes =
+        stories.iter().enumerate().flat_map(|(host, story)| story.began[1..].iter().map(move |at| (host, at)));
+    let hosts = json!({
+        "count": stories.len(),
+        "resumed": Vec::from_iter(resumes.map(|(host, at)| json!({"host": host, "at": at.micros / 1_000_000}))),
+        "destroyed": destroyed,
+        "started_late": stories.iter().filter(|story| story.began[0].micros > 0).count(),
+        "clocks": clocks.summary(),
+        "record_bytes": spread(bytes.iter().map(|bytes| bytes.len() as f64)),
+    });
+    report.note("hosts", hosts);
+
+    let (checked, seen): (Vec<_>, Vec<_>) = accounts.into_iter().map(|it| ((it.record, it.look), it.seen)).unzip();
+    let (records, looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
+    let evidence = Evidence {
+        annals,
+        records: &records,
+        looks: &looks,
+        ends: timeline.ends,
+        all_in_contact: paths.is_calm(timeline.ends, Duration::ZERO),
+        next_with_majority: &|peer, at| paths.next_with_majority(peer, at),
+    };
+    let excused = check::judge(&evidence, &mut report);
+    let awaited = seen.iter().flat_map(|seen| &seen.awaited);
+    let sampled: usize = seen.iter().map(|seen| seen.sampled).sum();
+    report.note("pairs_lost_in_the_post", sampled.saturating_sub(awaited.clone().count()));
+    let pairs = Vec::from_iter(awaited.filter(|awaited| !excused.covers(awaited.ids)).map(|awaited| {
+        let pair = &awaited.pair;
+        let saved = clocks.set(host_of(layout.peers[pair.author].site, stories.len()), pair.saved);
+        delay::Pair { saved, shown: pair.shown.map(|shown| shown.max(saved)), ..pair.clone() }
+    }));
+    delay::judge(&pairs, timeline, paths, &mut report);
+
+    let mut saves = Vec::from_iter(seen.iter().flat_map(|seen| &seen.save_seconds).copied());
+    report.figures.save_p99 = percentile(&mut saves, 0.99);
+    report.note("save_seconds", spread(saves));
+    let resources = Resources { scenario, timeline, stories: &stories, seen: &seen };
+    resources.note(&mut report);
+    report.check_bounds(scenario);
+    if let Some(path) = html {
+        let page = page::draw(&report, &resources, &pairs, paths);
+        std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(report)
+}
+
+/// When the run started, and each host's file and record. They must all be of one run of this scenario.
+fn in_order<'a>(
+    scenario: &Scenario,
+    files: &'a [PathBuf],
+    bytes: &'a [Vec<u8>],
+) -> Result<(Duration, Vec<&'a PathBuf>, Vec<Record<'a>>)> {
+    let (mut records, mut run) = (Vec::new(), None);
+    for (file, bytes) in files.iter().zip(bytes) {
+        let path = file.display();
+        let record = Record::parse(bytes).with_context(|| format!("cannot read {path}"))?;
+        let (host, opening) = record.opening().with_context(|| format!("{path} is no record"))?;
+        let run = run.get_or_insert_with(|| Opening::new(scenario, opening.start, opening.hosts));
+        ensure!(opening == run, "{path} is of another scenario, or of another run than the first record");
+        records.push((host, (file, record)));
+    }
+    records.sort_by_key(|&(host, _)| host);
+    let run = run.context("there is no record")?;
+    for host in 0..run.hosts.max(records.len()) {
+        match records.get(host) {
+            Some(&(found, _)) if found == host => {}
+            Some(&(found, _)) if found < host => bail!("host {found} has two records"),
+            _ => bail!("the record of host {host} is missing, and no text can be checked without its edits"),
+        }
+    }
+    let (files, records) = records.into_iter().map(|(_, both)| both).unzip();
+    Ok((run.start, files, records))
+}
+
+fn record_removals(timeline: &Timeline, stories: &[Story], accounts: &mut [Account]) {
+    for (place, cue) in timeline.cues.iter().enumerate() {
+        let Action::Remove { peers, via } = &cue.action else { continue };
+        for &peer in peers {
+            let (record, name) = (&mut accounts[*via].record, &timeline.layout.peers[peer].name);
+            record.removal_asked(name);
+            if stories.iter().any(|story| story.agreed.contains(&(place, peer))) {
+                record.removal_agreed(name);
+            }
+        }
+    }
+}

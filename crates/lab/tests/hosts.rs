@@ -1,0 +1,91 @@
+//! A real run on three hosts, all on loopback. It needs the `driftline` that `cargo test --workspace` builds.
+
+#![cfg(target_os = "linux")]
+
+use driftline::local::Scratch;
+use serde_json::Value;
+use std::fs;
+use std::process::{Child, Command, Output};
+use std::thread::sleep;
+use std::time::Duration;
+
+/// Host 0 has `base.0` and `ship.2`, host 1 has `ship.0`, and host 2 has `ship.1`.
+const SCENARIO: &str = r#"
+seed = 111
+duration = "100s"
+settle = "150s"
+clock_scale = 5
+events = [
+  { at = "5s", do = "join", who = ["ship.0"] },
+  { at = "20s", do = "kill", who = ["ship.0.1"], for = "60s" },
+  { at = "30s", do = "outage", who = ["ship.2"], for = "20s" },
+  { at = "90s", do = "remove", who = ["ship.1"] },
+]
+sites = [
+  { name = "base", peers = 3, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" },
+  { name = "ship", count = 3, peers = 2, loss = 0.01 },
+]
+documents = { count = 6, median = 500 }
+load = { rate = 30, alphabet = "unique" }
+expect = { saved = { min = 1000 }, refused = { max = 0 } }
+"#;
+
+/// It is killed when this is dropped, and its peers stop with it.
+struct Runner(Child);
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+#[ignore = "it waits for a minute, so `make test` runs it beside the other real runs"]
+fn three_hosts_pass_though_one_is_cut_short_and_one_destroyed() {
+    let scratch = Scratch::new(&std::env::temp_dir(), "driftline-hosts-").unwrap();
+    let folder = scratch.path();
+    fs::write(folder.join("scenario.toml"), SCENARIO).unwrap();
+    let lab = |words: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline-lab"));
+        command.args(words.split(' ')).current_dir(folder);
+        command
+    };
+    let [a, b] = driftline::random();
+    let hosts = [1, 2, 3].map(|host| format!("127.{}.{b}.{host}:7400", 1 + a % 250)).join(",");
+    let start = driftline::since_1970().as_secs() + 4;
+    let wait_until = |seconds| sleep(Duration::from_secs(start + seconds).saturating_sub(driftline::since_1970()));
+    let begin = |host: usize| {
+        let words = format!("host scenario.toml --hosts {hosts} --index {host} --start {start} --dir {host} --notes .");
+        Runner(lab(&words).spawn().unwrap())
+    };
+
+    let [mut first, second, third] = [0, 1, 2].map(begin);
+    wait_until(9);
+    drop(second);
+    wait_until(11);
+    let mut second = begin(1);
+    wait_until(14);
+    drop(third);
+    assert!(first.0.wait().unwrap().success() && second.0.wait().unwrap().success());
+
+    let merge = |words: &str| {
+        let Output { status, stdout, stderr } = lab(&format!("merge scenario.toml {words}")).output().unwrap();
+        (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    };
+    let (passed, said) = merge("2.record 0.record 1.record --destroyed 2 --report report.json --html report.html");
+    assert!(passed, "{said}");
+    let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["hosts"]["resumed"][0]["host"], 1);
+    assert_eq!(report["hosts"]["clocks"]["compared"], 3);
+    assert!(report["delay_p50"].as_f64().unwrap() > 0.4, "most pairs cross two links");
+    assert_eq!(fs::read_to_string(folder.join("report.html")).unwrap().matches("<svg").count(), 8);
+
+    let fails = |words, why| assert!(matches!(merge(words), (false, said) if said.contains(why)), "{why}");
+    fails("0.record 1.record 2.record", "host 2 did not reach the end");
+    fails("0.record 1.record --destroyed 2", "the record of host 2 is missing");
+    // The others hold edits that the first half of its record knows nothing of.
+    let record = fs::read(folder.join("2.record")).unwrap();
+    fs::write(folder.join("half"), &record[..record.len() / 2]).unwrap();
+    fails("0.record 1.record half --destroyed 2", "in doc-1");
+}

@@ -179,6 +179,27 @@ fn a_revoked_peer_gets_its_edits_back_with_their_text() {
 }
 
 #[test]
+fn a_peer_revoked_while_removed_is_told_what_its_shipmate_handed_in() {
+    let (mut fleet, [base, camp, _, mate, stolen]) = Fleet::with_text([0, 1, 2, 3, 3], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.pause(camp);
+    fleet.isolate(&[mate, stolen]);
+    fleet.append(stolen, " calm");
+    fleet.agree(base, Order::Remove(vec![mate, stolen]));
+    fleet.isolate(&[stolen]);
+    fleet.connect(&[base, mate]);
+    fleet.settle();
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.heal();
+    fleet.start(camp);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "wind calm");
+    assert_eq!(outcomes(&mut fleet, stolen), [(" calm".into(), Outcome::Exact)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn an_edit_made_on_an_old_disk_is_carried_over() {
     let (mut fleet, [base, _, voter]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
     let backup = fleet.backup(voter);

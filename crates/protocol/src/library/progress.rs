@@ -4,7 +4,7 @@ use super::Library;
 use crate::api::Witness;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, Event, Ledger, Row, Standing};
+use crate::ledger::{Checkpoint, Epoch, Event, Ledger, Row, Standing};
 use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
@@ -87,14 +87,13 @@ impl Library {
         let before = (self.progress.read, self.progress.admitted);
         self.outcomes.read(ledger, me);
         self.withdraw_dead(ledger);
-        if let Some(member) = me.and_then(|me| ledger.roster().get(me)).filter(|member| member.admitted > before.1) {
-            // There may have been several removals since, and the first is the one at which the fleet had least.
-            // It may share its entry with the admission before it.
-            let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&member.id));
-            let since = ours.take_while(|epoch| epoch.index > before.1 || epoch.event == Event::Removed);
-            if let Some(removal) = since.filter(|epoch| epoch.event == Event::Removed && before.1 > Index(0)).last() {
-                self.report_unharmed(&removal.held);
-            }
+        let member = me.and_then(|me| ledger.roster().get(me));
+        let removal = member.and_then(|member| first_removal(ledger, member.id, before.1));
+        if let Some(removal) = removal.filter(|_| member.is_some_and(|member| member.standing == Standing::Revoked)) {
+            self.report_handed_in(ledger.newest().cut.without(&removal.held));
+        }
+        if let Some(member) = member.filter(|member| member.admitted > before.1) {
+            removal.into_iter().for_each(|removal| self.report_unharmed(|span| !removal.held.covers(span)));
             self.progress.admitted = member.admitted;
             self.progress.row_due = true;
         }
@@ -191,4 +190,12 @@ impl Library {
             keep
         });
     }
+}
+
+/// There may have been several removals since it was `admitted`, and the first is the one at which the fleet had least.
+fn first_removal(ledger: &Ledger, peer: PeerId, admitted: Index) -> Option<&Epoch> {
+    let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&peer));
+    // It may share its entry with the admission before it.
+    let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
+    since.filter(|epoch| epoch.event == Event::Removed && admitted > Index(0)).last()
 }

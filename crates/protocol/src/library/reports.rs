@@ -21,6 +21,7 @@ pub struct Outcomes {
     gone: Version,
     /// What was last reported after a revocation, so that it is not written again at every checkpoint.
     refused: FxHashMap<DocId, Version>,
+    handed_in: Version,
 }
 
 impl Outcomes {
@@ -91,14 +92,28 @@ impl Library {
     }
 
     /// On being admitted again: for the changes that the fleet lacked and that are still alive.
-    pub(super) fn report_unharmed(&mut self, fleet_had: &Version) {
+    pub(super) fn report_unharmed(&mut self, fleet_lacked: impl Fn(Span) -> bool) {
         let me = self.me;
-        let lacked = |span: Span| Some(PeerId::author_of(span.start.stream)) == me && !fleet_had.covers(span);
-        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|&tip| lacked(tip.into()))).collect::<Vec<_>>()
+        let is_ours = |stream| Some(PeerId::author_of(stream)) == me;
+        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|tip| is_ours(tip.stream))).collect::<Vec<_>>()
         {
-            let (changes, copy) = (self.changes(doc, lacked), self.fleet_copy(doc).unwrap_or_default());
+            let changes = self.changes(doc, |span| is_ours(span.start.stream) && fleet_lacked(span));
+            if changes.is_empty() {
+                continue;
+            }
+            let copy = self.fleet_copy(doc).unwrap_or_default();
             self.counts.add("returned unharmed", changes.len() as u64);
             self.report(doc, changes, &copy, Outcomes::of);
+        }
+    }
+
+    /// For a peer that was revoked while removed: its shipmates may still have brought some of its changes into a cut.
+    pub(super) fn report_handed_in(&mut self, cut_since_removal: Version) {
+        let ours: Version = cut_since_removal.spans().filter(|&span| self.is_ours(span)).collect();
+        let news = ours.without(&self.outcomes.handed_in);
+        if !news.is_empty() {
+            self.report_unharmed(|span| news.covers(span));
+            self.outcomes.handed_in = ours;
         }
     }
 

@@ -5,11 +5,12 @@
 
 use super::Library;
 use super::base::apply;
-use crate::change::{Change, DocId};
+use super::stranded::Cause;
+use crate::change::DocId;
 use crate::config::Config;
 use crate::store::{Disk, DiskError, Kind, Store};
 use crate::time::{Time, Wall};
-use driftline_text::{Document, Edit, Span, Version};
+use driftline_text::{Document, Edit};
 
 /// Returns how many changes it moved to `empty`. Nothing is written to `damaged`.
 pub fn rescue(damaged: Box<dyn Disk>, empty: Box<dyn Disk>, config: &Config) -> Result<usize, DiskError> {
@@ -54,28 +55,18 @@ impl Library {
             return;
         }
         let base = if self.preview(doc).is_some() { Some(self.load_preview(doc)) } else { self.load_base(doc) };
-        let (mut copy, mut has_gap) = (base.unwrap_or_default(), false);
+        let mut copy = base.unwrap_or_default();
         changes.retain(|change| {
             let rescued = is_rescued(self, change.span());
             if rescued {
                 change.edits.iter().for_each(|edit| place(&mut copy, edit))
-            } else if !has_gap {
-                // Past a hole in the journal, others' changes would make a text that nobody ever wrote.
-                has_gap = !change.edits.iter().flat_map(Edit::names).all(|named| is_there(&copy, change, named));
-                if !has_gap {
-                    apply(&mut copy, change);
-                }
+            } else {
+                apply(&mut copy, change)
             }
             rescued
         });
-        self.strand(doc, copy, changes, Version::default());
+        self.strand(doc, copy, changes, Cause::Rescued);
     }
-}
-
-/// Whether `copy` has all that `change` names here, or the change itself makes it.
-fn is_there(copy: &Document, change: &Change, named: Span) -> bool {
-    let own = Version::from_iter([change.span()]);
-    (0..named.len).map(|offset| named.start.plus(offset)).all(|id| own.contains(id) || copy.position_of(id).is_some())
 }
 
 /// An insert whose anchor went with the damage goes to the start, and will be reported as moved.

@@ -20,6 +20,8 @@ pub struct Stranded {
     pub moved: Version,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
     seen: Version,
+    /// The old copy was pieced together from a damaged disk. It serves to place the changes, and is never shown.
+    pub is_patchwork: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     others: Version,
 }
@@ -37,7 +39,16 @@ struct OldCopy {
     changes: usize,
     moved: Version,
     seen: Version,
+    is_patchwork: bool,
     others: Version,
+}
+
+/// How changes came to be stranded.
+pub enum Cause {
+    Born,
+    /// The fleet was showing these of them.
+    Withdrawn(Version),
+    Rescued,
 }
 
 /// A change as it was issued again, and what that did to it.
@@ -78,8 +89,12 @@ impl Library {
     }
 
     /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
-    pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, mut seen: Version) {
-        let mut moved = Version::default();
+    pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, cause: Cause) {
+        let is_patchwork = matches!(cause, Cause::Rescued);
+        let (mut moved, mut seen) = (Version::default(), Version::default());
+        if let Cause::Withdrawn(shown) = cause {
+            seen = shown;
+        }
         if let Some(earlier) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
@@ -97,7 +112,7 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, seen, others };
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, seen, is_patchwork, others };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
         self.set_stranded(doc, &dead, old);
@@ -110,7 +125,7 @@ impl Library {
         if !self.shows_old_copy(doc) {
             self.ensure_exists(doc);
             let copy = self.entry(doc).view.as_ref().expect("the change was made on it").document.clone();
-            self.strand(doc, copy, vec![change], Version::default());
+            self.strand(doc, copy, vec![change], Cause::Born);
             return self.replace_view(doc, None);
         }
         self.store.push(Kind::Stranded.slot(doc.0), &change);
@@ -173,9 +188,10 @@ impl Library {
         (changes.iter().map(one).collect(), reordered)
     }
 
-    fn set_stranded(&mut self, doc: DocId, changes: &[Change], OldCopy { moved, seen, others, .. }: OldCopy) {
+    fn set_stranded(&mut self, doc: DocId, changes: &[Change], old: OldCopy) {
+        let OldCopy { moved, seen, is_patchwork, others, .. } = old;
         let ids = changes.iter().map(Change::span).collect();
-        let stranded = Stranded { ids, changes: changes.len(), moved, seen, others };
+        let stranded = Stranded { ids, changes: changes.len(), moved, seen, is_patchwork, others };
         self.stranded.insert(doc, stranded);
         self.stranded_may_move_in(doc);
     }

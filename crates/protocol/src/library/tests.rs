@@ -1,7 +1,7 @@
 //! One library and a ledger, at moments that a whole fleet seldom reaches.
 
 use super::*;
-use crate::api::{Outcome, Reply};
+use crate::api::{Outcome, Rejection, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
 use crate::store::{Disk, MemoryDisk};
@@ -162,7 +162,7 @@ fn stranded_edits_are_rescued_without_their_old_copy() {
     let ids = shelf.append(" floe");
     shelf.kill(ids);
     shelf.damage(Kind::OldCopy);
-    assert_eq!(shelf.rescued(1).library.peek(LOG).unwrap(), "ice floe");
+    assert_eq!(shelf.rescued(1).library.old_copy(LOG).text(), "ice floe");
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn a_rescued_edit_that_the_fleet_had_all_along_is_not_called_moved() {
     let originals = shelf.library.changes(LOG, |_| true);
     shelf.damage(Kind::Base);
     let mut shelf = shelf.rescued(2);
-    assert_eq!(shelf.library.peek(LOG).unwrap(), " floethin ", "the rescued copy has them in the wrong order");
+    assert_eq!(shelf.library.old_copy(LOG).text(), " floethin ", "the rescued copy has them in the wrong order");
 
     originals.iter().for_each(|change| assert_eq!(shelf.library.receive(LOG, change), Arrival::New));
     assert_eq!(shelf.claim(true), None);
@@ -217,7 +217,7 @@ fn a_rescued_edit_that_the_fleet_had_all_along_is_not_called_moved() {
 }
 
 #[test]
-fn whichever_byte_of_the_log_is_damaged_the_rescued_copy_has_no_half_of_an_edit() {
+fn whichever_byte_of_the_log_is_damaged_the_edit_is_rescued_and_the_patchwork_is_never_shown() {
     let mut shelf = Shelf::new();
     shelf.library.store.commit().unwrap();
     let passage = shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, None, "pack ");
@@ -238,8 +238,7 @@ fn whichever_byte_of_the_log_is_damaged_the_rescued_copy_has_no_half_of_an_edit(
         log[damaged_byte] ^= 1;
         disk.truncate_log(0).and_then(|()| disk.append_log(&log)).unwrap();
         assert_eq!(rescue(Box::new(disk), Box::new(empty.clone()), &config()), Ok(1));
-        Shelf::on(empty).library.peek(LOG).unwrap()
+        assert_eq!(Shelf::on(empty).library.peek(LOG), Err(Rejection::Damaged));
     };
-    let texts: BTreeSet<_> = (0..log.len()).map(rescue_with).collect();
-    assert_eq!(Vec::from_iter(texts), ["!ice", "!pack ice", "!pack snow"]);
+    (0..log.len()).for_each(rescue_with);
 }

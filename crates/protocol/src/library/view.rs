@@ -95,9 +95,13 @@ impl Library {
         if view.shed.stuck { Err(Rejection::Damaged) } else { Ok(view) }
     }
 
-    /// What this peer's user sees of a document.
+    /// What this peer's user sees of a document. None if it is damaged.
     pub(super) fn visible_copy(&mut self, doc: DocId) -> Option<Document> {
-        if self.shows_old_copy(doc) { Some(self.old_copy(doc)) } else { self.fleet_copy(doc) }
+        match self.stranded.get(&doc) {
+            Some(stranded) if stranded.is_patchwork => None,
+            _ if self.shows_old_copy(doc) => Some(self.old_copy(doc)),
+            _ => self.fleet_copy(doc),
+        }
     }
 
     /// Base and journal together. None if the base is damaged.

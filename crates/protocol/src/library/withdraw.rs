@@ -1,5 +1,6 @@
 //! Taking dead changes back out.
 
+use super::stranded::Cause;
 use super::{Library, News};
 use crate::api::Witness;
 use crate::change::{Change, DocId, Index};
@@ -66,7 +67,7 @@ impl Library {
         let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
         dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
         let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
-        self.strand(doc, copy, dead, seen);
+        self.strand(doc, copy, dead, Cause::Withdrawn(seen));
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);

@@ -25,7 +25,7 @@ use log::{Frame, Write};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// A flush is due after between one and two of these. Peers all see the same traffic, and should not pause together.
 const FLUSH_BYTES: u64 = 2 << 20;

@@ -150,3 +150,26 @@ fn peers_that_each_take_the_other_for_removed_still_meet() {
     fleet.append(base, ", ice");
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 1, 2, 3], "wind") });
+    let [unaware, go_between, voter, newcomer] = [0, 1, 2, 3];
+    fleet.agree(voter, Order::SetVoters(vec![voter]));
+    fleet.settle();
+    fleet.isolate(&[unaware]);
+    fleet.join(newcomer, voter);
+    fleet.settle();
+    fleet.isolate(&[go_between]);
+    fleet.append(voter, " 40 kn");
+    fleet.settle();
+
+    fleet.isolate(&[newcomer]);
+    fleet.connect(&[newcomer, unaware]);
+    fleet.settle();
+    assert_eq!(fleet.standing(unaware, newcomer), None, "a stranger's ledger is not believed");
+    fleet.connect(&[go_between, unaware]);
+    fleet.settle();
+    assert_eq!(has_read(&mut fleet, unaware), has_read(&mut fleet, newcomer));
+    fleet.assert_promises_kept();
+}

@@ -11,13 +11,6 @@ fn the_first_seeds_pass() {
     assert!(tally.failures.is_empty(), "{tally}");
 }
 
-/// A seed keeps its meaning only while the storms stay as they are.
-#[test]
-fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
-    let tally = fuzz::run(33_595..33_596, &AtomicU64::new(0));
-    assert!(tally.failures.is_empty(), "{tally}");
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     (0..10).for_each(|seed| assert_eq!(fuzz::run_seed(seed, false), fuzz::run_seed(seed, false)));

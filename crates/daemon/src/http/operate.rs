@@ -18,10 +18,12 @@ use utoipa::{IntoParams, ToSchema};
 
 /// A ticket names the inviter and this many more, in case the inviter cannot be reached.
 const SPARE_CONTACTS: usize = 2;
+/// A restoration first listens for a minute and a half, so the usual wait would always give it up.
+const RESTORE_WAIT_SECONDS: u32 = 180;
 
 #[derive(Deserialize, IntoParams)]
 pub(super) struct Wait {
-    /// How many seconds to wait for the council; 60 if left out.
+    /// How many seconds to wait for the council; 60 if left out, or 180 for a restoration.
     wait: Option<u32>,
 }
 
@@ -234,5 +236,6 @@ pub(super) async fn restore(
     Query(wait): Query<Wait>,
     Body(it): Body<Restore>,
 ) -> Answer<Agreed> {
+    let wait = Wait { wait: wait.wait.or(Some(RESTORE_WAIT_SECONDS)) };
     submit(&app, wait, Motion::Restore { reason: it.reason }).await
 }

@@ -55,3 +55,8 @@ made from the OpenAPI description; and the two-laptop start, in two network name
 **A wrong guess.** A test restarted two of three voters while the third was away, and waited for the ledger to name the
 third. It never did: under `voter-confirms`, a restarted voter in a council of three needs both others. That is right, but
 `status` said that nobody held up cleanup. It now names the voters that a stuck council waits for.
+
+**Slow and many HTTP connections.** The server had no limit on either. A plain timeout on headers also closes idle
+connections, and a client's next request can meet one closing; a plain cap lets any local user lock the owner out. So the
+token decides. A connection that has not shown it gets 30 s in all, and gives up its place among the 512 to any newcomer.
+One that has is closed after ten minutes without a request, long after clients drop it themselves.

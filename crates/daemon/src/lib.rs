@@ -20,8 +20,12 @@ mod ticket;
 pub mod transport;
 
 pub use client::Client;
-pub use engine::since_1970;
 pub use folder::{Folder, Settings, found_fleet};
+use std::time::{Duration, SystemTime};
+
+pub fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
 /// From the operating system, and fit for secrets.
 pub fn random<const N: usize>() -> [u8; N] {

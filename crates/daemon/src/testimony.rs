@@ -4,7 +4,7 @@
 //! is only good between programs of one build. An entry is in the file before anything that follows from it leaves the
 //! peer. A witness is there even before its commit, because a peer may be killed between the two.
 
-use crate::engine::since_1970;
+use crate::since_1970;
 use driftline_protocol::api::{State, Witness};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Member};

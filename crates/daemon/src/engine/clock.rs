@@ -1,7 +1,8 @@
 //! The protocol's two clocks, read from the machine's.
 
+use crate::since_1970;
 use driftline_protocol::time::{Time, Wall};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// Nothing sleeps longer, however far away its deadline is.
 const LONGEST_SLEEP_SECONDS: f64 = 3600.0;
@@ -35,10 +36,6 @@ impl Clock {
         let seconds = (time - self.now()).as_secs_f64() / self.scale;
         Instant::now() + Duration::from_secs_f64(seconds.min(LONGEST_SLEEP_SECONDS))
     }
-}
-
-pub fn since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 pub fn system_wall() -> Wall {

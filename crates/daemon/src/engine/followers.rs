@@ -1,8 +1,8 @@
 //! Who follows what over a live socket. A follower gets every change of what it watches, in order, or is cut off.
 
-use super::clock::since_1970;
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
+use crate::since_1970;
 use axum::extract::ws::Utf8Bytes;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Reach, Request};

@@ -13,7 +13,7 @@ mod history;
 mod host;
 mod wire;
 
-pub use clock::{since_1970, system_wall};
+pub use clock::system_wall;
 pub use followers::{FollowerId, Inbox, Outbox};
 pub use handle::Handle;
 pub use history::Sample;

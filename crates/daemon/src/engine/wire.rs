@@ -1,6 +1,6 @@
 //! The transport on a UDP socket. One socket both dials and listens, so a peer's packets all come from one address.
 
-use super::clock::since_1970;
+use crate::since_1970;
 use crate::transport::{Event, Transport};
 use anyhow::{Context, Result};
 use nix::sys::socket::ControlMessageOwned::ScmTimestamp;

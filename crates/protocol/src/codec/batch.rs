@@ -3,10 +3,11 @@
 //! A link's first byte says which form it uses. Inside a site that is plain records, each after its document's number:
 //! any context would cost more time than the bytes it saves. Between sites, changes are `coded`.
 
-use super::bytes::{put_number, take_byte, take_number, take_slice, text_of};
+use super::bytes::{take_byte, take_number, take_slice, text_of};
 use super::coded::{Context, Known, Reader, Writer};
 use super::{Malformed, read_change, write_change};
 use crate::change::{Change, DocId};
+use driftline_text::coding::put_varint;
 
 const PLAIN: u8 = 0;
 const CODED: u8 = 1;
@@ -41,7 +42,7 @@ impl ChangeEncoder {
         let doc = self.mention(doc);
         match &mut self.form {
             Form::Plain(out) => {
-                put_number(out, doc.into());
+                put_varint(out, doc.into());
                 if doc == 0 {
                     out.push(name.len().try_into().expect("a name fits MAX_NAME_BYTES"));
                     out.extend_from_slice(name.as_bytes());

@@ -1,7 +1,6 @@
 //! Numbers and strings in whole bytes. Each reader moves the slice past what it took.
 
 use super::Malformed;
-pub use driftline_text::coding::put_varint as put_number;
 use driftline_text::coding::take_varint;
 
 #[inline(always)]

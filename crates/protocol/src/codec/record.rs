@@ -9,9 +9,10 @@
 //!
 //! A keystroke takes about 17 bytes.
 
-use super::bytes::{put_number, take_byte, take_number, take_slice, take_word, text_of};
+use super::bytes::{take_byte, take_number, take_slice, take_word, text_of};
 use super::{Malformed, require};
 use crate::change::{Change, Index, MAX_CHANGE_BYTES};
+use driftline_text::coding::put_varint;
 use driftline_text::{Edit, Id, Span, StreamId};
 use smallvec::SmallVec;
 
@@ -28,7 +29,7 @@ pub fn write_change(out: &mut Vec<u8>, change: &Change) {
     let edits = &change.edits[..];
     out.reserve(32);
     put_id(out, edits[0].id());
-    put_number(out, change.basis.0);
+    put_varint(out, change.basis.0);
     for (at, edit) in edits.iter().enumerate() {
         let more = if at + 1 < edits.len() { MORE } else { 0 };
         match edit {
@@ -36,7 +37,7 @@ pub fn write_change(out: &mut Vec<u8>, change: &Change) {
                 let placed = anchor.filter(|&anchor| distance(anchor, *id) != 1);
                 let how = if placed.is_some() { PLACED } else { anchor.map_or(0, |_| TYPED_ON) };
                 put_head(out, more | how, text.len());
-                put_number(out, *clock);
+                put_varint(out, *clock);
                 if let Some(anchor) = placed {
                     put_place(out, anchor, *id);
                 }
@@ -49,7 +50,7 @@ pub fn write_change(out: &mut Vec<u8>, change: &Change) {
                 put_head(out, more | DELETE, targets.len());
                 for target in targets {
                     put_place(out, target.start, *id);
-                    put_number(out, target.len);
+                    put_varint(out, target.len);
                 }
             }
         }
@@ -157,7 +158,7 @@ fn code_points(text: &[u8]) -> u64 {
 fn put_head(out: &mut Vec<u8>, flags: u8, count: usize) {
     out.push(flags | count.min(COUNT.into()) as u8);
     if let Some(rest) = count.checked_sub(COUNT.into()) {
-        put_number(out, rest as u64);
+        put_varint(out, rest as u64);
     }
 }
 
@@ -171,7 +172,7 @@ fn take_head(bytes: &mut &[u8]) -> Result<(u8, u64), Malformed> {
 #[inline(always)]
 fn put_id(out: &mut Vec<u8>, id: Id) {
     out.extend_from_slice(&id.stream.0.to_le_bytes());
-    put_number(out, id.counter);
+    put_varint(out, id.counter);
 }
 
 #[inline(always)]
@@ -193,7 +194,7 @@ fn back_from(own: Id, distance: u64) -> Result<Id, Malformed> {
 #[inline(always)]
 fn put_place(out: &mut Vec<u8>, place: Id, own: Id) {
     let distance = distance(place, own);
-    put_number(out, distance);
+    put_varint(out, distance);
     if distance == 0 {
         put_id(out, place);
     }

@@ -280,7 +280,7 @@ impl Network {
     }
 
     /// Bytes worth queueing now: none while a fifth of a second's worth is waiting, or the other end is silent.
-    pub fn room(&self, _now: Time, link: LinkId) -> usize {
+    pub fn room(&self, link: LinkId) -> usize {
         self.links.get(link).map_or(0, |link| self.links.room(link))
     }
 

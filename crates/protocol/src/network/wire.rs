@@ -5,8 +5,7 @@
 
 use super::overlay::Offer;
 use super::overlay::Tree;
-pub use driftline_text::coding::put_varint as put_number;
-use driftline_text::coding::take_varint;
+use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -146,17 +145,17 @@ impl Segment<'_> {
         out.extend_from_slice(&session.0.to_le_bytes());
         out.push((ack.delay_micros / ACK_DELAY_UNIT_MICROS).min(u8::MAX.into()) as u8);
         out.push(ack.islands.len() as u8 | if ack.reordered { REORDERED } else { 0 });
-        put_number(out, ack.number);
-        put_number(out, ack.through);
+        put_varint(out, ack.number);
+        put_varint(out, ack.through);
         let mut at = ack.through;
         for island in &ack.islands {
-            put_number(out, island.start - at);
-            put_number(out, island.end - island.start);
+            put_varint(out, island.start - at);
+            put_varint(out, island.end - island.start);
             at = island.end;
         }
         if let Some(data) = data {
-            put_number(out, data.number);
-            put_number(out, data.offset);
+            put_varint(out, data.number);
+            put_varint(out, data.offset);
             out.extend_from_slice(data.bytes);
         }
     }
@@ -167,8 +166,8 @@ impl Parity<'_> {
         let mut out = Vec::with_capacity(16 + self.columns.len());
         out.push(VERSION << 4 | PARITY);
         out.extend_from_slice(&self.session.0.to_le_bytes());
-        put_number(&mut out, self.bytes.start);
-        put_number(&mut out, self.bytes.end - self.bytes.start);
+        put_varint(&mut out, self.bytes.start);
+        put_varint(&mut out, self.bytes.end - self.bytes.start);
         out.extend_from_slice(self.columns);
         out
     }

@@ -151,7 +151,7 @@ impl Link {
         }
         feed.note_change(span);
         self.outbox.push(doc, cx.library.name(doc), change);
-        if self.outbox.batch_bytes() >= limit && cx.network.room(cx.now, self.id()) > 0 {
+        if self.outbox.batch_bytes() >= limit && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
     }
@@ -181,7 +181,7 @@ impl Link {
         if self.syncing && self.intake.stage == Stage::Unsubscribed && cx.network.is_alive(self.id()) {
             self.subscribe(cx);
         }
-        if self.outbox.batch_due() <= cx.now && cx.network.room(cx.now, self.id()) > 0 {
+        if self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
         let (mut deadline, mut backlog) = (Time::NEVER, false);
@@ -194,7 +194,7 @@ impl Link {
         let batch_due = self.outbox.batch_due();
         if !backlog && batch_due > cx.now {
             deadline.min(batch_due)
-        } else if cx.network.room(cx.now, self.id()) > 0 {
+        } else if cx.network.room(self.id()) > 0 {
             cx.now
         } else {
             cx.network.wake_on_room(self.id());

@@ -35,8 +35,7 @@ impl Turn<'_, '_> {
 impl Feed {
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
         let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
-        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.cx.now, turn.outbox.link) > 0
-        {
+        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.outbox.link) > 0 {
             let urgent = self.transfers[Lane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
             let lane = if urgent { Lane::Wanted } else { self.ordinary_lane() };
             let doc = match self.transfers[lane as usize].take() {

@@ -69,7 +69,7 @@ impl Node {
             self.beat_at = now + BEAT;
         }
         for (&link, neighbour) in self.neighbours.iter_mut().filter(|_| is_beat || load == Load::Bulk) {
-            let room = self.network.room(now, link);
+            let room = self.network.room(link);
             let length = match load {
                 Load::Stream(bytes) if room > 0 => Some(if neighbour.upward { HEADER_BYTES } else { bytes }),
                 Load::Bulk if !neighbour.upward => Some(room).filter(|&room| room > 0),

@@ -117,7 +117,7 @@ fn a_silent_link_has_no_room_and_holds_little() {
         assert!(payload(&fleet) - before < 20_000);
         for network in [0, 1].map(|peer| &fleet.node(peer).network) {
             let link = network.links(fleet.now)[0].link;
-            assert!(!network.is_alive(link) && network.room(fleet.now, link) == 0);
+            assert!(!network.is_alive(link) && network.room(link) == 0);
             assert_eq!(network.contact().len(), 1);
         }
     }

@@ -3,6 +3,9 @@
 //! Each storm switches on only some kinds of fault, at rates of its own. An even mix of everything would mostly test a
 //! fleet that can do nothing.
 
+mod disks;
+mod links;
+
 use super::squall::Squall;
 use super::writing::Writers;
 use crate::chance::{Weights, generator};
@@ -13,7 +16,7 @@ use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::ledger::{Policy, Standing};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -198,14 +201,6 @@ impl Storm {
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
     }
 
-    /// As the manual says: the operator lets the peer catch up first, and acts only if its status asks for that.
-    fn restore_council(&mut self) {
-        self.fleet.settle();
-        if let Some(peer) = (0..self.invited).find(|&peer| self.fleet.needs_restoring(peer)) {
-            self.fleet.agree(peer, Order::RestoreCouncil);
-        }
-    }
-
     fn any_peer(&mut self) -> usize {
         self.rng.random_range(0..self.invited)
     }
@@ -259,84 +254,6 @@ impl Storm {
         true
     }
 
-    fn change_weather(&mut self, _: usize) -> bool {
-        let mut any = |choices: &[f64]| *choices.choose(&mut self.rng).expect("not empty");
-        let weather = Weather {
-            latency: Duration::from_secs_f64(any(&[0.002, 0.05, 0.35, 0.7])),
-            jitter: Duration::from_secs_f64(any(&[0.0, 0.0, 0.02, 0.5, 2.0])),
-            loss: any(&[0.0, 0.0, 0.01, 0.05, 0.3]),
-            duplicates: any(&[0.0, 0.02, 0.2]),
-            stragglers: any(&[0.0, 0.0, 0.02]),
-        };
-        self.fleet.say(format_args!("{weather:?}"));
-        self.fleet.weather = weather;
-        true
-    }
-
-    fn cut_one_way(&mut self, peer: usize) -> bool {
-        let (other, outward) = (self.any_peer(), self.rng.random());
-        for other in self.crew_of(other).into_iter().filter(|&other| other != peer) {
-            if outward { self.fleet.cut(peer, other) } else { self.fleet.cut(other, peer) }
-        }
-        true
-    }
-
-    /// Each peer reaches only its two neighbours in a line.
-    fn chain(&mut self, _: usize) -> bool {
-        let mut line = Vec::from_iter(0..self.invited);
-        line.shuffle(&mut self.rng);
-        line.iter().for_each(|&peer| self.fleet.isolate(&[peer]));
-        line.windows(2).for_each(|two| self.fleet.connect(two));
-        true
-    }
-
-    fn partition(&mut self, peer: usize) -> bool {
-        let crew = self.crew_of(peer);
-        self.fleet.isolate(&crew);
-        true
-    }
-
-    fn maroon(&mut self, peer: usize) -> bool {
-        let mut crew = self.crew_of(peer);
-        // A crew that takes the council's majority along is never removed, which is the lesser half of the test.
-        if self.rng.random_bool(0.8) {
-            let voters = self.fleet.voters(peer).unwrap_or_default();
-            let mut spare = (voters.len().saturating_sub(1) / 2)
-                .saturating_sub(voters.iter().filter(|voter| self.adrift.contains(voter)).count());
-            crew.retain(|peer| !voters.contains(peer) || spare.checked_sub(1).map(|left| spare = left).is_some());
-        }
-        if crew.is_empty() || !self.order(Order::Remove(crew.clone()), &crew) {
-            return false;
-        }
-        self.fleet.isolate(&crew);
-        self.adrift.extend(crew);
-        true
-    }
-
-    fn rescue(&mut self, _: usize) -> bool {
-        let Some(&peer) = self.adrift.choose(&mut self.rng) else { return false };
-        self.adrift.retain(|&other| other != peer);
-        if self.rng.random_bool(0.7) {
-            self.fleet.isolate(&[peer]);
-        }
-        self.fleet.connect(&Vec::from_iter(self.fleet.peers().filter(|peer| !self.adrift.contains(peer))));
-        if self.rng.random_bool(0.3) {
-            self.fleet.crash_after(peer, self.rng.random_range(0..40));
-        }
-        true
-    }
-
-    fn heal(&mut self, _: usize) -> bool {
-        self.adrift.clear();
-        self.fleet.heal();
-        true
-    }
-
-    fn reset(&mut self, peer: usize) -> bool {
-        let other = self.any_peer();
-        (other != peer).then(|| self.fleet.hint_reset(peer, other)).is_some()
-    }
-
     fn crash(&mut self, peer: usize) -> bool {
         let victims = if self.rng.random_bool(0.1) { 0..self.invited } else { peer..peer + 1 };
         victims.for_each(|peer| self.fleet.crash(peer, Crash::ALL[self.rng.random_range(0..Crash::ALL.len())]));
@@ -363,67 +280,6 @@ impl Storm {
     fn fill_disk(&mut self, peer: usize) -> bool {
         self.fleet.fill_disk(peer);
         true
-    }
-
-    fn backup(&mut self, peer: usize) -> bool {
-        self.backups.push((peer, self.fleet.backup(peer)));
-        true
-    }
-
-    fn old_disk(&mut self, _: usize) -> bool {
-        self.backups.choose(&mut self.rng).cloned().is_some_and(|(peer, backup)| self.swap_disk(peer, &backup))
-    }
-
-    fn empty_disk(&mut self, peer: usize) -> bool {
-        self.swap_disk(peer, &Backup::default())
-    }
-
-    /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
-    /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. The only voter
-    /// does too, if another member has all that it had decided.
-    fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
-        let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
-        let is_voter = councils.iter().any(|voters| voters.contains(&peer));
-        let is_dispensable =
-            !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
-        let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
-        if !all_seen || councils.is_empty() || self.council_lost_its_disk {
-            return false;
-        }
-        if is_voter && !is_dispensable {
-            self.council_lost_its_disk = councils.iter().all(|voters| *voters == [peer]) && self.has_an_heir(peer);
-            if !self.council_lost_its_disk {
-                return false;
-            }
-        }
-        self.voter_lost_a_disk |= is_voter;
-        let is_copy = self.restorer.random() || backup.passes_for_current(peer);
-        for (name, is_so) in [
-            ("fuzz: a voter loses its disk", is_voter),
-            ("fuzz: the only voter loses its disk", self.council_lost_its_disk),
-            ("fuzz: a lone voter's backup is copied back", backup.decides_alone(peer) && is_copy),
-            ("fuzz: a lone voter's backup returns without a trace", backup.decides_alone(peer) && !is_copy),
-        ] {
-            *self.counts.entry(name).or_default() += u64::from(is_so);
-        }
-        if is_copy {
-            self.fleet.restore_copy(peer, backup)
-        } else {
-            self.fleet.restore(peer, backup)
-        }
-        self.writers.forget(peer);
-        if self.rng.random() {
-            self.restart(peer);
-            self.write(peer);
-        }
-        true
-    }
-
-    /// Whether another member has read as far as `peer`, and holds that checkpoint.
-    fn has_an_heir(&mut self, peer: usize) -> bool {
-        let read = self.fleet.holds_all_it_has_read(peer);
-        let others = self.fleet.in_good_standing().into_iter().filter(|&other| other != peer);
-        read.is_some() && others.into_iter().any(|other| self.fleet.holds_all_it_has_read(other) == read)
     }
 
     fn wrong_clock(&mut self, peer: usize) -> bool {

@@ -6,8 +6,9 @@
 use super::Lane;
 use super::inbox::MAX_AHEAD_BYTES;
 use super::parity::{Group, REPEATED_BYTES, fold};
-use crate::network::wire::{Ack, CARRIER_BYTES, MAX_PACKET_BYTES, put_number};
+use crate::network::wire::{Ack, CARRIER_BYTES, MAX_PACKET_BYTES};
 use crate::time::Time;
+use driftline_text::coding::put_varint;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -56,7 +57,7 @@ impl Outbox {
     /// Returns the bytes that it takes in the stream.
     pub fn push(&mut self, lane: Lane, message: &[u8]) -> u64 {
         let start = self.end();
-        put_number(&mut self.buffer, lane.header(message.len()));
+        put_varint(&mut self.buffer, lane.header(message.len()));
         self.buffer.extend(message);
         self.end() - start
     }

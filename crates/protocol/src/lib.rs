@@ -16,5 +16,5 @@ mod replication;
 pub mod store;
 pub mod time;
 
-pub use library::rescue;
+pub use library::{Transcript, rescue};
 pub use peer::{Founding, Inspector, Peer, found};

@@ -9,6 +9,7 @@ mod transfer;
 mod words;
 
 use crate::demo::Demo;
+use crate::http::search;
 use crate::http::sign_in::SignInCode;
 use crate::{Client, Folder};
 use anyhow::{Context, Result};
@@ -101,7 +102,8 @@ impl Format {
 
 pub fn main() -> ExitCode {
     let line = Line::parse();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().max_blocking_threads(search::THREADS).enable_all().build();
     match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,22 +1,29 @@
-//! Full-text search. It reads every document, a few at a time, so that the peer goes on working and keeps no index.
+//! Full-text search, with no index to keep. The peer's thread only fetches each document's bytes, a few at a time, and
+//! other threads turn those into text and match it.
 
 use super::{Answer, App};
 use crate::engine::Scene;
 use crate::problem::{Code, Problem};
 use axum::Json;
 use axum::extract::{Query, State};
+use driftline_protocol::Transcript;
+use driftline_protocol::api::Rejection;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use utoipa::{IntoParams, ToSchema};
 
-const SLICE: Duration = Duration::from_millis(10);
-/// Texts are matched on other threads while the peer reads the next. These two bound the memory that takes.
-const BATCH_BYTES: usize = 1 << 20;
-const MAX_BATCHES: usize = 4;
+/// The longest that edits wait for a search.
+const SLICE: Duration = Duration::from_millis(5);
+/// These two bound the memory of all searches together.
+const BATCH_BYTES: usize = 512 << 10;
+static BATCHES: Semaphore = Semaphore::const_new(2 * THREADS);
+/// Each keeps a few megabytes of heap to itself, and a third would mostly wait for the peer's thread.
+pub const THREADS: usize = 2;
 const MAX_QUERY_BYTES: usize = 256;
 const MAX_COUNTED_MATCHES: usize = 100;
 const HITS: usize = 3;
@@ -50,23 +57,20 @@ pub struct Hit {
 #[utoipa::path(get, path = "/v1/search", params(Question), responses((status = OK, body = [Found])))]
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
     let words = Arc::new(words(&question.q)?);
-    let names = app.engine.inspect(|scene| Ok(scene.peer.names())).await?;
-    let mut unread: Vec<_> = names.into_iter().map(|(name, _)| name).filter(|_| !words.is_empty()).collect();
-    let (mut matching, mut found) = (JoinSet::new(), Vec::new());
-    while !unread.is_empty() {
-        let texts;
-        (texts, unread) = app.engine.inspect(move |scene| Ok((read_some(scene, &mut unread), unread))).await?;
-        let words = words.clone();
+    let mut unread = app.engine.inspect(|scene| Ok(scene.peer.names()?)).await?;
+    let mut matching = JoinSet::new();
+    while !unread.is_empty() && !words.is_empty() {
+        let (room, words) = (BATCHES.acquire().await.expect("it is never closed"), words.clone());
+        let batch;
+        (batch, unread) = app.engine.inspect(move |scene| Ok((read_some(scene, &mut unread)?, unread))).await?;
         matching.spawn_blocking(move || {
-            texts.iter().filter_map(|(name, text)| find(&words, name, text)).collect::<Vec<_>>()
+            let find = |(name, text): (Arc<str>, Transcript)| find(&words, &name, &text.into_text().ok()?);
+            let found = Vec::from_iter(batch.into_iter().filter_map(find));
+            drop(room);
+            found
         });
-        if matching.len() > MAX_BATCHES {
-            found.extend(
-                matching.join_next().await.into_iter().flat_map(|batch| batch.expect("matching does not panic")),
-            );
-        }
     }
-    found.extend(matching.join_all().await.into_iter().flatten());
+    let mut found = Vec::from_iter(matching.join_all().await.into_iter().flatten());
     found.sort_by(|a, b| (Reverse(a.matches), &a.name).cmp(&(Reverse(b.matches), &b.name)));
     found.truncate(question.limit.unwrap_or(50));
     Ok(Json(found))
@@ -80,19 +84,23 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
     query.split_whitespace().map(|word| compile(word).map_err(|error| Code::Malformed.because(error))).collect()
 }
 
-/// A document that cannot be read yet is passed over.
-fn read_some(scene: &mut Scene, unread: &mut Vec<Arc<str>>) -> Vec<(Arc<str>, String)> {
-    let (started, mut texts, mut bytes) = (Instant::now(), Vec::new(), 0);
+/// Fails while the peer must catch up before it answers. A damaged document, which its status names, is passed over.
+fn read_some(scene: &mut Scene, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc<str>, Transcript)>, Problem> {
+    let (started, mut batch, mut bytes) = (Instant::now(), Vec::new(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
         && let Some(name) = unread.pop()
     {
-        if let Ok(text) = scene.peer.peek(&name) {
-            bytes += text.len();
-            texts.push((name, text));
+        match scene.peer.transcript(&name) {
+            Ok(transcript) => {
+                bytes += transcript.bytes();
+                batch.push((name, transcript));
+            }
+            Err(Rejection::Damaged) => {}
+            Err(rejection) => return Err(rejection.into()),
         }
     }
-    texts
+    Ok(batch)
 }
 
 fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {

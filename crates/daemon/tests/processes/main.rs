@@ -6,4 +6,5 @@ mod demo;
 mod disks;
 mod fleet;
 mod hostile;
+mod search;
 mod station;

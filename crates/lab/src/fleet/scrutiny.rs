@@ -2,9 +2,9 @@
 
 use super::{Fleet, Machine};
 use crate::host::Charter;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, State, Witness};
 use driftline_protocol::ledger::Event;
+use driftline_protocol::{Inspector, Transcript};
 use driftline_text::Version;
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -86,6 +86,11 @@ impl Fleet {
             }
         }
         for doc in changed.into_iter().filter(|_| self.rng.random_bool(self.plan.audit_chance)) {
+            let texts = host
+                .inspect(|inspector| (inspector.transcript(doc).and_then(Transcript::into_text), inspector.peek(doc)));
+            if let Some((searched, read)) = texts.filter(|(searched, read)| searched != read) {
+                host.record.fail(self.now, format!("would search {searched:?} in {doc}, which reads {read:?}"));
+            }
             let changes = self.changes.get(doc).into_iter().flatten().copied();
             host.audit(self.now, doc, |inspector| {
                 Some(Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids))))

@@ -22,6 +22,7 @@ mod stranded;
 #[cfg(test)]
 mod tests;
 mod tidy;
+mod transcript;
 mod view;
 mod withdraw;
 
@@ -30,6 +31,7 @@ pub use journal::Arrival;
 pub use net_change::{Form, NetChange};
 pub use preview::Haste;
 pub use rescue::rescue;
+pub use transcript::Transcript;
 
 use crate::api::{Output, Witness};
 use crate::change::{Change, DocId, Index};

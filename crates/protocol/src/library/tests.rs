@@ -149,6 +149,19 @@ fn a_preview_that_would_hide_an_own_edit_is_refused() {
 }
 
 #[test]
+fn a_transcript_is_of_the_old_copy_and_is_not_made_of_a_damaged_base() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.kill(ids);
+    shelf.library.drop_view(LOG);
+    assert_eq!(shelf.library.transcript(LOG).and_then(Transcript::into_text).unwrap(), "ice floe");
+
+    let mut shelf = Shelf::new();
+    shelf.damage(Kind::Base);
+    assert!(shelf.library.transcript(LOG).is_err() && shelf.library.damaged_docs().eq([LOG]));
+}
+
+#[test]
 fn a_rescued_edit_that_lost_its_place_is_called_moved() {
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");

@@ -6,6 +6,7 @@ use crate::change::Index;
 use crate::council::Council;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger, Standing};
+use crate::library::Transcript;
 use crate::network::Network;
 use driftline_text::{Id, Span, Version};
 use std::sync::Arc;
@@ -100,16 +101,23 @@ impl Inspector<'_> {
         Ok(self.0.library.listing(doc))
     }
 
-    /// Each document, with a number that rises whenever it changes, until the next start.
-    pub fn names(&self) -> Vec<(Arc<str>, u64)> {
+    /// The names of [`Inspector::documents`], at no cost.
+    pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
         let library = &self.0.library;
-        library.docs().map(|doc| (library.name(doc).clone(), library.revision(doc).0)).collect()
+        let names = || library.docs().map(|doc| library.name(doc).clone()).collect();
+        (!self.0.is_joining()).then(names).ok_or(Rejection::Joining)
     }
 
     /// The text, without keeping a view.
     pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
         let doc = self.0.readable(doc)?;
         self.0.library.peek(doc)
+    }
+
+    /// Like [`Inspector::peek`], but leaves most of the work to the caller.
+    pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
+        let doc = self.0.readable(doc)?;
+        self.0.library.transcript(doc)
     }
 
     /// Who wrote the text, stretch by stretch.

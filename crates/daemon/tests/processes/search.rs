@@ -1,0 +1,42 @@
+use crate::station::{Station, code, found, until};
+use driftline::http::documents::{Progress, Saved};
+use driftline::http::search::Found;
+use driftline::problem::Code;
+use serde_json::json;
+use std::fs;
+
+/// Each document's name, and where its first hit is.
+async fn search(station: &Station, words: &str) -> anyhow::Result<Vec<(String, usize)>> {
+    let found: Vec<Found> = station.client().get(&format!("/v1/search?q={words}&limit=1000")).await?;
+    Ok(found.into_iter().map(|found| (found.name, found.hits[0].position)).collect())
+}
+
+#[tokio::test]
+async fn a_search_sees_every_document_as_it_is_now_or_does_not_answer() {
+    // Enough text for many batches.
+    let document = |number| (format!("{number:03}"), format!("Krill {}", "ice ".repeat(5000)));
+    let [mut ada, mut bo] = found(["ada", "bo"], (0..300).map(document).collect());
+    ada.start().await;
+    bo.start().await;
+    let everywhere = Vec::from_iter((0..300).map(|number| (format!("{number:03}"), 0)));
+    assert_eq!(search(&bo, "kRILL").await.unwrap(), everywhere);
+    assert_eq!(search(&bo, "whale").await.unwrap(), []);
+
+    // Nobody reads the document on Bo's peer, so there the edit is only in its journal.
+    let edit = json!({"id": "1", "patches": [[0, 5, "🐧 Whale"]]});
+    let Saved { ids, .. } = ada.client().post("/v1/docs/007/edits", &edit).await.unwrap();
+    let reach = format!("/v1/docs/007/reach?ids={}", String::from(ids));
+    until("it arrives", async || bo.client().get::<Progress>(&reach).await.unwrap().shown.then_some(())).await;
+    ada.kill();
+    for _ in ["before a restart", "after it"] {
+        assert_eq!(search(&bo, "whale").await.unwrap(), [("007".into(), 2)]);
+        assert_eq!(search(&bo, "krill").await.unwrap().len(), 299);
+        bo.kill();
+        bo.start().await;
+    }
+
+    bo.kill();
+    fs::remove_dir_all(bo.folder.data()).unwrap();
+    bo.start().await;
+    assert_eq!(code(search(&bo, "krill").await), Code::Joining);
+}

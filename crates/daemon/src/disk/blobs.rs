@@ -110,6 +110,9 @@ impl Blobs {
         }
         let key_sum = self.key_sum;
         let freed = self.guarded(|database| {
+            // Without a reader, redb frees the old pages at once, in a further commit that it does not write out. Until
+            // the next commit every read of a page then searches its write buffer, which doubles what a read costs.
+            let _reader = database.begin_read()?;
             let mut writing = database.begin_write()?;
             // This also commits in two phases. With one, redb takes damage for a torn commit and silently rolls it back.
             writing.set_quick_repair(true);

@@ -12,6 +12,7 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
+mod texts;
 mod trouble;
 
 pub use guard::{Guard, admit};

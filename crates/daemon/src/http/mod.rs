@@ -12,7 +12,6 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
-mod texts;
 mod trouble;
 
 pub use guard::{Guard, admit};

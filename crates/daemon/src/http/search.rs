@@ -1,14 +1,13 @@
 //! Full-text search, with no index to keep. The peer's thread only fetches each document's bytes, a few at a time, and
 //! other threads turn those into text and match it.
 
-use super::texts::Texts;
 use super::{Answer, App};
 use crate::engine::Scene;
 use crate::problem::{Code, Problem};
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_protocol::Transcript;
-use driftline_protocol::api::{Rejection, Revision};
+use driftline_protocol::api::Rejection;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -29,8 +28,6 @@ const MAX_QUERY_BYTES: usize = 256;
 const MAX_COUNTED_MATCHES: usize = 100;
 const HITS: usize = 3;
 const CONTEXT_CHARS: usize = 40;
-
-type Listed = (Arc<str>, Revision);
 
 #[derive(Deserialize, IntoParams)]
 pub(super) struct Question {
@@ -60,31 +57,14 @@ pub struct Hit {
 #[utoipa::path(get, path = "/v1/search", params(Question), responses((status = OK, body = [Found])))]
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
     let words = Arc::new(words(&question.q)?);
-    let names = app.engine.inspect(|scene| Ok(scene.peer.names()?)).await?;
-    let (texts, mut matching) = (Texts::current(), JoinSet::new());
-    let (mut unread, mut kept) = (Vec::new(), Vec::new());
-    for (name, revision) in names.into_iter().filter(|_| !words.is_empty()) {
-        match texts.as_ref().and_then(|texts| texts.place(&name, revision)) {
-            Some(place) => kept.push((name, place)),
-            None => unread.push((name, revision)),
-        }
-    }
-    for some in kept.chunks(100).map(<[_]>::to_vec) {
-        let (words, texts) = (words.clone(), texts.clone());
-        let find = move |(name, place): (Arc<str>, _)| find(&words, &name, &texts.as_ref()?.read(place)?);
-        matching.spawn_blocking(move || Vec::from_iter(some.into_iter().filter_map(find)));
-    }
+    let mut unread = app.engine.inspect(|scene| Ok(scene.peer.names()?)).await?;
+    let mut matching = JoinSet::new();
     while !unread.is_empty() && !words.is_empty() {
         let (room, words) = (BATCHES.acquire().await.expect("it is never closed"), words.clone());
         let batch;
-        let texts = texts.clone();
         (batch, unread) = app.engine.inspect(move |scene| Ok((read_some(scene, &mut unread)?, unread))).await?;
         matching.spawn_blocking(move || {
-            let find = |((name, revision), transcript): (Listed, Transcript)| {
-                let text = transcript.into_text().ok()?;
-                texts.iter().for_each(|texts| texts.keep(&name, revision, &text));
-                find(&words, &name, &text)
-            };
+            let find = |(name, text): (Arc<str>, Transcript)| find(&words, &name, &text.into_text().ok()?);
             let found = Vec::from_iter(batch.into_iter().filter_map(find));
             drop(room);
             found
@@ -105,13 +85,13 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
 }
 
 /// Fails while the peer must catch up before it answers. A damaged document, which its status names, is passed over.
-fn read_some(scene: &mut Scene, unread: &mut Vec<Listed>) -> Result<Vec<(Listed, Transcript)>, Problem> {
+fn read_some(scene: &mut Scene, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc<str>, Transcript)>, Problem> {
     let (started, mut batch, mut bytes) = (Instant::now(), Vec::new(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
         && let Some(name) = unread.pop()
     {
-        match scene.peer.transcript(&name.0) {
+        match scene.peer.transcript(&name) {
             Ok(transcript) => {
                 bytes += transcript.bytes();
                 batch.push((name, transcript));

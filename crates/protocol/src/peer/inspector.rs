@@ -102,9 +102,9 @@ impl Inspector<'_> {
     }
 
     /// The names of [`Inspector::documents`], at no cost.
-    pub fn names(&self) -> Result<Vec<(Arc<str>, Revision)>, Rejection> {
+    pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
         let library = &self.0.library;
-        let names = || library.docs().map(|doc| (library.name(doc).clone(), library.revision(doc))).collect();
+        let names = || library.docs().map(|doc| library.name(doc).clone()).collect();
         (!self.0.is_joining()).then(names).ok_or(Rejection::Joining)
     }
 

@@ -44,6 +44,8 @@ pub struct Entry {
     pub watchers: u32,
     /// How many users, and how many neighbours further from the root, want it before other documents.
     pub wanted: u32,
+    /// How many changes have come from the rest of the fleet lately. It stands still while no checkpoint comes.
+    pub heat: u32,
     /// Since when it has held something that a purge could take.
     pub untidy_since: Time,
 }
@@ -121,6 +123,19 @@ impl Library {
         }
     }
 
+    pub fn heat(&self, doc: DocId) -> u32 {
+        self.entry(doc).heat
+    }
+
+    pub fn warm(&mut self, doc: DocId) {
+        let heat = &mut self.entry_mut(doc).heat;
+        *heat = heat.saturating_add(1);
+    }
+
+    pub(super) fn cool(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.heat -= entry.heat.div_ceil(8));
+    }
+
     pub(super) fn docs_where(&self, test: impl Fn(&Entry) -> bool) -> impl Iterator<Item = DocId> {
         (0..).zip(&self.entries).filter(move |(_, entry)| test(entry)).map(|(number, _)| DocId(number))
     }
@@ -164,6 +179,7 @@ impl Library {
             measured: None,
             watchers: 0,
             wanted: 0,
+            heat: 0,
             untidy_since: self.now,
         });
     }

@@ -118,6 +118,7 @@ impl Library {
         self.progress.held = checkpoint;
         (self.progress.row_due, self.progress.purge_due) = (true, true);
         self.drop_overtaken_previews();
+        self.cool();
         self.forget_cuts();
         self.stranded_may_move();
         self.tidying.look_again(self.now);

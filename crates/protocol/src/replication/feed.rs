@@ -57,6 +57,7 @@ pub struct Turn<'a, 'b> {
     pub cx: &'a mut Surroundings<'b>,
     pub outbox: &'a mut Outbox,
     pub wanted: &'a BTreeSet<DocId>,
+    pub upward: bool,
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,
 }

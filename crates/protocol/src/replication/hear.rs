@@ -105,7 +105,12 @@ impl Link {
             }
             self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
             match library.receive(doc, &change) {
-                Arrival::New => library.news.push(News::Change(doc, change)),
+                Arrival::New => {
+                    if self.upward {
+                        library.warm(doc);
+                    }
+                    library.news.push(News::Change(doc, change));
+                }
                 Arrival::Duplicate => {}
                 // What follows may depend on it, so take no more until the sender has read as far as this peer.
                 Arrival::Dead => self.intake.reset(),

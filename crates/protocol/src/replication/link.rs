@@ -151,6 +151,9 @@ impl Link {
         }
         feed.note_change(span);
         self.outbox.push(doc, cx.library.name(doc), change);
+        if self.upward || self.wanted.contains(&doc) {
+            self.outbox.hurry();
+        }
         if self.outbox.batch_bytes() >= limit && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
@@ -188,7 +191,13 @@ impl Link {
         if self.may_feed(cx)
             && let Some(feed) = &mut self.feed
         {
-            feed.take_turn(&mut Turn { cx, outbox: &mut self.outbox, wanted: &self.wanted, upstream });
+            feed.take_turn(&mut Turn {
+                cx,
+                outbox: &mut self.outbox,
+                wanted: &self.wanted,
+                upward: self.upward,
+                upstream,
+            });
             (deadline, backlog) = (feed.deadline(), feed.has_backlog());
         }
         let batch_due = self.outbox.batch_due();

@@ -4,7 +4,7 @@ use super::message::{CHANGES, Mention, Message};
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeEncoder, VersionEncoder};
 use crate::ledger::Checkpoint;
-use crate::network::{LinkId, Network};
+use crate::network::{LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
 use std::collections::VecDeque;
@@ -17,6 +17,8 @@ const SHARED_MENTIONED: usize = 3;
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
 const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+/// Where bytes are cheap, someone who is waiting waits no longer than this.
+const HURRIED_PACE: Duration = Duration::from_millis(40);
 /// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
 const FAST_LINK_BATCHES: usize = 32;
 const FAST_LINK_KBIT: u32 = 5_000;
@@ -29,14 +31,25 @@ pub struct Outbox {
     changes: ChangeEncoder,
     cuts: VersionEncoder,
     shared: VecDeque<Checkpoint>,
-    next_batch: Time,
+    last_batch: Time,
+    /// Someone is likely to be waiting for what has gathered.
+    is_hurried: bool,
 }
 
 impl Outbox {
     pub fn new(link: LinkId, local: bool, rate_kbit: u32) -> Outbox {
         let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
         let thin = !local && rate_kbit < FAST_LINK_KBIT;
-        Outbox { link, thin, local, changes, cuts, shared: VecDeque::new(), next_batch: Time::default() }
+        Outbox {
+            link,
+            thin,
+            local,
+            changes,
+            cuts,
+            shared: VecDeque::new(),
+            last_batch: Time::default(),
+            is_hurried: false,
+        }
     }
 
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
@@ -52,14 +65,25 @@ impl Outbox {
         if self.thin { thin_bytes } else { thin_bytes * FAST_LINK_BATCHES }
     }
 
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     pub fn batch_due(&self) -> Time {
-        if self.changes.is_empty() { Time::NEVER } else { self.next_batch }
+        let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
+        match (self.thin, self.is_hurried) {
+            _ if self.changes.is_empty() => Time::NEVER,
+            (true, true) if fills_a_packet => self.last_batch,
+            (true, _) => self.last_batch + THIN_LINK_PACE,
+            (false, true) => self.last_batch + HURRIED_PACE,
+            (false, false) => self.last_batch + FAST_LINK_PACE,
+        }
     }
 
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
         if !self.changes.is_empty() {
             network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
-            self.next_batch = now + if self.thin { THIN_LINK_PACE } else { FAST_LINK_PACE };
+            (self.last_batch, self.is_hurried) = (now, false);
         }
     }
 

@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
 const DOCS_PER_TURN: usize = 32;
+/// How many times longer a replay may be, if it spares sending a second preview.
+const PREVIEW_PATIENCE: usize = 30;
 
 pub enum Cargo {
     Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool },
@@ -39,7 +41,15 @@ impl Feed {
             let urgent = self.transfers[Lane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
             let lane = if urgent { Lane::Wanted } else { self.ordinary_lane() };
             let doc = match self.transfers[lane as usize].take() {
-                Some(transfer) => self.continue_transfer(lane, transfer, turn),
+                Some(transfer) => {
+                    let is_base = matches!(transfer.cargo, Cargo::Base { .. });
+                    let done = self.continue_transfer(lane, transfer, turn);
+                    // The journal that follows a base shows fewer edits for its bytes than the next base may.
+                    let waits = |doc: &DocId| is_base && turn.wanted.contains(doc) && !self.wanted_queue.is_empty();
+                    let (waiting, next) = (done.filter(waits), done.filter(|doc| !waits(doc)));
+                    self.wanted_queue.extend(waiting);
+                    next
+                }
                 None => self.next_doc(turn),
             };
             if let Some(doc) = doc {
@@ -62,11 +72,18 @@ impl Feed {
     /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest.
     fn next_doc(&mut self, turn: &Turn) -> Option<DocId> {
         let library = &*turn.cx.library;
-        let cost = |doc| (Reverse(library.turnover(doc)), library.cost_from(doc, self.level(doc).index));
-        match (0..self.wanted_queue.len()).min_by_key(|&at| cost(self.wanted_queue[at])) {
-            Some(at) => Some(self.wanted_queue.swap_remove(at)),
-            None => self.queue.pop_front().or_else(|| self.marker_queue.pop_front()),
+        let cost = |doc| {
+            let level = self.level(doc).index;
+            let turnover = if level < library.shown(doc).index { library.turnover(doc) } else { 0 };
+            (Reverse(turnover), library.cost_from(doc, level))
+        };
+        if let Some(at) = (0..self.wanted_queue.len()).min_by_key(|&at| cost(self.wanted_queue[at])) {
+            return Some(self.wanted_queue.swap_remove(at));
         }
+        // No wishes come from above, but the busiest documents are those that most people have open.
+        let busiest =
+            (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(library.heat(self.queue[at])));
+        self.queue.remove(busiest.unwrap_or(0)).or_else(|| self.marker_queue.pop_front())
     }
 
     fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
@@ -87,7 +104,9 @@ impl Feed {
             // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
             let ours = library.shown(doc);
             let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();
-            if foldable <= library.thresholds.replay_changes || !library.is_whole(doc) {
+            // A preview, though, would come whole again.
+            let patience = if self.theirs.previews.contains_key(&doc) { PREVIEW_PATIENCE } else { 1 };
+            if foldable <= patience * library.thresholds.replay_changes || !library.is_whole(doc) {
                 return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: ours.clone() });
             }
         }

@@ -211,7 +211,8 @@ impl Session {
         if was_stalled && (resumes || !self.pulse.is_stalled()) {
             self.outbox.presume_lost(u64::MAX);
             self.pace.forget_round(now);
-            self.pulse.doubt(now);
+            self.pulse.start_afresh(now);
+            self.guard.hurry(now);
         }
         let Some(data) = &segment.data else { return Ok(()) };
         if data.urgency == Urgency::Stalled {
@@ -286,7 +287,9 @@ impl Session {
             return None;
         }
         // A long transfer is better off with the whole link than with a shorter tail.
-        let is_guarded = has_data && !self.local && self.guard.is_needed(self.rtt.usual()) && !self.pace.is_in_bulk();
+        let is_hurried = self.guard.is_hurried(now);
+        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.pace.is_in_bulk());
+        let is_guarded = has_data && !self.local && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
         let fresh = self.outbox.fresh_offset();
         let offset = if has_data { self.outbox.next_offset() - repeated } else { fresh };
@@ -297,13 +300,15 @@ impl Session {
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + CARRIER_BYTES) as u64;
 
         if has_data {
-            traffic.resent += self.outbox.fill(now, &mut packet, repeated) as u64 - repeated;
+            let carried = self.outbox.fill(now, &mut packet, repeated);
+            traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;
+            let covered = if is_hurried { carried } else { fresh..carried.end };
+            if is_guarded && !covered.is_empty() {
+                self.guard.cover(now, covered, self.outbox.queued_bytes() == 0);
+            }
         } else if is_numbered {
             self.outbox.record_ping(now);
-        }
-        if is_guarded && fresh < self.outbox.fresh_offset() {
-            self.guard.cover(now, fresh..self.outbox.fresh_offset());
         }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };

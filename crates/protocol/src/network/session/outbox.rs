@@ -103,8 +103,8 @@ impl Outbox {
     }
 
     /// Appends `repeated` bytes from before [`Self::next_offset`] to a packet, and then as many as fit from there on.
-    /// Returns how many in all had been sent before.
-    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, repeated: u64) -> usize {
+    /// Returns the stretch of the latter.
+    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, repeated: u64) -> Range<u64> {
         let (start, was_fresh) = (self.next_offset(), self.fresh);
         let mut end = self.end().min(start - repeated + (MAX_PACKET_BYTES - packet.len()) as u64);
         if start < was_fresh {
@@ -122,7 +122,7 @@ impl Outbox {
         self.flight.push_back(Sent { number: self.last_number, at: now, bytes: start..end });
         self.flight_bytes += end - start;
         self.slices(start - repeated..end).into_iter().for_each(|bytes| packet.extend_from_slice(bytes));
-        (repeated + end.min(was_fresh) - start) as usize
+        start..end
     }
 
     /// How many bytes before [`Self::next_offset`] are worth sending again with the next packet.

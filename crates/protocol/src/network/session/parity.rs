@@ -20,11 +20,17 @@ const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A link that delivers this many packets in a row is not worth protecting, until it loses one.
 const CLEAN_PACKETS: u32 = 2000;
 
+/// After an outage, all that people wait for is in the next few seconds' packets, and one loss holds up the rest.
+const HURRY: Duration = Duration::from_secs(3);
+/// Then a parity waits only this long for more to cover, once nothing is queued.
+const HURRIED_SPAN: Duration = Duration::from_millis(40);
+
 /// The sender's side: whether the link is worth protecting, and the packets that await a parity.
 #[derive(Default)]
 pub struct Guard {
     clean_packets: u32,
     group: Option<Group>,
+    hurried_until: Time,
 }
 
 pub struct Group {
@@ -43,14 +49,25 @@ impl Guard {
         self.clean_packets < CLEAN_PACKETS && rtt >= LONG_ROUND_TRIP
     }
 
-    /// A packet has carried these bytes for the first time.
-    pub fn cover(&mut self, now: Time, bytes: Range<u64>) {
+    /// The link is back.
+    pub fn hurry(&mut self, now: Time) {
+        (self.hurried_until, self.group) = (now + HURRY, None);
+    }
+
+    pub fn is_hurried(&self, now: Time) -> bool {
+        now < self.hurried_until
+    }
+
+    /// A packet has carried these bytes.
+    pub fn cover(&mut self, now: Time, bytes: Range<u64>, is_last: bool) {
         let fresh = Group { bytes: bytes.start..bytes.start, width: 0, packets: 0, closes_at: now + GROUP_SPAN };
         let mut group = self.group.take().filter(|group| group.bytes.end == bytes.start).unwrap_or(fresh);
         group.width = group.width.max((bytes.end - bytes.start) as usize);
         (group.bytes.end, group.packets) = (bytes.end, group.packets + 1);
         if group.packets == MAX_GROUP_PACKETS {
             group.closes_at = now;
+        } else if self.is_hurried(now) {
+            group.closes_at = now + if is_last { HURRIED_SPAN } else { GROUP_SPAN };
         }
         self.group = Some(group);
     }
@@ -59,10 +76,10 @@ impl Guard {
         self.group.as_ref().map_or(Time::NEVER, |group| group.closes_at)
     }
 
-    /// The group whose parity is due. A lone packet gets none: that would double the cost of a quiet link.
+    /// The group whose parity is due. Ordinarily a lone packet gets none: that would double the cost of a quiet link.
     pub fn close(&mut self, now: Time) -> Option<Group> {
         let group = self.group.take_if(|group| now >= group.closes_at)?;
-        (group.packets > 1 && group.width as u64 > REPEATED_BYTES).then_some(group)
+        (self.is_hurried(now) || group.packets > 1 && group.width as u64 > REPEATED_BYTES).then_some(group)
     }
 }
 

@@ -19,12 +19,13 @@ const SHORTEST_SILENCE_MICROS: u64 = 600_000;
 const STREAMING_GAP_MICROS: u64 = 300_000;
 /// With shorter gaps than this, people are likely to be waiting when the link comes back.
 const BUSY_GAP_MICROS: u64 = 3_000_000;
-const BRISK_PROBE: Duration = Duration::from_millis(200);
+const BRISK_PROBE: Duration = Duration::from_millis(100);
 /// On a very thin link, probes are spaced to take about a fortieth of it: the site's other sessions may still need it.
 const PROBE_AT_ONE_KBIT: Duration = Duration::from_secs(30);
 const BRISK_FOR: Duration = Duration::from_secs(3600);
 const STEADY_PROBE: Duration = Duration::from_secs(1);
-/// The end that did not dial joins in for the length of a stall. After that it only checks that it is still wanted.
+/// The end that did not dial joins in, so that the other need not wait a round trip to send its own backlog: on a busy
+/// link for as long as probes are brisk, and otherwise for a stall's length. Then it only checks that it is still wanted.
 const ACCEPTOR_PROBES_FOR: Duration = Duration::from_secs(90);
 const RARE_PROBE: Duration = Duration::from_secs(30);
 
@@ -140,6 +141,11 @@ impl Pulse {
         }
     }
 
+    /// A stall is over, and all that was in flight goes again, so nothing is late yet.
+    pub fn start_afresh(&mut self, now: Time) {
+        (self.overdue_at, self.probe_at) = (Time::NEVER, now);
+    }
+
     /// Asks now, unless an answer is on its way already.
     pub fn doubt(&mut self, now: Time) {
         if self.state == State::Alive && self.overdue_at == Time::NEVER {
@@ -187,10 +193,11 @@ impl Pulse {
 
     pub fn probe_interval(&self, now: Time) -> Duration {
         let stalled_for = if let State::Stalled { since } = self.state { now - since } else { Duration::ZERO };
-        if !self.dials && stalled_for > ACCEPTOR_PROBES_FOR {
+        if self.is_busy() && stalled_for < BRISK_FOR {
+            // The dialler's probes start the flow that most people wait for.
+            if self.dials { self.brisk_probe } else { (2 * self.brisk_probe).min(STEADY_PROBE) }
+        } else if !self.dials && stalled_for > ACCEPTOR_PROBES_FOR {
             RARE_PROBE
-        } else if self.is_busy() && stalled_for < BRISK_FOR {
-            self.brisk_probe
         } else if self.is_stalled() {
             STEADY_PROBE
         } else {

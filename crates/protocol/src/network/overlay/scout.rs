@@ -17,6 +17,8 @@ const MATES_FIRST_MILLIS: u64 = 50;
 const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
+const SECOND_KNOCK: Duration = Duration::from_millis(100);
+const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 const CALL_BACK_FOR: Duration = Duration::from_secs(15);
 /// Prime, and larger than any roster, so that steps of this size visit every member.
 const STRIDE: usize = 65_537;
@@ -61,6 +63,8 @@ impl Errand {
 pub struct Scout {
     mates: Errand,
     first_uplink: Errand,
+    /// The first knock or its answer may be lost, and people are waiting.
+    second_knock: Errand,
     uplinks: Errand,
     spare: Errand,
     search: Errand,
@@ -152,7 +156,8 @@ impl Scout {
                 (rhythm(since, delay, 500, longest), rhythm(since, delay, 500, 2 * longest))
             }
         };
-        if round.is_due(&mut self.first_uplink, often) {
+        let once = Rhythm { delay: often.delay + SECOND_KNOCK, shortest: FOR_EVER, longest: FOR_EVER, since };
+        if round.is_due(&mut self.first_uplink, often) | round.is_due(&mut self.second_knock, once) {
             round.knocks.push(first);
         }
         let others = uplinks.filter(|&key| key != first);

@@ -138,6 +138,7 @@ impl Library {
             self.news.push(News::Change(doc, change));
         }
         self.store.want_seal();
+        self.tidying.note_typing(self.now);
         Ok((revision, ids))
     }
 }

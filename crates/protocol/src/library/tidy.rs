@@ -24,6 +24,8 @@ const VIEW_WAIT: Duration = Duration::from_secs(120);
 const STEP_BYTES: u64 = 128 << 10;
 const STEP_RUNS: usize = 20_000;
 const PAUSE: Duration = Duration::from_millis(25);
+/// Longer than most gaps between two keystrokes.
+const TYPING_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Tidying {
     look_at: Time,
@@ -32,6 +34,7 @@ pub struct Tidying {
     to_purge: Vec<DocId>,
     /// The markers that were folded away are in the log until the next flush.
     flush_after: bool,
+    typing_until: Time,
 }
 
 impl Tidying {
@@ -42,11 +45,16 @@ impl Tidying {
             to_fold: Vec::new(),
             to_purge: Vec::new(),
             flush_after: false,
+            typing_until: now,
         }
     }
 
     pub fn deadline(&self) -> Time {
         self.look_at.min(self.step_at)
+    }
+
+    pub fn note_typing(&mut self, now: Time) {
+        self.typing_until = now + TYPING_PAUSE;
     }
 
     pub fn look_again(&mut self, now: Time) {
@@ -61,6 +69,7 @@ impl Tidying {
 impl Library {
     /// A peer that is not a member folds nothing: its reports will be made from its journals.
     pub fn tidy(&mut self, is_member: bool) {
+        self.store.is_typed_on = self.now < self.tidying.typing_until;
         if self.tidying.look_at <= self.now {
             self.tidying.look_at = Time::NEVER;
             self.look(is_member);

@@ -49,6 +49,8 @@ pub struct Store {
     flush_at_bytes: u64,
     flush_wanted: bool,
     seal_wanted: bool,
+    /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
+    pub is_typed_on: bool,
     failure: Option<DiskError>,
 }
 
@@ -85,6 +87,7 @@ impl Store {
             flush_at_bytes: FLUSH_BYTES + seed % FLUSH_BYTES,
             flush_wanted: false,
             seal_wanted: false,
+            is_typed_on: false,
             failure: None,
         };
         match store.load::<Head>(Kind::Head.slot(0)) {
@@ -203,7 +206,8 @@ impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
-        let result = if self.flush_wanted || self.unflushed_bytes.max(self.log_bytes) > self.flush_at_bytes {
+        let flush_at_bytes = self.flush_at_bytes << u8::from(self.is_typed_on);
+        let result = if self.flush_wanted || self.unflushed_bytes.max(self.log_bytes) > flush_at_bytes {
             self.flush()
         } else if self.frame.is_empty() {
             Ok(())

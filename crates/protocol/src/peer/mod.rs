@@ -83,7 +83,7 @@ impl Peer {
             witness_sink: None,
         };
         peer.library.store.check()?;
-        peer.read_ledger();
+        peer.read_ledger(None);
         peer.library.store.check()?;
         Ok(peer)
     }
@@ -206,7 +206,7 @@ impl Peer {
                 self.forked_from.take_if(|forked| *forked == key);
                 if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
                     link.note_read(index);
-                    self.read_ledger();
+                    self.read_ledger(Some(id));
                 }
             }
             Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
@@ -225,12 +225,11 @@ impl Peer {
     }
 
     /// Follows every change to the ledger: withdraws what is dead, and only then tells the neighbours.
-    fn read_ledger(&mut self) {
+    fn read_ledger(&mut self, told_by: Option<LinkId>) {
         let Some(ledger) = self.council.ledger() else { return };
         self.library.read_ledger(ledger, ledger.roster().by_key(&self.config.profile.key).map(|me| me.id));
         let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
         let roster_changed = std::mem::replace(&mut self.roster_index, ledger.roster_index()) != self.roster_index;
-        // The same ids will come again as new edits, so what either end believes that the other holds is void.
         let claimed = std::mem::replace(&mut self.newest_claim, ledger.newest_claim()) != self.newest_claim;
         if roster_changed {
             cx.network.set_roster(cx.now, ledger.roster());
@@ -241,7 +240,7 @@ impl Peer {
                 link.admit(Some(ledger), &self.config, &mut cx);
             }
             if claimed {
-                link.start_over();
+                link.read_claim(told_by == Some(link.id()));
             }
             link.tell_ledger(ledger, &mut cx);
         }
@@ -293,7 +292,7 @@ impl Peer {
                 if self.commit().is_err() {
                     return;
                 }
-                self.read_ledger();
+                self.read_ledger(None);
             }
             if !self.hear_decisions() && !moved {
                 break;

@@ -119,8 +119,14 @@ impl Link {
         self.syncing && quiet && self.feed.as_ref().is_some_and(|feed| feed.has(ids))
     }
 
-    /// What this peer holds is not what it said, or ids have been claimed: both feeds must take stock again.
-    pub fn start_over(&mut self) {
+    /// Ids will come again as new edits, so old versions must be neither sent nor taken. The neighbour that `told_it`
+    /// had withdrawn its own by then, so its feed goes on: a catch-up that began afresh at every claim might never end.
+    pub fn read_claim(&mut self, told_it: bool) {
+        if told_it { self.feed.iter_mut().for_each(Feed::reread) } else { self.start_over() }
+    }
+
+    /// Both feeds must take stock again.
+    fn start_over(&mut self) {
         self.intake.reset();
         self.feed.iter_mut().for_each(Feed::reread);
     }

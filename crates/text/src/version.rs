@@ -40,6 +40,11 @@ impl Version {
         self.streams.iter().zip(&self.ranges).map(|(&stream, ranges)| (stream, &ranges[..]))
     }
 
+    /// How many gaps lie between the ranges of its streams.
+    pub fn holes(&self) -> usize {
+        self.ranges.iter().map(|ranges| ranges.len() - 1).sum()
+    }
+
     /// All its ids, in order.
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
         self.by_stream().flat_map(|(stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range.clone())))
@@ -159,7 +164,9 @@ impl From<Vec<Span>> for Version {
     fn from(mut spans: Vec<Span>) -> Version {
         // Sorted first, so that hostile input cannot make every insert shift the rest.
         spans.sort_unstable();
-        spans.into_iter().collect()
+        let mut version: Version = spans.into_iter().collect();
+        version.ranges.iter_mut().for_each(Ranges::shrink_to_fit);
+        version
     }
 }
 

@@ -19,6 +19,11 @@ use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_secs(30);
 
+/// While a vessel's edits come in, a cut can have a hole for each of them, which every link must carry and every peer
+/// keep. That vessel holds up cleanup anyway, so checkpoints and repeated polls are spaced out by this much a hole.
+const TIME_PER_HOLE: Duration = Duration::from_millis(5);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
+
 /// The first edits after a pause wait this long for company.
 const GATHER: Duration = Duration::from_secs(10);
 
@@ -138,8 +143,14 @@ impl Checkpoints {
 
         if self.round.is_none() {
             let urgent = turn.ledger.epoch_is_new();
-            let due = if urgent { after_last(LEAST_INTERVAL) } else { after_last(INTERVAL).max(uncut_since + GATHER) };
+            let due = if urgent {
+                after_last(LEAST_INTERVAL)
+            } else {
+                after_last(spaced(INTERVAL, turn)).max(uncut_since + GATHER)
+            };
             if !turn.is_due(due) {
+                // The holes may close sooner.
+                turn.wake(turn.now + INTERVAL);
                 return None;
             }
             self.last = Some(turn.now);
@@ -161,7 +172,7 @@ impl Checkpoints {
         let mut missing = turn.other_voters();
         missing.retain(|voter| turn.reaches(*voter) && !round.votes.contains_key(voter));
         if turn.is_due(round.repeat_at) {
-            round.repeat_at = turn.now + REPEAT;
+            round.repeat_at = turn.now + REPEAT.max(spaced(Duration::ZERO, turn) / 4);
             turn.wake(round.repeat_at);
             missing.iter().for_each(|&voter| turn.send(voter, Message::Poll(poll)));
         }
@@ -216,6 +227,10 @@ impl Checkpoints {
             ledger.lacks(newest)
         });
     }
+}
+
+fn spaced(least: Duration, turn: &Turn) -> Duration {
+    (TIME_PER_HOLE * turn.cx.have.holes() as u32).clamp(least, LONGEST_INTERVAL)
 }
 
 /// The ids that at least `quorum` of the versions have.

@@ -31,6 +31,9 @@ use std::collections::VecDeque;
 /// Others would rather not have a parent that is owed more documents than this.
 const FAR_BEHIND_DOCS: u32 = 20;
 
+/// Room for more than this is given back after a poll.
+const USUAL_OUTPUTS: usize = 1024;
+
 type WitnessSink = Box<dyn FnMut(&Witness) + Send>;
 
 pub struct Peer {
@@ -122,6 +125,7 @@ impl Peer {
         self.speak();
         let committed = self.commit();
         out.append(&mut self.synced);
+        [&mut self.synced, &mut self.library.outputs].into_iter().for_each(|outputs| outputs.shrink_to(USUAL_OUTPUTS));
         committed?;
         self.network.transmit(clock(), |to, bytes| out.push(Output::Packet { to, bytes }));
         Ok(())

@@ -102,11 +102,11 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let mut saves = Vec::from_iter(seen.iter().flat_map(|seen| &seen.save_seconds).copied());
     report.figures.save_p99 = percentile(&mut saves, 0.99);
     report.note("save_seconds", spread(saves));
-    let resources = Resources { scenario, timeline, stories: &stories, seen: &seen };
+    let resources = Resources { scenario, timeline, stories: &stories, seen: &seen, pairs: &pairs, paths };
     resources.note(&mut report);
     report.check_bounds(scenario);
     if let Some(path) = html {
-        let page = page::draw(&report, &resources, &pairs, paths);
+        let page = page::draw(&report, &resources);
         std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(report)

@@ -2,23 +2,15 @@
 
 use super::plot::Plot;
 use super::resources::{Resources, busy_share};
-use crate::delay::Pair;
-use crate::paths::Paths;
 use crate::report::{Report, percentile};
 use crate::scenario::{START, show_seconds};
 use driftline_links::Traffic;
 
 const MIB: f64 = 1_048_576.0;
 
-pub fn draw(report: &Report, resources: &Resources, pairs: &[Pair], paths: &Paths) -> String {
-    let Resources { scenario, timeline, stories, seen } = *resources;
+pub fn draw(report: &Report, resources: &Resources) -> String {
+    let Resources { scenario, timeline, stories, seen, .. } = *resources;
     let seconds = (timeline.ends - START).as_secs_f64();
-    let mut delays = vec![Vec::new(); resources.slices().count() + 2];
-    for &Pair { author, receiver, saved, shown, .. } in pairs.iter().filter(|pair| pair.among_open) {
-        let slice = ((saved - START).as_secs_f64() / resources.slice_seconds()) as usize + 1;
-        let delay = shown.map(|shown| paths.time_with_path(author, receiver, saved..shown).as_secs_f64());
-        delays.get_mut(slice).into_iter().for_each(|delays| delays.extend(delay));
-    }
     let usage = |slice| resources.usage().filter(move |(_, usage)| usage.slice == slice);
     let kbit = |slice, kind: fn(&Traffic) -> u64| {
         let sites = usage(slice).flat_map(|(_, usage)| &usage.traffic);
@@ -36,7 +28,7 @@ pub fn draw(report: &Report, resources: &Resources, pairs: &[Pair], paths: &Path
     let most = ("most", 1.0);
     let plots = [
         plot("Delay to an open document, by when the edit was saved (s)", ("p99", 0.99), &|slice| {
-            delays[slice].clone()
+            resources.delays(slice, |pair| pair.among_open)
         }),
         plot("Markers on a peer", most, &|slice| {
             seen.iter().filter_map(|it| Some(*it.markers.get(&slice)? as f64)).collect()

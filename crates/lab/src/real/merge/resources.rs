@@ -1,7 +1,9 @@
-//! What the peers, the links and the lab itself used.
+//! What the peers, the links and the lab itself used, in all and over time.
 
 use super::account::Seen;
 use super::story::Story;
+use crate::delay::Pair;
+use crate::paths::Paths;
 use crate::real::diary;
 use crate::real::gauge::{Reading, Work};
 use crate::real::usage::Usage;
@@ -21,6 +23,8 @@ pub struct Resources<'a> {
     pub stories: &'a [Story<'a>],
     /// For each peer.
     pub seen: &'a [Seen],
+    pub pairs: &'a [Pair],
+    pub paths: &'a Paths,
 }
 
 pub fn spread(values: impl IntoIterator<Item = f64>) -> Value {
@@ -54,6 +58,19 @@ impl Resources<'_> {
 
     pub fn readings(&self, slice: usize) -> impl Iterator<Item = &Reading> {
         self.seen.iter().filter_map(move |seen| seen.readings.get(&slice))
+    }
+
+    /// Of the pairs in one `sample` that were saved in that slice, and ever shown.
+    pub fn delays(&self, slice: usize, sample: fn(&Pair) -> bool) -> Vec<f64> {
+        let is_in = |pair: &&Pair| ((pair.saved - START).as_secs_f64() / self.slice_seconds()) as usize + 1 == slice;
+        let delay = |pair: &Pair| Some(self.paths.time_with_path(pair.author, pair.receiver, pair.saved..pair.shown?));
+        self.pairs
+            .iter()
+            .filter(|pair| sample(pair))
+            .filter(is_in)
+            .filter_map(delay)
+            .map(|it| it.as_secs_f64())
+            .collect()
     }
 
     /// The checker must have counted the saved edits.
@@ -116,6 +133,8 @@ impl Resources<'_> {
         let busiest = usage.iter().map(|(story, usage)| busy_share(story, usage)).fold(0.0, f64::max);
         json!({
             "until": ends.micros / 1_000_000,
+            "delay_p99": percentile(&mut self.delays(slice, |pair| pair.among_open), 0.99),
+            "all_p99": percentile(&mut self.delays(slice, |pair| pair.among_all), 0.99),
             "peers_cores": peers(|work| work.cpu_seconds),
             "peers_written_mb_per_s": peers(|work| work.written_bytes / 1e6),
             "lab_cores": hosts(|usage| usage.lab_cpu_seconds),

@@ -1,0 +1,66 @@
+# A real run on many hosts
+
+On one machine the lab's threads shared the checker's records in memory, one emulator carried every packet, and an
+author's thread told a receiver's thread what to await. None of that survives a network that is really partitioned, or a
+runner that really loses power. These are the choices that replaced it. Only the clock's scale was tried several ways;
+the rest were decided on paper.
+
+## One path, not two
+
+A second runner beside the first would have been quicker to write, and its figures would have been nearly the same
+figures. Instead each host writes down the calls that it would have made to the checker, and the merge makes them. A run
+on one machine is the case of one host, so `make test` exercises the record in every real run.
+
+The record is also all that a runner needs to resume: how many edits it has numbered, how many cues it has obeyed, how
+far it has read each witness file, and which pairs it awaits.
+
+## Keeping the record small
+
+A peer witnesses the whole cut twice for each checkpoint. With 600 streams and a checkpoint every 30 s, that is on the
+order of 100 MB a peer for three days. But the checker needs each cut only once, unless peers differ. So a host writes a
+cut or a roster when its hash is new, as a difference from the one before, and a discard only if it is the host's first
+or had no leave. A host's record of `peak-short` is 0.9 MB, and 120 of them are merged and checked in 4 s.
+
+## Timing an edit on another host
+
+| | Why not |
+|---|---|
+| The receiver logs every change to its open documents | Previews and snapshots carry no ids, and closed documents send nothing, so there would be no `all_p99`. |
+| The receiver polls its holdings | It is coarse, it loads the peer, and holding is not showing. |
+| **The author's host sends the ids of each sampled pair** | Chosen: the definition stays exactly what it was. |
+
+**A wrong guess:** that those ids would always arrive before the edit. In the first `peak-short` on 120 machines, three
+machines had no route to some others for minutes. Their letters came late, were answered at once, and counted as delays
+of up to 4 min with "no trouble at either end". A letter that takes over 2 s is now dropped and counted. That depends
+on the post alone, and not on when the edit shows.
+
+## Clocks
+
+The rule "no marker goes before every member has acknowledged" compares times from different hosts. Machines were up to
+86 ms apart, which at 150 times real speed is 13 s. A tolerance that large would have blinded the check. So every packet
+between hosts carries the time, and the merge halves the difference between the quickest packets each way. What doubt
+is left was 0.2 ms in the scaled runs.
+
+**A false alarm:** the first rehearsal said that a marker went before a destroyed peer had acknowledged. The peer had; its
+seat reads the witness file only every 2 s, and died first. The loopback test had passed by luck. The merge now reads the
+rest of a destroyed host's witness files.
+
+## How fast the clock can run
+
+We guessed that the edit rate would be the limit, and planned three days in 16 minutes. The limit is the hubs' packets.
+While anyone types, a hub sends each of its 30 sites a batch every 200 ms, whether it holds one edit or a thousand. At 150
+times real speed that is up to 22,000 packets a second, and each also passes the emulator and the machines' tunnel.
+
+These are `three-days.toml` cut to 11 or 12 hours, one run each:
+
+| Hosts | Scale | Edits/s | Hubs' machines | What happened |
+|--:|--:|--:|---|---|
+| 6 | 300 | 5 | 1 core, 99% busy | **Failed.** The vessel had 822 of its 1,071 documents still to fetch when the run ended, 36 real seconds after its return. `memory_multiple` was 7.8. |
+| 120 | 150 | 5 | 1 core, 100% busy | **Failed** its `reanchored` bound: the vessel was never removed. Every text was right. A hub's own peer got under 8% of the core, and median delay was 36 s. |
+| 118 | 150 | 3 | 4 cores, about 80% busy | Passed. Median delay was 4.5 s, and the vessel was home in 46 real seconds. |
+
+So the four hubs got four cores. A fast clock makes a machine that much slower: five peers on one core at 150 have 1/750
+of a core each. Such runs test the rules under days of history, and their delays mean nothing.
+
+They do show one weakness. A peer that is far too slow looks to its neighbours like a failed link. They probe it, which
+doubled the packets in the second run, and the council could not get a removal agreed. Nothing was lost.

@@ -62,6 +62,9 @@ pub fn name(peer: PeerNo) -> &'static str {
 }
 
 pub fn doc_path(doc: DocNo) -> String {
-    let escaped: String = DOCS[doc].0.bytes().map(|byte| format!("%{byte:02X}")).collect();
-    format!("/v1/docs/{escaped}")
+    format!("/v1/docs/{}", escape(DOCS[doc].0))
+}
+
+pub fn escape(text: &str) -> String {
+    text.bytes().map(|byte| format!("%{byte:02X}")).collect()
 }

@@ -12,6 +12,7 @@ mod run;
 use anyhow::{Context, Result};
 use clap::Parser;
 use judge::Verdict;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -106,6 +107,9 @@ fn main() -> Result<ExitCode> {
 
 fn run_all(runs: Runs) -> Result<bool> {
     let path = runs.program.canonicalize().with_context(|| format!("finding {}", runs.program.display()))?;
+    // A crowd takes hundreds of descriptors.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let plan = run::Plan {
         program: fleet::Program { path, clock_scale: runs.clock_scale },
         duration: Duration::from_secs(runs.seconds),

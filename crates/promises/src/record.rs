@@ -60,6 +60,10 @@ pub struct Status {
     pub stranded: usize,
     pub reports: usize,
     pub problem: Option<String>,
+    #[serde(default)]
+    pub refused: bool,
+    #[serde(default)]
+    pub damaged: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +83,22 @@ pub struct Report {
     pub text: String,
     pub position: Option<usize>,
     pub stretches: Vec<(usize, usize)>,
+}
+
+/// A document in the answer to a search.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub name: String,
+    pub matches: usize,
+    pub hits: Vec<Hit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hit {
+    pub position: usize,
+    pub before: String,
+    pub text: String,
+    pub after: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +133,14 @@ pub enum Event {
         version: String,
         patches: Vec<Patch>,
         id: Option<String>,
+    },
+    /// `damaged` is what the status listed just before or after.
+    Searched {
+        peer: PeerNo,
+        query: String,
+        asked: Moment,
+        found: Vec<Found>,
+        damaged: Vec<String>,
     },
     Status {
         peer: PeerNo,
@@ -167,6 +195,11 @@ pub enum Event {
         peers: Vec<PeerNo>,
         since: Moment,
     },
+    /// From `since` until now, it was the only voter by a copied ledger, and nothing had released it.
+    WasLoneCopy {
+        peer: PeerNo,
+        since: Moment,
+    },
     /// All faults are healed, and the fleet has come to rest. What follows is the last look.
     Settled,
     /// A breach that needs no judging, such as a peer that exits by itself.
@@ -203,6 +236,13 @@ impl Record {
         entries[since..].iter().rev().find_map(|entry| match &entry.event {
             Event::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
             Event::Sent(edit) if edit.peer == peer => Some((edit.doc, saved.get(&edit.id)?.to_string())),
+            _ => None,
+        })
+    }
+
+    pub fn sent_before(&self, moment: Moment) -> Option<Edit> {
+        self.0.lock().unwrap()[..moment].iter().rev().find_map(|entry| match &entry.event {
+            Event::Sent(edit) => Some(edit.clone()),
             _ => None,
         })
     }

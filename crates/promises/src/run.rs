@@ -80,7 +80,7 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
     Ok(())
 }
 
-/// The seed chooses the first story, so that any 15 seeds in a row tell them all. One run in four has no mishaps.
+/// The seed chooses the first story, so that any 20 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
     let [mut teller, mut meddler] = [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng) });
     let began = Instant::now();
@@ -169,10 +169,16 @@ fn take_last_look(fleet: &Fleet) {
         if peer.has_set_data_aside() {
             fleet.record.note(Event::OwnedUp { peer: peer.number });
         }
-        let has_answered = Watcher::new(peer, &fleet.record).look().is_some()
-            && (0..DOCS.len()).all(|doc| clients::read(peer, doc, &fleet.record).is_some());
-        if !has_answered && fleet.members().contains(&peer.number) {
+        if look_at(peer, &fleet.record).is_none() && fleet.members().contains(&peer.number) {
             fleet.record.broke("comes-back", format!("{} did not answer the last look", peer.name()));
         }
     }
+}
+
+/// Returns None if the peer did not answer.
+fn look_at(peer: &Peer, record: &Record) -> Option<()> {
+    Watcher::new(peer, record).look()?;
+    let texts = (0..DOCS.len()).map(|doc| Some(clients::read(peer, doc, record)?.text));
+    let texts: Vec<_> = texts.collect::<Option<_>>()?;
+    clients::queries(&texts).iter().try_for_each(|query| clients::search(peer, query, record))
 }

@@ -1,11 +1,14 @@
-//! The load. Each peer has a typist on a WebSocket, a script on plain HTTP, and someone who watches its status.
+//! The load. Each peer has a typist on a WebSocket, a script on plain HTTP, a searcher, and someone who watches its
+//! status.
 
 mod author;
 mod script;
+mod searcher;
 mod typist;
 mod watcher;
 
 pub use script::read;
+pub use searcher::{queries, search};
 pub use watcher::Watcher;
 
 use crate::fleet::Peer;
@@ -40,6 +43,8 @@ impl Clients {
         let (typist, script) = (author(45.0), author(130.0));
         scope.spawn(move || typist::work(typist, peer));
         scope.spawn(move || script::work(script, peer));
+        let rng = SmallRng::from_rng(rng);
+        scope.spawn(move || searcher::work(self, peer, record, rng));
         scope.spawn(move || {
             let mut watcher = Watcher::new(peer, record);
             while !self.are_done.load(Relaxed) {

@@ -1,12 +1,17 @@
-//! Those who knock: with no ticket, a used one, a revoked key, or a good ticket.
+//! Those who knock: with no ticket, a used one, a revoked key or a good ticket, or in a crowd at the API.
 
 use super::{Nemesis, removals};
+use crate::fleet::api::Api;
 use crate::layout::{CREW, DOCS, LATECOMER, NEWCOMER, STRANGER, doc_path};
 use anyhow::Result;
 use rand::Rng;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::fs;
-use std::net::UdpSocket;
+use std::io::{ErrorKind, Read};
+use std::net::{TcpStream, UdpSocket};
+
+/// More connections than a peer keeps.
+const CROWD: usize = 600;
 
 pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
     let (fleet, member) = (nemesis.fleet, nemesis.anyone());
@@ -30,10 +35,17 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
     for (intruder, fault) in [(stranger, "knock/stranger"), (latecomer, "knock/used-ticket")] {
         let Some(status) = intruder.status() else { continue };
         nemesis.count(fault, &[intruder.number]);
-        let has_read = (0..DOCS.len()).any(|doc| intruder.api.get::<Value>(&doc_path(doc)).is_ok());
+        let mut paths = (0..DOCS.len()).map(doc_path).chain(["/v1/search?q=md".into()]);
+        let has_read = paths.any(|path| intruder.api.get::<Value>(&path).is_ok());
         if has_read || status.state != "joining" {
             fleet.record.broke("strangers-out", format!("{} got in: {status:?}", intruder.name()));
         }
+    }
+    // That ticket names only the first peer.
+    if fleet.members().contains(&0) {
+        nemesis.demand("strangers-out", "the holder of a used ticket was not told", || {
+            latecomer.status().is_some_and(|status| status.refused && status.problem.is_some())
+        });
     }
     stranger.kill();
     latecomer.kill();
@@ -65,16 +77,61 @@ pub fn newcomer(nemesis: &mut Nemesis) -> Result<()> {
     if peer.is_set_up() {
         return Ok(());
     }
-    // A ticket's end is reckoned on wall clocks, which may be a month wrong here.
-    let request = json!({"expires_seconds": 365 * 86_400});
-    let Ok(invitation) = operator.api.post("/v1/fleet/invite", &request) else { return Ok(()) };
+    let Some(ticket) = operator.invite() else { return Ok(()) };
     let machine = peer.machine.lock();
-    peer.set_up(&["join", invitation["ticket"].as_str().unwrap_or_default()])?;
+    peer.set_up(&["join", &ticket])?;
     peer.start()?;
     drop(machine);
     nemesis.count("newcomer", &[NEWCOMER]);
     nemesis.kill_donor(peer)?;
     // It is no operator, so the judge will not accept this in the history.
     removals::ask(nemesis.fleet, peer, &[operator.number], false);
+    Ok(())
+}
+
+/// At first it reaches only members that have not read of its ticket. It must get in without a restart.
+pub fn early_joiner(nemesis: &mut Nemesis) -> Result<()> {
+    let (fleet, peer, operator) = (nemesis.fleet, &nemesis.fleet.peers[NEWCOMER], nemesis.operator_outside(&[]));
+    if peer.is_set_up() {
+        return Ok(());
+    }
+    // Tickets name voters, so as many of those are behind as the council can spare.
+    let (mut voters, mut behind) = (nemesis.council().0, fleet.members());
+    voters.sort_by_key(|&voter| (voter != operator.number, std::cmp::Reverse(voter)));
+    voters.truncate(voters.len() / 2 + 1);
+    behind.retain(|member| !voters.contains(member) && *member != operator.number);
+    behind.push(NEWCOMER);
+    let apart = fleet.set_apart(&behind);
+    let Some(ticket) = (0..3).find_map(|_| operator.invite()) else { return Ok(()) };
+    let _machine = peer.machine.lock();
+    peer.set_up(&["join", &ticket])?;
+    peer.start()?;
+    nemesis.count("newcomer/early", &[NEWCOMER]);
+    nemesis.linger(20.0..60.0);
+    drop(apart);
+    nemesis.demand("comes-back", "the early joiner did not get in", || peer.is_in_good_standing());
+    Ok(())
+}
+
+/// Connections that never show the token shut nobody out, and are closed.
+pub fn crowd(nemesis: &mut Nemesis) -> Result<()> {
+    let peer = nemesis.anyone();
+    let _machine = peer.machine.lock();
+    if !nemesis.wait_for(|| peer.status().is_some()) {
+        return Ok(());
+    }
+    let mut crowd = (0..CROWD).map(|_| TcpStream::connect(peer.api.address)).collect::<Result<Vec<_>, _>>()?;
+    nemesis.count("knock/crowd", &[peer.number]);
+    if let Err(why) = Api::new(peer.api.address, peer.folder.join("api-token")).get::<Value>("/v1/status") {
+        nemesis.fleet.record.broke("crowd-shuts-nobody-out", format!("{} answered a new client: {why}", peer.name()));
+    }
+    crowd.iter().try_for_each(|stream| stream.set_nonblocking(true))?;
+    nemesis.demand("crowd-shuts-nobody-out", "silent connections were left open", || {
+        crowd.retain_mut(|stream| match stream.read(&mut [0; 1024]) {
+            Ok(len) => len > 0,
+            Err(error) => error.kind() == ErrorKind::WouldBlock,
+        });
+        crowd.is_empty()
+    });
     Ok(())
 }

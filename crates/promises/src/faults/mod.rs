@@ -3,6 +3,7 @@
 
 mod disks;
 mod intruders;
+mod lone_voter;
 mod mishaps;
 mod removals;
 
@@ -19,7 +20,7 @@ use std::thread::sleep;
 
 pub type Fault = fn(&mut Nemesis) -> Result<()>;
 
-pub const STORIES: [Fault; 15] = [
+pub const STORIES: [Fault; 20] = [
     removals::plain,
     disks::old,
     removals::crash_at_each_step,
@@ -35,6 +36,11 @@ pub const STORIES: [Fault; 15] = [
     removals::sole_holder,
     intruders::newcomer,
     removals::donor_dies,
+    lone_voter::founder,
+    intruders::crowd,
+    lone_voter::outgrown,
+    intruders::early_joiner,
+    lone_voter::moved,
 ];
 
 pub const MISHAPS: [Fault; 7] = [
@@ -68,6 +74,15 @@ impl<'a> Nemesis<'a> {
 
     fn wait_for(&self, is_true: impl FnMut() -> bool) -> bool {
         wait_until(self.fleet.seconds(STEP_LIMIT_SECONDS), is_true)
+    }
+
+    /// Waits for what is promised to happen in the end. Returns whether it did.
+    fn demand(&self, promise: &str, otherwise: &str, is_true: impl FnMut() -> bool) -> bool {
+        let is_kept = wait_until(self.fleet.seconds(PROGRESS_LIMIT_SECONDS), is_true);
+        if !is_kept {
+            self.fleet.record.broke(promise, format!("@{}: {otherwise}", self.fleet.record.now()));
+        }
+        is_kept
     }
 
     fn choose(&mut self, among: &[PeerNo]) -> &'a Peer {

@@ -3,7 +3,7 @@
 pub mod api;
 mod peer;
 
-pub use peer::{Peer, Program};
+pub use peer::{Backup, Peer, Program};
 
 use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};
 use crate::record::{Event, Moment, PeerNo, Record};
@@ -28,6 +28,8 @@ pub struct Fleet {
     pub clock_scale: f64,
     /// The founders have used it up.
     pub ticket: String,
+    /// Of the first peer, from before it invited anyone.
+    pub first_backup: Mutex<Option<Backup>>,
     /// Those whom an operator has asked to revoke.
     pub revoked: Mutex<Vec<PeerNo>>,
 }
@@ -55,8 +57,8 @@ impl Fleet {
             Peer::new(number, root, [listen, links.attach(number, listen)?], program.clone(), record.clone())
         });
         let peers = peers.collect::<Result<_>>()?;
-        let (ticket, revoked) = Default::default();
-        Ok(Fleet { peers, links, record, clock_scale: program.clock_scale, ticket, revoked })
+        let (ticket, first_backup, revoked) = Default::default();
+        Ok(Fleet { peers, links, record, clock_scale: program.clock_scale, ticket, first_backup, revoked })
     }
 
     pub fn found(&mut self) -> Result<()> {
@@ -64,6 +66,7 @@ impl Fleet {
         first.set_up(&["init"])?;
         first.start()?;
         ensure!(wait_until(FOUNDING_LIMIT, || first.is_in_good_standing()), "the first peer did not start");
+        self.first_backup = Some(first.back_up()?).into();
         let invitation = first.api.post("/v1/fleet/invite", &json!({"uses": others.len(), "operator": true}));
         self.ticket = invitation.map_err(|why| anyhow!("invite: {why}"))?["ticket"].as_str().unwrap_or("").into();
         for peer in others {

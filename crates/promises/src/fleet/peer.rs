@@ -15,6 +15,9 @@ use std::time::Duration;
 
 const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"));
 
+/// What else in a peer's folder changes over time.
+const LOOSE_FILES: [&str; 2] = ["birthmark", "contacts.json"];
+
 /// How to run peers.
 #[derive(Clone)]
 pub struct Program {
@@ -40,7 +43,8 @@ pub struct Peer {
 }
 
 pub struct Backup {
-    folder: tempfile::TempDir,
+    data: tempfile::TempDir,
+    loose_files: [Option<Vec<u8>>; LOOSE_FILES.len()],
     taken: Moment,
 }
 
@@ -87,9 +91,23 @@ impl Peer {
             listen = self.listen,
             kbit = site.kbit
         );
-        let output = self.command().args(how).args(flags.split(' ')).output().context("running driftline")?;
-        ensure!(output.status.success(), "{}: {}", how[0], String::from_utf8_lossy(&output.stderr));
+        self.call(&Vec::from_iter(how.iter().copied().chain(flags.split(' '))))
+    }
+
+    pub fn find_again(&self, ticket: &str) -> Result<()> {
+        self.call(&["join", ticket, "--find-again"])
+    }
+
+    fn call(&self, arguments: &[&str]) -> Result<()> {
+        let output = self.command().args(arguments).output().context("running driftline")?;
+        ensure!(output.status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&output.stderr));
         Ok(())
+    }
+
+    /// Returns the ticket. Its end is reckoned on wall clocks, which may be a month wrong here.
+    pub fn invite(&self) -> Option<String> {
+        let request = serde_json::json!({"expires_seconds": 365 * 86_400});
+        Some(self.api.post("/v1/fleet/invite", &request).ok()?["ticket"].as_str()?.into())
     }
 
     pub fn is_set_up(&self) -> bool {
@@ -188,11 +206,23 @@ impl Peer {
 
     /// Like a snapshot of the file system.
     pub fn back_up(&self) -> Result<Backup> {
-        let backup = Backup { taken: self.record.now(), folder: tempfile::tempdir_in(self.folder.join(".."))? };
+        let (taken, data) = (self.record.now(), tempfile::tempdir_in(self.folder.join(".."))?);
         self.freeze();
-        let copied = self.watch.copy_synced(backup.folder.path());
+        let copied = self.watch.copy_synced(data.path());
+        let loose_files = LOOSE_FILES.map(|name| fs::read(self.folder.join(name)).ok());
         self.thaw();
-        Ok(copied.map(|()| backup)?)
+        Ok(copied.map(|()| Backup { data, loose_files, taken })?)
+    }
+
+    /// Kills the peer, and puts its whole folder back.
+    pub fn replace_folder(&self, mut backup: Backup) -> Result<()> {
+        let loose_files = std::mem::take(&mut backup.loose_files);
+        self.replace_disk(Some(backup))?;
+        for (path, bytes) in LOOSE_FILES.map(|name| self.folder.join(name)).iter().zip(loose_files) {
+            let _ = fs::remove_file(path);
+            bytes.map_or(Ok(()), |bytes| fs::write(path, bytes))?;
+        }
+        Ok(())
     }
 
     /// Kills the peer, and gives it that disk or an empty one.
@@ -200,7 +230,7 @@ impl Peer {
         let back_to = backup.as_ref().map_or(0, |backup| backup.taken);
         self.spoil_disk(Event::DiskLost { peer: self.number, back_to }, |data| {
             fs::remove_dir_all(data)?;
-            Ok(backup.map_or(Ok(()), |backup| fs::rename(backup.folder.keep(), data))?)
+            Ok(backup.map_or(Ok(()), |backup| fs::rename(backup.data.keep(), data))?)
         })
     }
 

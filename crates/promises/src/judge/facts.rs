@@ -207,10 +207,18 @@ impl<'r> Facts<'r> {
 
     /// An edit that is issued again is first taken back out, wherever it had got to. But its author goes on seeing it,
     /// and it is back on every member by the last look.
-    pub fn may_be_withdrawn(&self, fate: &Fate, view: &View) -> bool {
+    pub fn may_be_withdrawn(&self, fate: &Fate, peer: PeerNo, at: Moment) -> bool {
         (!fate.outcomes.is_empty() || self.lost_its_disk(fate))
-            && fate.edit.peer != view.peer
-            && (self.settled.is_none_or(|settled| view.at < settled) || self.revoked.contains(&view.peer))
+            && fate.edit.peer != peer
+            && (self.settled.is_none_or(|settled| at < settled) || self.revoked.contains(&peer))
+    }
+
+    /// The edit whose delete must still hold there, unless it may have been taken back.
+    pub fn lasting_deleter(&self, character: CharNo, peer: PeerNo, at: Moment) -> Option<&Fate<'r>> {
+        let deleters = || self.characters[character].deleters.iter().map(|&edit| &self.edits[edit]);
+        let may_be_back = deleters().chain([self.origin(character)]).any(|fate| self.may_be_void(fate))
+            || deleters().any(|fate| self.may_be_withdrawn(fate, peer, at));
+        deleters().next().filter(|_| !may_be_back)
     }
 
     /// An edit with an old base leaves alone what another has deleted meanwhile, and the two may travel apart.

@@ -4,7 +4,7 @@
 
 use super::Verdict;
 use super::facts::{CharNo, EditNo, Facts, Source, View};
-use crate::layout::{DOCS, INVITED};
+use crate::layout::{DOCS, INVITED, name};
 use crate::record::{Event, Moment, PeerNo};
 use rustc_hash::FxHashSet;
 
@@ -60,6 +60,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
                 }
                 replay.forget(peer, back_to);
             }
+            Event::Searched { .. } => replay.look_at_search(at, verdict),
             _ => {}
         }
         if let Some(view) = views.next_if(|view| view.at == at) {
@@ -103,7 +104,7 @@ impl Replay<'_, '_> {
             self.shown_at[character] = view.at;
             self.vouch(view.peer, facts.characters[character].edit, view.at);
         }
-        let may_be_out = |character: CharNo| facts.may_be_withdrawn(facts.origin(character), view);
+        let may_be_out = |character: CharNo| facts.may_be_withdrawn(facts.origin(character), view.peer, view.at);
         let (mut missing, mut back) = (Vec::new(), Vec::<CharNo>::new());
         match view.source {
             Source::Read { asked, got } => {
@@ -144,14 +145,49 @@ impl Replay<'_, '_> {
             }
         }
         for character in back {
-            let deleters = || facts.characters[character].deleters.iter().map(|&edit| &facts.edits[edit]);
-            if let Some(deleter) = deleters().next()
-                && !deleters().chain([facts.origin(character)]).any(|fate| facts.may_be_void(fate))
-                && !deleters().any(|fate| facts.may_be_withdrawn(fate, view))
-            {
+            if let Some(deleter) = facts.lasting_deleter(character, view.peer, view.at) {
                 let evidence = format!("{} has {} again, after {deleter}", view.place(), facts.describe(character));
                 verdict.breach("deleted-stays", evidence);
             }
+        }
+    }
+
+    /// A search for one character must find it if a read would have to show it, and shows nothing that a read may not.
+    fn look_at_search(&self, at: Moment, verdict: &mut Verdict) {
+        let facts = self.facts;
+        let Event::Searched { peer, query, asked, found, damaged } = facts.events[at] else { return };
+        let memory = &self.peers[*peer];
+        let mut flaws = Vec::new();
+        for (found, hit) in found.iter().flat_map(|found| found.hits.iter().map(move |hit| (found, hit))) {
+            for character in facts.numbers(&[&*hit.before, &hit.text, &hit.after].concat()) {
+                let origin = facts.origin(character);
+                let is_gone = memory.gone[character] < *asked && facts.lasting_deleter(character, *peer, at).is_some();
+                if is_gone || origin.is_rejected || DOCS[origin.edit.doc].0 != found.name {
+                    flaws.push(("shows", character));
+                }
+            }
+        }
+        if let [character] = facts.numbers(query)[..]
+            && query.chars().count() == 1
+        {
+            let (origin, doc) = (facts.origin(character), DOCS[facts.origin(character).edit.doc].0);
+            if memory.typed[character] < *asked
+                && !facts.may_be_gone(character, at)
+                && !facts.may_be_withdrawn(origin, *peer, at)
+                && !damaged.iter().any(|name| name == doc)
+            {
+                verdict.tally("searches that had to find", 1);
+                let is_found = found.iter().flat_map(|found| &found.hits).any(|hit| hit.text == *query);
+                flaws.extend((!is_found).then_some(("misses", character)));
+            } else if memory.gone[character] < *asked {
+                verdict.tally("searches for deleted text", 1);
+            }
+        }
+        for (flaw, character) in flaws {
+            verdict.breach(
+                "search-as-read",
+                format!("@{at}: {}'s search {flaw} {}", name(*peer), facts.describe(character)),
+            );
         }
     }
 

@@ -8,6 +8,7 @@ mod memory;
 mod order;
 mod reports;
 mod roster;
+mod search;
 #[cfg(test)]
 mod tests;
 mod views;
@@ -81,5 +82,6 @@ pub fn judge(entries: &[Entry]) -> Verdict {
     markers::check(&facts, &mut verdict);
     reports::check(&facts, &mut verdict);
     roster::check(&facts, &mut verdict);
+    search::check(&facts, &mut verdict);
     verdict
 }

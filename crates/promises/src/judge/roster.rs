@@ -23,6 +23,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
                 }
             }
             Event::WereApart { peers, since } => check_alone(facts, peers, *since..at, verdict),
+            Event::WasLoneCopy { peer, since } => check_undecided(facts, *peer, *since..at, verdict),
             _ => {}
         }
     }
@@ -80,6 +81,19 @@ fn check_alone(facts: &Facts, peers: &[PeerNo], during: std::ops::Range<Moment>,
             _ => {}
         }
     }
+}
+
+/// A lone voter on a copied disk records neither an epoch nor a checkpoint.
+fn check_undecided(facts: &Facts, voter: PeerNo, during: std::ops::Range<Moment>, verdict: &mut Verdict) {
+    let mut first = None;
+    for at in during {
+        let Event::Status { peer, got } = facts.events[at] else { continue };
+        let ledger = (got.epoch, got.checkpoint, got.stable);
+        if *peer == voter && ledger > *first.get_or_insert(ledger) {
+            verdict.breach("copy-decides-nothing", format!("@{at}: {} went from {first:?} to {ledger:?}", name(voter)));
+        }
+    }
+    verdict.tally("lone voters on a copy", first.is_some().into());
 }
 
 /// The ledger goes before edits, so whoever has the operator's later edits has heard of the revocation.

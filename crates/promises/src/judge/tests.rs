@@ -37,6 +37,26 @@ impl Story {
         self.then(json!({"is": "read", "peer": peer, "doc": 0, "asked": asked, "is_live": false, "got": got}))
     }
 
+    /// `hit` is the position, with what stands before and after.
+    fn finds(self, peer: usize, query: &str, hit: Option<(usize, &str, &str)>) -> Story {
+        let found = Vec::from_iter(hit.map(|(position, before, after)| {
+            let hits = [json!({"position": position, "before": before, "text": query, "after": after})];
+            json!({"name": "log.md", "matches": 1, "hits": hits})
+        }));
+        let asked = self.0.len();
+        self.then(
+            json!({"is": "searched", "peer": peer, "query": query, "asked": asked, "found": found, "damaged": []}),
+        )
+    }
+
+    fn has_read(self, peer: usize, checkpoint: u64) -> Story {
+        let got = json!({
+            "state": "member", "confirmed": false, "epoch": 1, "checkpoint": checkpoint, "stable": 0,
+            "stranded": 0, "reports": 0, "problem": null,
+        });
+        self.then(json!({"is": "status", "peer": peer, "got": got}))
+    }
+
     fn loses_disk(self, peer: usize) -> Story {
         self.then(json!({"is": "disk-lost", "peer": peer, "back_to": 0})).starts(peer)
     }
@@ -127,4 +147,29 @@ fn a_removed_peer_is_owed_reports() {
 fn nobody_is_removed_unasked() {
     let epoch = json!({"epoch": 9, "event": "removed", "names": ["ship6"], "by": null, "reason": "silent"});
     Story::new().then(json!({"is": "history", "peer": 0, "epochs": [epoch]})).breaks(&["removal-explicit"]);
+}
+
+#[test]
+fn a_search_sees_what_a_read_would() {
+    Story::new().finds(0, "b", Some((1, "a", "c"))).finds(1, "b", None).breaks(&[]);
+    Story::new().finds(0, "b", None).breaks(&["search-as-read"]);
+    Story::new().saves(0, "e1", "", "c").finds(0, "b", Some((1, "a", "c"))).breaks(&["search-as-read"]);
+}
+
+#[test]
+fn a_search_at_rest_is_exact() {
+    let at_rest = || Story::new().settles().shows(0, "abc");
+    at_rest().finds(0, "bc", Some((1, "a", ""))).finds(0, "cb", None).breaks(&[]);
+    at_rest().finds(0, "bc", Some((0, "a", ""))).breaks(&["search-as-read"]);
+    at_rest().finds(0, "bc", None).breaks(&["search-as-read"]);
+    at_rest().finds(0, "cb", Some((1, "a", ""))).breaks(&["search-as-read"]);
+}
+
+#[test]
+fn a_lone_voter_on_a_copy_records_no_checkpoint() {
+    let reads = |checkpoint| {
+        Story::new().has_read(0, 4).has_read(0, checkpoint).then(json!({"is": "was-lone-copy", "peer": 0, "since": 0}))
+    };
+    reads(4).breaks(&[]);
+    reads(5).breaks(&["copy-decides-nothing"]);
 }

@@ -1,0 +1,53 @@
+//! Someone who searches: under load for characters that were just typed or deleted, and at rest for words.
+
+use super::Clients;
+use crate::fleet::Peer;
+use crate::layout::escape;
+use crate::record::{Event, Record};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::Duration;
+
+pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) {
+    while !clients.are_finishing.load(Relaxed) {
+        sleep(Duration::from_millis(rng.random_range(0..400)));
+        // Mostly the last moments, where a search that lags behind reads would show.
+        let back = *[10, 100, 1000, 100_000].choose(&mut rng).expect("it is not empty");
+        let Some(edit) = record.sent_before(record.now().saturating_sub(rng.random_range(0..back))) else { continue };
+        let typed = edit.inserts.iter().flat_map(|insert| insert.text.chars());
+        if let Some(glyph) = Vec::from_iter(typed.chain(edit.deletes.chars())).choose(&mut rng) {
+            let _disk = peer.disk.read().unwrap();
+            search(peer, &glyph.to_string(), record);
+        }
+    }
+}
+
+/// Returns None if the peer did not answer.
+pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
+    let before = peer.status()?;
+    let asked = record.now();
+    let found = peer.api.get(&format!("/v1/search?q={}", escape(query))).ok()?;
+    let after = peer.status()?;
+    if before.state == "joining" && after.state == "joining" {
+        record.broke("catches-up-first", format!("{} answered a search while joining", peer.name()));
+    }
+    let damaged = [before.damaged, after.damaged].concat();
+    record.note(Event::Searched { peer: peer.number, query: query.into(), asked, found, damaged });
+    Some(())
+}
+
+/// Names in another case; and of each text a word, that word reversed, five words, and words of a name and another text.
+pub fn queries(texts: &[String]) -> Vec<String> {
+    let word = |text: &str, fifth: usize| text.chars().skip(text.chars().count() * fifth / 5).take(2).collect();
+    let mut queries = Vec::from(["MÉTÉO", ".Md", "ice PLANS", "nowhere"].map(String::from));
+    for (text, next) in texts.iter().zip(texts.iter().cycle().skip(1)).filter(|(text, _)| !text.is_empty()) {
+        let words: [String; 5] = std::array::from_fn(|fifth| word(text, fifth));
+        let [first, _, middle, ..] = &words;
+        queries.extend([first.clone(), middle.chars().rev().collect(), words.join(" ")]);
+        queries.extend([format!("{middle} .md"), format!("{middle} {}", word(next, 2))]);
+    }
+    queries
+}

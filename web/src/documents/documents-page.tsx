@@ -46,6 +46,7 @@ export function DocumentsPage() {
             placeholder={listings ? `Search ${count(listings.length, "document")}` : "Search"}
             autocomplete="off"
             value={words}
+            onKeyDown={openBestResult}
             onInput={(event) => search(event.currentTarget.value)}
           />
           <kbd class="wide-only">{MODIFIER} K</kbd>
@@ -58,6 +59,13 @@ export function DocumentsPage() {
       {isCreating && <NewDocument folder={folder} onClose={() => setCreating(false)} />}
     </div>
   );
+}
+
+/** Enter does nothing while the results are still those of earlier words. */
+function openBestResult(event: KeyboardEvent) {
+  const results = document.querySelector<HTMLElement>("[data-words]");
+  const isCurrent = results?.dataset.words === (event.target as HTMLInputElement).value;
+  if (event.key === "Enter" && !event.isComposing && isCurrent) results.querySelector("a")!.click();
 }
 
 /** The arrow keys lead from the search box down the list, and back. */

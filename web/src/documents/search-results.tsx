@@ -1,12 +1,19 @@
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { count, splitName } from "../format";
 import { Empty } from "../parts/empty";
-import { ask, explain } from "../peer/api";
+import { ask, explain, Problem } from "../peer/api";
 import type { Found } from "../peer/types";
 import { docLink } from "../route";
 import { countCodePoints } from "../sync/positions";
 
 const LIMIT = 50;
+/** The peer cuts a hit's line off at this many characters on each side. */
+const CONTEXT = 40;
+const RETRY_MS = 1500;
+const CATCHING_UP = "This laptop must catch up first. The results will come by themselves.";
+
+const isTooEarly = (error: unknown) => error instanceof Problem && error.code === "joining";
+const ellipsis = (context: string) => (countCodePoints(context) < CONTEXT ? "" : "…");
 
 export function SearchResults({ words }: { words: string }) {
   const [answer, setAnswer] = useState<{ words: string; found: Found[]; error?: string }>();
@@ -18,7 +25,7 @@ export function SearchResults({ words }: { words: string }) {
     void ask<Found[]>("GET", `/search?q=${encodeURIComponent(words)}&limit=${LIMIT}`)
       .then(
         (found) => ({ words, found }),
-        (error) => ({ words, found: [], error: explain(error) }),
+        (error) => ({ words, found: [], error: isTooEarly(error) ? CATCHING_UP : explain(error) }),
       )
       .then((answer) => {
         isAsking.current = false;
@@ -26,9 +33,15 @@ export function SearchResults({ words }: { words: string }) {
       });
   }, [words, answer]);
 
+  useEffect(() => {
+    if (!answer?.error) return;
+    const timer = setTimeout(() => setAnswer({ ...answer, words: "" }), RETRY_MS);
+    return () => clearTimeout(timer);
+  }, [answer]);
+
   if (!answer) return null;
   const { found, error } = answer;
-  if (error) return <Empty title="The search failed">{error}</Empty>;
+  if (error) return <Empty title="Cannot search just now">{error}</Empty>;
   if (found.length === 0) return <Empty title="Nothing found">No document has all of “{answer.words}”.</Empty>;
   return (
     <section data-words={answer.words}>
@@ -41,13 +54,13 @@ export function SearchResults({ words }: { words: string }) {
             <a class="listing" href={docLink(name)}>
               <b>{splitName(name).file}</b>
               <span class="faint">{splitName(name).folder}</span>
-              <small>{count(matches, "match", "matches")}</small>
+              <small>{matches === 0 ? "in its name" : count(matches, "match", "matches")}</small>
             </a>
             {hits.map(({ position, before, text, after }) => (
               <a class="hit" href={docLink(name, position, countCodePoints(text))}>
-                {before}
+                {ellipsis(before) + before}
                 <mark>{text}</mark>
-                {after}
+                {after + ellipsis(after)}
               </a>
             ))}
           </li>

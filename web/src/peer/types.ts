@@ -36,6 +36,7 @@ export interface Listing {
 
 export interface Found {
   name: string;
+  named: boolean;
   matches: number;
   hits: { position: number; before: string; text: string; after: string }[];
 }
@@ -73,6 +74,7 @@ export interface Status {
   blockers: string[];
   removal: { by: string | null; reason: string; at: number } | null;
   problem: string | null;
+  refused: boolean;
   damaged: string[];
 }
 

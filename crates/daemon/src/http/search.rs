@@ -10,7 +10,7 @@ use driftline_protocol::Transcript;
 use driftline_protocol::api::Rejection;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
@@ -40,6 +40,8 @@ pub(super) struct Question {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Found {
     pub name: String,
+    /// Whether the name alone has every word. These come first.
+    pub named: bool,
     /// In the text, counting at most 100 for each word.
     pub matches: usize,
     pub hits: Vec<Hit>,
@@ -71,7 +73,7 @@ pub(super) async fn search(State(app): State<App>, Query(question): Query<Questi
         });
     }
     let mut found = Vec::from_iter(matching.join_all().await.into_iter().flatten());
-    found.sort_by(|a, b| (Reverse(a.matches), &a.name).cmp(&(Reverse(b.matches), &b.name)));
+    found.sort_by(|a, b| (b.named, b.matches, &a.name).cmp(&(a.named, a.matches, &b.name)));
     found.truncate(question.limit.unwrap_or(50));
     Ok(Json(found))
 }
@@ -107,13 +109,28 @@ fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
     let mut matches = Vec::new();
     for word in words {
         let before = matches.len();
-        matches.extend(word.find_iter(text).take(MAX_COUNTED_MATCHES).map(|found| (found.start(), found.end())));
+        let found = word.find_iter(text).take(MAX_COUNTED_MATCHES);
+        matches.extend(found.enumerate().map(|(nth, found)| (nth, found.start(), found.end())));
         if matches.len() == before && !word.is_match(name) {
             return None;
         }
     }
+    // Each word's first match comes before any word's second, so that a common word does not hide a rare one.
     matches.sort_unstable();
-    let hits = matches.iter().take(HITS).map(|&(start, end)| {
+    let mut hits: Vec<(Range<usize>, Hit)> = Vec::new();
+    for &(_, start, end) in &matches {
+        if hits.len() < HITS && !hits.iter().any(|(shown, _)| shown.start <= start && end <= shown.end) {
+            let hit = Hit::at(text, start..end);
+            hits.push((start - hit.before.len()..end + hit.after.len(), hit));
+        }
+    }
+    hits.sort_unstable_by_key(|(_, hit)| hit.position);
+    let (named, hits) = (words.iter().all(|word| word.is_match(name)), hits.into_iter().map(|(_, hit)| hit).collect());
+    Some(Found { name: name.into(), named, matches: matches.len(), hits })
+}
+
+impl Hit {
+    fn at(text: &str, Range { start, end }: Range<usize>) -> Hit {
         let before: Vec<_> = text[..start].chars().rev().take_while(|c| *c != '\n').take(CONTEXT_CHARS).collect();
         Hit {
             position: text[..start].chars().count(),
@@ -121,8 +138,7 @@ fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
             text: text[start..end].into(),
             after: text[end..].chars().take_while(|c| *c != '\n').take(CONTEXT_CHARS).collect(),
         }
-    });
-    Some(Found { name: name.into(), matches: matches.len(), hits: hits.collect() })
+    }
 }
 
 #[cfg(test)]
@@ -136,5 +152,11 @@ mod tests {
         assert_eq!(search("ålesund ICE").unwrap().hits, [hit]);
         assert!(search("ålesund krill").is_none());
         assert!(search("s..n").is_none());
+    }
+
+    #[test]
+    fn hits_show_every_word_and_no_passage_twice() {
+        let found = find(&words("ice krill").unwrap(), "log", "ice on ice\nice\nice\nice\nkrill").unwrap();
+        assert_eq!((found.matches, Vec::from_iter(found.hits.iter().map(|hit| hit.position))), (6, vec![0, 11, 23]));
     }
 }

@@ -6,9 +6,9 @@ use serde_json::json;
 use std::fs;
 
 /// Each document's name, and where its first hit is.
-async fn search(station: &Station, words: &str) -> anyhow::Result<Vec<(String, usize)>> {
+async fn search(station: &Station, words: &str) -> anyhow::Result<Vec<(String, Option<usize>)>> {
     let found: Vec<Found> = station.client().get(&format!("/v1/search?q={words}&limit=1000")).await?;
-    Ok(found.into_iter().map(|found| (found.name, found.hits[0].position)).collect())
+    Ok(found.into_iter().map(|found| (found.name, found.hits.first().map(|hit| hit.position))).collect())
 }
 
 #[tokio::test]
@@ -18,18 +18,19 @@ async fn a_search_sees_every_document_as_it_is_now_or_does_not_answer() {
     let [mut ada, mut bo] = found(["ada", "bo"], (0..300).map(document).collect());
     ada.start().await;
     bo.start().await;
-    let everywhere = Vec::from_iter((0..300).map(|number| (format!("{number:03}"), 0)));
+    let everywhere = Vec::from_iter((0..300).map(|number| (format!("{number:03}"), Some(0))));
     assert_eq!(search(&bo, "kRILL").await.unwrap(), everywhere);
     assert_eq!(search(&bo, "whale").await.unwrap(), []);
 
     // Nobody reads the document on Bo's peer, so there the edit is only in its journal.
-    let edit = json!({"id": "1", "patches": [[0, 5, "🐧 Whale"]]});
+    let edit = json!({"id": "1", "patches": [[0, 5, "🐧 Whale 299"]]});
     let Saved { ids, .. } = ada.client().post("/v1/docs/007/edits", &edit).await.unwrap();
     let reach = format!("/v1/docs/007/reach?ids={}", String::from(ids));
     until("it arrives", async || bo.client().get::<Progress>(&reach).await.unwrap().shown.then_some(())).await;
     ada.kill();
     for _ in ["before a restart", "after it"] {
-        assert_eq!(search(&bo, "whale").await.unwrap(), [("007".into(), 2)]);
+        assert_eq!(search(&bo, "whale").await.unwrap(), [("007".into(), Some(2))]);
+        assert_eq!(search(&bo, "299").await.unwrap(), [("299".into(), None), ("007".into(), Some(8))]);
         assert_eq!(search(&bo, "krill").await.unwrap().len(), 299);
         bo.kill();
         bo.start().await;

@@ -149,7 +149,15 @@ fn a_preview_that_would_hide_an_own_edit_is_refused() {
 }
 
 #[test]
-fn a_transcript_is_of_the_old_copy_and_is_not_made_of_a_damaged_base() {
+fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() {
+    let mut shelf = Shelf::new();
+    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
+    shelf.library.read_ledger(&shelf.ledger, Some(ME));
+    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
+    let (since, purged) = Default::default();
+    shelf.library.install(LOG, NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
+    assert_eq!(shelf.library.transcript(LOG).and_then(Transcript::into_text).unwrap(), "snow");
+
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");
     shelf.kill(ids);

@@ -6,7 +6,7 @@ second, and never call an edit saved that a failing disk could take back.
 **One thread.** The HTTP server, QUIC and the peer share it, and it blocks while the disk syncs. A second thread would
 serve only the page's files meanwhile, since every request needs the peer, and would add two wake-ups to each request. What
 arrives during a sync makes the next group commit, so a slow disk makes groups larger without any tuning. The cost is that
-long work must be cut up: search reads documents 10 ms at a time. We did not build the two-thread design.
+long work must be cut up: search fetches documents 5 ms at a time. We did not build the two-thread design.
 
 `cargo bench -p driftline`: real processes, 41 MB of text in 2,000 documents, one run, on a machine with 46 busy
 processes on its 32 cores.
@@ -19,7 +19,7 @@ processes on its 32 cores.
 | Search of everything | median 67 ms for a rare word, 74 ms for "e" |
 | Save, one at a time | median 4.0 ms, worst 155 ms of 6,000 |
 
-We expected search to need an index. Reading every document is four times faster than the page needs, so there is none.
+We expected search to need an index. Reading every document is fast enough, though [not as easily as this suggested](search.md).
 
 **Blobs in pieces.** redb rounds a large value up to a power of two. 2,000 blobs sized like `peak.toml`'s documents, 40.6 MB:
 

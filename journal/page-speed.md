@@ -11,8 +11,8 @@ A key's *work* is its wait for the main thread, its handling, and the frame that
 ## On a quiet machine
 
 At 0bc3413, opening 1 MB and typing both pass. With colour by author, a key's work was 5.9 ms at the median and 9.4 ms at
-the 99th percentile. **Search misses in its worst runs.** In two sets of 30, the median was 220 and 215 ms, and the worst
-328 and 399 ms. Every search reads all 41 MB again on the peer's thread, and there is no index.
+the 99th percentile. Search then missed in its worst runs: in two sets of 30, the median was 220 and 215 ms, and the worst
+328 and 399 ms. [The page's manual](../docs/page.md#checking-it) has the present figures.
 
 ## Under load
 
@@ -46,7 +46,5 @@ whenever its answer was a few edits old, took the median from 22.6 to 9.9 ms.
 
 ## Search
 
-The peer reads every document and keeps no index, so that an idle peer stays small and edits cost nothing extra. The
-median was 376 ms. Matching on other threads, and asking at once instead of after a 60 ms pause in typing, made it 244.
-What is left is nearly all reading documents from the store. Keeping their text for half a minute would make every
-search but the first quick, for as much memory as the whole library. We have not built that.
+The median was 376 ms at first. Matching on other threads, and asking at once instead of after a 60 ms pause in typing,
+made it 244. [The rest has a page of its own.](search.md)

@@ -59,8 +59,9 @@ function TopBar() {
 }
 
 function Page() {
-  // The status is new every second. A page is drawn again only when these two change.
+  // The status is new every second. A page is drawn again only when these change.
   const state = useComputed(() => status.value?.state).value;
+  const isRefused = useComputed(() => status.value?.refused).value;
   const isSignedOut = useComputed(() => contact.value === "signed-out").value;
   const { path, query } = route.value;
   if (state === undefined) {
@@ -69,6 +70,9 @@ function Page() {
         Run <code>driftline open</code> once. It opens this page signed in, and the browser remembers it from then on.
       </Empty>
     ) : null;
+  }
+  if (state === "joining" && isRefused) {
+    return <Empty title="This laptop has not been let in">The line above says why. An operator can help.</Empty>;
   }
   if (state === "joining") {
     return (

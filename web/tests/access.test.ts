@@ -1,7 +1,7 @@
-import axe from "axe-core";
+import { readFileSync } from "node:fs";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { comesToSay, newProfile, visit } from "./support/browser";
+import { comesToSay, isUsable, newProfile, visit } from "./support/browser";
 import { lonePeer } from "./support/fleet";
 
 /** Presses Tab until the control with this text has the focus, and then Enter. */
@@ -12,14 +12,6 @@ async function tabTo(page: Page, text: string) {
     await page.keyboard.press("Tab");
   }
   throw new Error(`Tab never reaches “${text}”`);
-}
-
-/** Contrast, labels and roles, and nothing that is too wide for the screen. */
-async function isUsable(page: Page) {
-  await page.evaluate(axe.source);
-  const { violations } = await page.evaluate<axe.AxeResults>(`axe.run({ runOnly: ["wcag2a", "wcag2aa"] })`);
-  expect(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`))).toEqual([]);
-  expect(await page.locator("main").evaluate((main) => main.scrollWidth - innerWidth)).toBeLessThanOrEqual(0);
 }
 
 test.each(["light", "dark"] as const)("all is done by keyboard, on a small %s screen", async (colorScheme) => {
@@ -52,6 +44,16 @@ test.each(["light", "dark"] as const)("all is done by keyboard, on a small %s sc
   expect(await page.locator(".preview img").count()).toBe(0);
   await isUsable(page);
 
+  await page.keyboard.press("ControlOrMeta+k");
+  await page.locator("#search:focus").waitFor();
+  await page.keyboard.type("day one");
+  await page.locator('[data-words="day one"]').getByText("in its name").waitFor();
+  await page.keyboard.press("Enter");
+  await comesToSay(page, "UTC, ada");
+  const download = page.waitForEvent("download");
+  await tabTo(page, "Download");
+  expect(readFileSync(await (await download).path(), "utf8")).toMatch(entry);
+
   await tabTo(page, "Fleet");
   await comesToSay(page, "Nobody is holding up cleanup");
   await isUsable(page);
@@ -73,4 +75,16 @@ test("a browser that has not signed in sees no documents, and is told what to do
   await page.goto(`${peer.url}/#token=${peer.token}`);
   await comesToSay(page, "secret.md");
   expect(page.url()).toBe(`${peer.url}/#/`);
+});
+
+test("a search that finds the peer down is answered once it is back", async () => {
+  const peer = await lonePeer();
+  await peer.create("krill.md", "Dense swarm");
+  const page = await visit(peer);
+  await comesToSay(page, "krill.md");
+  await peer.kill();
+  await page.locator("#search").fill("swarm");
+  await comesToSay(page, "Cannot search just now");
+  await peer.start();
+  await comesToSay(page, "Dense swarm");
 });

@@ -1,11 +1,13 @@
 // `make screenshots`: every state of the page, on real peers, in light, in dark and on a small screen.
+// Each is also checked for contrast, labels and width.
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { docLink } from "../src/route";
-import { comesToSay, newProfile, openDoc, visit } from "./support/browser";
+import type { Fleet } from "../src/peer/types";
+import { comesToSay, isUsable, newProfile, openDoc, visit } from "./support/browser";
 import { openTour, takeStep } from "./support/demo";
-import { stationAndShip } from "./support/fleet";
+import { lonePeer, stationAndShip } from "./support/fleet";
 
 const LOOKS = [
   { name: "dark", colorScheme: "dark", width: 1280, height: 760 },
@@ -18,6 +20,7 @@ async function shoot(page: Page, state: string) {
     await page.emulateMedia({ colorScheme });
     await page.setViewportSize({ width, height });
     await page.screenshot({ path: `screenshots/${state}-${name}.png` });
+    await isUsable(page);
   }
 }
 
@@ -129,6 +132,29 @@ test("a station and a ship", async () => {
   link.isCut = false;
   await comesToSay(page, "This text is not in the document");
   await shoot(page, "revoked");
+});
+
+test("600 members, made up from a real peer's answer", async () => {
+  const page = await visit(await lonePeer(), "#/fleet");
+  await page.route("**/v1/fleet", async (route) => {
+    const fleet: Fleet = await (await route.fetch()).json();
+    const since = fleet.history[0].at - 3 * 86_400;
+    fleet.members = Array.from({ length: 600 }, (_, index) => {
+      const number = Math.floor(index / 5);
+      const [site, in_contact] = [`${number % 3 ? "station" : "ship"}-${number}`, number % 15 > 0 && index % 23 > 0];
+      const voter = index % 100 === 7;
+      return { ...fleet.members[0], name: `${site}.${index % 5}`, site, voter, in_contact, last_contact: since };
+    });
+    const late = fleet.members.filter(({ in_contact }, index) => !in_contact && index % 150 < 5);
+    fleet.blockers = late.map(({ name, site }) => ({ name, site, since, removal_at: null }));
+    fleet.council.voters = fleet.members.filter(({ voter }) => voter).map(({ name }) => name);
+    await route.fulfill({ json: { ...fleet, cost: { markers: 2_400_000, bytes: 28_800_000 } } });
+  });
+  await comesToSay(page, "of 600");
+  await shoot(page, "large-fleet");
+  await page.locator(".sites").scrollIntoViewIfNeeded();
+  await shoot(page, "large-fleet-sites");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("the demo's tour", async () => {

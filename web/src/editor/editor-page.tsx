@@ -78,7 +78,7 @@ export function EditorPage({ name }: { name: string }) {
             >
               Preview
             </button>
-            <button class="quiet wide-only" onClick={() => download(file, view.state.doc.toString())}>
+            <button class="quiet download" onClick={() => download(file, view.state.doc.toString())}>
               Download
             </button>
           </div>

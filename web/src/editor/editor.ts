@@ -11,6 +11,17 @@ import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
 
+const FIND_LABELS = {
+  next: "Next",
+  previous: "Previous",
+  all: "Select all",
+  "match case": "Match case",
+  regexp: "Pattern",
+  "by word": "Whole words",
+  replace: "Replace",
+  "replace all": "Replace all",
+};
+
 export function createEditor(parent: HTMLElement, session: Session, text: Text, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
   const view = new EditorView({
@@ -26,7 +37,7 @@ export function createEditor(parent: HTMLElement, session: Session, text: Text, 
       placeholder("Start writing. Markdown works here."),
       EditorView.lineWrapping,
       EditorView.contentAttributes.of({ "aria-label": session.doc, tabindex: "0" }),
-      EditorState.phrases.of({ next: "Next", previous: "Previous", replace: "Replace", "replace all": "Replace all" }),
+      EditorState.phrases.of(FIND_LABELS),
       keymap.of([
         { key: "F2", run: newEntry },
         { key: "Mod-Enter", run: newEntry },

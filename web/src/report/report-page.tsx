@@ -120,7 +120,7 @@ function DocumentReport({ summary }: { summary: Summary }) {
       <Some of={refused} first={5}>
         {(shown) => shown.map((passage) => <Refusal key={passage.ids} doc={doc} passage={passage} />)}
       </Some>
-      {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted.")}
+      {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}
       {passages(kept, "kept", "Kept its place")}
       {placeless > 0 && <p class="faint">{count(placeless, "edit")} went in, and left no text that is still there.</p>}
       {alreadyGone > 0 && <p class="faint">{count(alreadyGone, "edit")} deleted text that others had deleted too.</p>}

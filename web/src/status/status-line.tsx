@@ -78,7 +78,7 @@ function Connection() {
       </span>
     );
   }
-  if (peer.state === "joining") return line("away", "Waiting to be let in");
+  if (peer.state === "joining") return line("away", peer.refused ? "Not a member" : "Waiting to be let in");
   if (peer.state !== "member") return line("away", "Not syncing with the fleet");
   if (peer.member_count === 1) return line("well", "The only member so far");
   if (peer.in_contact <= 1) return line("away", "Offline. Keep writing: it will be sent later.");

@@ -1,6 +1,7 @@
 // Real Chromium, found on the PATH or named by $CHROMIUM.
 
 import { execSync } from "node:child_process";
+import axe from "axe-core";
 import { type Browser, type BrowserContext, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
 import { docLink } from "../../src/route";
@@ -62,4 +63,14 @@ export async function comesToSay(page: Page, words: string | RegExp): Promise<vo
 
 export async function becomesSaved(page: Page): Promise<void> {
   await page.locator('.save-state[data-pending="false"]').waitFor();
+}
+
+/** Contrast, labels and roles, and nothing that is too wide for the screen. */
+export async function isUsable(page: Page): Promise<void> {
+  await page.evaluate(axe.source);
+  const { violations } = await page.evaluate<axe.AxeResults>(`axe.run({ runOnly: ["wcag2a", "wcag2aa"] })`);
+  expect(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`))).toEqual([]);
+  expect(
+    await page.evaluate(() => (document.querySelector("main") ?? document.body).scrollWidth - innerWidth),
+  ).toBeLessThanOrEqual(0);
 }

@@ -35,6 +35,11 @@ So that the remaining fork is never mixed in, a lone voter's terms go up by a ra
 began. Before, two histories that differed only in checkpoints could pass for one. Links also compare terms in their
 greeting, because two ledgers of equal length exchange no update.
 
+The birthmark also helps larger councils. A trial run of 25,000 seeds, with old disks and small councils drawn far more
+often than usual, forked once: both voters of an earlier council had lost their disks, and confirmed each other. That is
+beyond "one disk at a time", but both could tell. A copy now counts as an empty disk does, so such a majority hears every
+member first. Only a founder's first log is let off, since founders start from copies.
+
 ## What drawing the fault again found
 
 Each of these stalled a fleet and lost nothing. The first three could happen before.

@@ -173,3 +173,24 @@ fn a_ledger_update_that_was_ignored_comes_again_once_its_sender_is_trusted() {
     assert_eq!(has_read(&mut fleet, unaware), has_read(&mut fleet, newcomer));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
+    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.delete(ship, " 40");
+    fleet.settle();
+
+    fleet.isolate(&[ship]);
+    for (voter, backup) in &backups {
+        fleet.restore_copy(*voter, backup);
+    }
+    [base, camp].into_iter().for_each(|voter| fleet.start(voter));
+    let read = has_read(&mut fleet, base);
+    fleet.append(base, ", ice");
+    fleet.run_for(DAY);
+    assert_eq!(has_read(&mut fleet, base), read);
+    fleet.assert_promises_kept();
+}

@@ -49,7 +49,7 @@ pub(super) struct Answer {
 /// How far a witness's answer can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Memory {
-    /// It knows only the ledger.
+    /// It knows only the ledger, or its log is a copy of any age.
     Blank,
     /// From a log that is not confirmed or is below its floor, or while the voters may be changing.
     Doubtful,
@@ -120,8 +120,8 @@ impl Confirmation {
     fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
-        if !others.is_empty() && others.iter().filter(is_blank).count() + usize::from(log.is_blank()) < turn.majority()
-        {
+        let forgetful = others.iter().filter(is_blank).count() + usize::from(log.is_foreign(turn.birthmark));
+        if !others.is_empty() && forgetful < turn.majority() {
             return others;
         }
         // A lone voter's disk may be from before a removed peer came back.
@@ -155,7 +155,7 @@ impl Confirmation {
             None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
         };
         let knows_everyone = turn.known.iter().all(|key| roster.by_key(key).is_some());
-        let is_restored = ledger.voters_index() == ledger.restored() && !log.is_blank();
+        let is_restored = ledger.voters_index() == ledger.restored() && log.birthmark.is_some();
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
         !self.is_hopeless && knows_everyone && (silent.is_empty() || (may_go_without && self.has_waited(turn)))

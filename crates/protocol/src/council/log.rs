@@ -37,9 +37,13 @@ impl Log {
         log
     }
 
-    pub fn load(store: &mut Store, ledger: &Ledger) -> Log {
+    pub fn load(store: &mut Store, ledger: &Ledger, birthmark: u64) -> Log {
         let kept = store.load::<Log>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
         let mut log = kept.unwrap_or_else(|| Log::new(ledger, None));
+        // Founders start from copies of one disk.
+        if log.term == 1 && log.voters.len() > 1 {
+            log.birthmark = log.birthmark.and(Some(birthmark));
+        }
         log.trim(ledger);
         log
     }
@@ -71,8 +75,9 @@ impl Log {
         }
     }
 
-    pub fn is_blank(&self) -> bool {
-        self.birthmark.is_none()
+    /// Whether it is known not to be the log that last caught up: it is new, or a copy.
+    pub fn is_foreign(&self, birthmark: u64) -> bool {
+        self.birthmark != Some(birthmark)
     }
 
     pub fn base(&self) -> Position {

@@ -74,7 +74,7 @@ impl Seat {
         }
         if is_voter {
             let seat = seat.get_or_insert_with(|| {
-                let log = Log::load(turn.cx.store, turn.ledger);
+                let log = Log::load(turn.cx.store, turn.ledger, turn.birthmark);
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
                 Box::new(Seat { confirmation, ..Seat::new(turn, log) })
             });
@@ -179,7 +179,7 @@ impl Seat {
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
             true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
-            _ if log.is_blank() => Memory::Blank,
+            _ if log.is_foreign(turn.birthmark) => Memory::Blank,
             _ => Memory::Doubtful,
         };
         let (term, last, voters) = (log.term.max(log.sounded), log.last(), turn.ledger.voters_index());

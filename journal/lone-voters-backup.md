@@ -40,6 +40,12 @@ often than usual, forked once: both voters of an earlier council had lost their 
 beyond "one disk at a time", but both could tell. A copy now counts as an empty disk does, so such a majority hears every
 member first. Only a founder's first log is let off, since founders start from copies.
 
+Three of the four forks in the next 60,000 such seeds were again two voters together, whose contacts named a later joiner.
+Only a lone voter had looked at its contacts; now every voter does. Our first try asked that of new seats too, and stalled
+70 seeds: a newcomer's first contacts need not all be in the roster. The fourth fork remains, and is within the
+stated limit: two disks of one council at once, one of them rolled back without a trace. Those 60,000 seeds restored a lone
+voter's backup 8,684 times.
+
 ## What drawing the fault again found
 
 Each of these stalled a fleet and lost nothing. The first three could happen before.

@@ -194,3 +194,23 @@ fn a_whole_council_that_is_restored_from_copies_hears_every_member_first() {
     assert_eq!(has_read(&mut fleet, base), read);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn voters_that_are_rolled_back_together_wait_for_a_contact_that_their_roster_lacks() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2], "wind") });
+    let [base, camp, ship] = [0, 1, 2];
+    fleet.settle();
+    let backups = [base, camp].map(|voter| (voter, fleet.backup(voter)));
+    fleet.join(ship, base);
+    fleet.settle();
+
+    fleet.isolate(&[ship]);
+    for (voter, backup) in &backups {
+        fleet.restore(*voter, backup);
+    }
+    [base, camp].into_iter().for_each(|voter| fleet.start(voter));
+    let read = has_read(&mut fleet, base);
+    fleet.run_for(DAY);
+    assert_eq!(has_read(&mut fleet, base), read);
+    fleet.assert_promises_kept();
+}

@@ -154,11 +154,12 @@ impl Confirmation {
             Some(birthmark) => birthmark != turn.birthmark,
             None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
         };
-        let knows_everyone = turn.known.iter().all(|key| roster.by_key(key).is_some());
         let is_restored = ledger.voters_index() == ledger.restored() && log.birthmark.is_some();
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
-        !self.is_hopeless && knows_everyone && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
+        !self.is_hopeless
+            && turn.knows_every_contact()
+            && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {

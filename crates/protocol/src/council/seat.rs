@@ -26,6 +26,8 @@ pub(super) struct Seat {
     saved: Option<Log>,
     /// Until this is done, the voter only bears witness for others.
     confirmation: Option<Confirmation>,
+    /// It found a log on its disk, and so has contacts that a roster gave it. It waits until its roster has them all.
+    has_sat_before: bool,
     floor: Position,
     election: Election,
     leader: Option<Leader>,
@@ -53,6 +55,7 @@ impl Seat {
             consensus: Consensus::new(turn.me, log),
             saved: None,
             confirmation: None,
+            has_sat_before: false,
             floor: Position::default(),
             election: Election::default(),
             leader: None,
@@ -76,7 +79,7 @@ impl Seat {
             let seat = seat.get_or_insert_with(|| {
                 let log = Log::load(turn.cx.store, turn.ledger, turn.birthmark);
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
-                Box::new(Seat { confirmation, ..Seat::new(turn, log) })
+                Box::new(Seat { confirmation, has_sat_before: log.birthmark.is_some(), ..Seat::new(turn, log) })
             });
             seat.read_ledger(turn);
         }
@@ -160,6 +163,9 @@ impl Seat {
 
     fn confirm(&mut self, turn: &mut Turn) {
         let Some(confirmation) = &mut self.confirmation else { return };
+        if self.has_sat_before && turn.ledger.voters().len() > 1 && !turn.knows_every_contact() {
+            return;
+        }
         let Some((fence, floor)) = confirmation.advance(turn, self.consensus.log()) else { return };
         (self.confirmation, self.floor) = (None, floor);
         self.consensus.rewrite(|log| log.enter(fence));

@@ -50,6 +50,11 @@ impl Turn<'_, '_> {
         peer == self.me || self.cx.contact.contains(peer)
     }
 
+    /// If not, this ledger is older than one that this peer once had.
+    pub fn knows_every_contact(&self) -> bool {
+        self.known.iter().all(|key| self.ledger.roster().by_key(key).is_some())
+    }
+
     pub fn other_voters(&self) -> Vec<PeerId> {
         self.ledger.voters().iter().copied().filter(|&voter| voter != self.me).collect()
     }

@@ -53,6 +53,7 @@ impl Library {
         } else {
             self.journal(doc, change);
             self.show(doc, change);
+            self.tell_if_hiding(doc);
             Arrival::New
         }
     }

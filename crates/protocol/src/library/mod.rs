@@ -59,6 +59,8 @@ pub enum News {
     Base(DocId, Checkpoint),
     /// Someone began or ceased to want this document first.
     Wanted(DocId, bool),
+    /// A preview has begun to hide changes.
+    Hiding(DocId),
     /// What it told its neighbours that it holds is no longer so.
     Lost,
 }

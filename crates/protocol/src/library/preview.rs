@@ -25,6 +25,8 @@ pub struct Preview {
     since: Index,
     /// Journalled changes that need the markers before they can be shown.
     pub hidden: Version,
+    /// The feeds have heard that there are some.
+    told: bool,
 }
 
 impl Library {
@@ -33,7 +35,7 @@ impl Library {
             let Some((at, since)) = self.store.load(Kind::Preview.slot(doc.0)).filter(|_| self.is_listed(doc)) else {
                 continue;
             };
-            self.previews.insert(doc, Preview { at, since, hidden: Version::default() });
+            self.previews.insert(doc, Preview { at, since, hidden: Version::default(), told: false });
             // Finds out which changes are hidden.
             self.fleet_copy(doc);
         }
@@ -98,9 +100,10 @@ impl Library {
         self.ensure_exists(doc);
         let since = self.previews.get(&doc).map_or(since, |earlier| earlier.since.max(since));
         self.store.save(Kind::Preview.slot(doc.0), &(at, since, preview.snapshot_fast()));
-        self.previews.insert(doc, Preview { at: at.clone(), since, hidden: Version::default() });
+        self.previews.insert(doc, Preview { at: at.clone(), since, hidden: Version::default(), told: false });
         self.counts.bump("preview");
         self.show_base(doc, preview);
+        self.tell_if_hiding(doc);
         Ok(())
     }
 
@@ -109,6 +112,19 @@ impl Library {
         let changes = self.changes(doc, |span| !at.cut.covers(span));
         changes.iter().any(|change| self.is_ours(change.span()))
             && apply_all_to_preview(&mut preview.clone(), &changes).spans().any(|span| self.is_ours(span))
+    }
+
+    /// One hidden change soon hides all that follow, so a newer preview is worth asking for.
+    pub(super) fn tell_if_hiding(&mut self, doc: DocId) {
+        if let Some(preview) = self.previews.get_mut(&doc).filter(|preview| !preview.told && !preview.hidden.is_empty())
+        {
+            preview.told = true;
+            self.news.push(News::Hiding(doc));
+        }
+    }
+
+    pub fn hiding_docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.previews.iter().filter(|(_, preview)| !preview.hidden.is_empty()).map(|(&doc, _)| doc)
     }
 
     pub(super) fn is_hidden(&self, doc: DocId, ids: Span) -> bool {

@@ -46,6 +46,8 @@ pub struct Feed {
     pub(super) queue: VecDeque<DocId>,
     /// Previewed documents, whose markers come when nothing else is owed.
     pub(super) marker_queue: VecDeque<DocId>,
+    /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
+    pub(super) hiding: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
     /// This peer cannot send these yet.
     pub(super) parked: Vec<DocId>,
@@ -99,6 +101,9 @@ impl Feed {
     /// The neighbour has this base, or has been sent it.
     pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, preview: bool) {
         let whole = self.whole_level(doc).clone();
+        if at.index > self.level(doc).index {
+            self.hiding.remove(&doc);
+        }
         if preview && at.index > self.level(doc).index {
             if self.theirs.previews.insert(doc, Preview { at: at.index, whole }).is_none() {
                 self.marker_queue.push_back(doc);
@@ -160,6 +165,10 @@ impl Feed {
         if !std::mem::replace(&mut self.announced, true) {
             turn.send(&Message::Feeding { serial: self.serial });
         }
+        self.hiding.retain(|doc| self.theirs.previews.contains_key(doc));
+        for doc in self.hiding.iter().copied().filter(|&doc| self.can_unhide(doc, turn)).collect::<Vec<_>>() {
+            self.owe(doc, &Checkpoint::default(), true);
+        }
         if self.has_backlog() {
             // Back from an outage, the neighbour should know that it is stale before anything else.
             self.tell_progress(turn);
@@ -180,6 +189,12 @@ impl Feed {
             Some(preview) => newest([Some(&preview.whole)], &self.theirs.held),
             None => self.level(doc),
         }
+    }
+
+    /// Any newer preview will do: its cut has the hidden changes, or else it keeps their anchors.
+    pub(super) fn can_unhide(&self, doc: DocId, turn: &Turn) -> bool {
+        let is_newer = || turn.cx.library.shown(doc).index > self.level(doc).index;
+        turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
     }
 
     pub(super) fn lacks_any_of(&self, doc: DocId, library: &Library) -> bool {

@@ -53,6 +53,7 @@ impl Link {
             }
             Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,
             Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
+            Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(library.find(doc))),
             Message::Feeding { serial } => {
                 if (serial, Stage::Asked) == (self.intake.serial, self.intake.stage) {
                     self.intake.stage = Stage::Fed;

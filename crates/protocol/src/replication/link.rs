@@ -139,6 +139,7 @@ impl Link {
                 feed.unpark();
             }),
             News::Wanted(doc, wanted) => self.tell_wanted(*doc, *wanted, cx),
+            News::Hiding(doc) => self.tell_hiding(*doc, cx),
             News::Lost => self.start_over(),
         }
     }
@@ -231,6 +232,7 @@ impl Link {
             lost: library.lost_docs().map(|doc| library.name(doc).to_string()).collect(),
         };
         self.send(&Message::Subscribe(subscription), cx);
+        cx.library.hiding_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
     }
 
     fn by_checkpoint(
@@ -250,6 +252,13 @@ impl Link {
         if self.upward {
             let name = cx.library.name(doc).clone();
             self.send(&Message::Want { doc: &name, wanted }, cx);
+        }
+    }
+
+    fn tell_hiding(&mut self, doc: DocId, cx: &mut Surroundings) {
+        if self.upward && self.outbox.thin {
+            let name = cx.library.name(doc).clone();
+            self.send(&Message::Hiding { doc: &name }, cx);
         }
     }
 

@@ -53,6 +53,10 @@ pub enum Message<'a> {
         doc: &'a str,
         wanted: bool,
     },
+    /// The sender's preview of this document lacks a marker that a change needs.
+    Hiding {
+        doc: &'a str,
+    },
 
     /// What follows answers this subscription.
     Feeding {

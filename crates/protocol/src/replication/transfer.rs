@@ -87,8 +87,8 @@ impl Feed {
     }
 
     fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
-        let library = &mut *turn.cx.library;
-        if !self.owed.contains_key(&doc) || !self.lacks_any_of(doc, library) {
+        let (unhides, library) = (self.can_unhide(doc, turn), &mut *turn.cx.library);
+        if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, library)) {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
         }
@@ -99,7 +99,9 @@ impl Feed {
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
-        if !library.needs_base(doc, level.index) {
+        if unhides {
+            library.counts.bump("preview renewed");
+        } else if !library.needs_base(doc, level.index) {
             let changes = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
             let ours = library.shown(doc);

@@ -3,6 +3,7 @@
 
 pub mod api;
 pub mod change;
+mod chore;
 pub mod codec;
 pub mod config;
 pub mod council;
@@ -16,5 +17,6 @@ mod replication;
 pub mod store;
 pub mod time;
 
+pub use chore::Chore;
 pub use library::{Transcript, rescue};
 pub use peer::{Founding, Inspector, Peer, found};

@@ -63,6 +63,10 @@ impl Document {
         self.outline_of(pieces)
     }
 
+    pub(crate) fn into_outline(self) -> Outline {
+        self.outline()
+    }
+
     /// `pieces` must have the same live text.
     pub(crate) fn outline_of(&self, pieces: Pieces) -> Outline {
         let frontier = self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });

@@ -40,10 +40,12 @@ impl Document {
         seal(bytes)
     }
 
-    /// Reads either kind of snapshot, and checks all of it.
-    pub fn from_snapshot(bytes: &[u8]) -> Result<Document, Error> {
-        let mut document = Document::from_own_snapshot(bytes)?;
-        if bytes[0] == IMAGE {
+    /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed half way.
+    pub fn from_snapshot(bytes: impl AsRef<[u8]>) -> Result<Document, Error> {
+        let mut document = Document::from_own_snapshot(bytes.as_ref())?;
+        let is_image = bytes.as_ref()[0] == IMAGE;
+        drop(bytes);
+        if is_image {
             document.sequence = document.sequence.rebuild(document.clock)?;
         }
         Ok(document)

@@ -58,6 +58,16 @@ impl Document {
         outline.into_document().expect("a document's own outline is sound")
     }
 
+    /// Visits the markers that may be news to a replica which holds `since`: it saw them live, or never at all.
+    pub fn for_each_marker_after(&self, since: &Version, mut visit: impl FnMut(Span)) {
+        let streams = &self.sequence.streams;
+        self.sequence.for_each_run(|run| {
+            if !run.is_live() && !since.contains(streams.id(run.deleted_by)) {
+                visit(Span { start: streams.id(run.name), len: run.len });
+            }
+        });
+    }
+
     /// Whether it has all that `edit` names. If so, a thin document does with it just what the whole one would.
     pub fn has_names_of(&mut self, edit: &Edit) -> bool {
         match edit {

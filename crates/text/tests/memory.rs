@@ -140,7 +140,7 @@ fn a_delta_with_a_million_markers_needs_only_a_few_times_the_document() {
     let peaks = [
         allocation_counter::measure(|| delta = new.delta(&since, &cut)),
         allocation_counter::measure(|| {
-            assert_eq!(old.with_delta(&since, &cut, &since, &delta).unwrap().text(), new.text())
+            assert_eq!(old.clone().with_delta(&since, &cut, &since, &delta).unwrap().text(), new.text())
         }),
         allocation_counter::measure(|| drop(new.thinned(&since, &cut))),
     ];

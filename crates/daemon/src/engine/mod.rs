@@ -29,17 +29,18 @@ use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
-use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, State};
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{PeerId, Profile};
 use driftline_protocol::store::DiskError;
+use driftline_protocol::{Inspector, Peer};
 use handle::{Command, Inspection};
 use history::History;
 use host::Host;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use wire::{Traffic, Wire};
 
 /// Also the most that one turn takes.
@@ -62,6 +63,7 @@ pub struct Engine {
     /// Who was last found to have another wire format, and when.
     mismatch: Option<(SocketAddr, Instant)>,
     witness: Option<Writer>,
+    chore: Option<JoinHandle<()>>,
 }
 
 /// All that an inspection can see.
@@ -126,6 +128,7 @@ impl Engine {
             logged: None,
             mismatch: None,
             witness,
+            chore: None,
         };
         Ok((engine, Handle(sender)))
     }
@@ -141,12 +144,20 @@ impl Engine {
         let mut commands = Vec::new();
         loop {
             self.turn(&mut commands)?;
+            if self.chore.is_none() {
+                let chore = self.host.working().ok().and_then(Peer::take_chore);
+                self.chore = chore.map(|chore| tokio::task::spawn_blocking(|| chore.run()));
+            }
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
             alarm.as_mut().reset(self.deadline().into());
             tokio::select! {
                 biased;
                 () = &mut stop => return self.close(),
+                Some(done) = async { Some(self.chore.as_mut()?.await) } => {
+                    self.chore = None;
+                    done.context("a chore failed")?;
+                }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
                 _ = self.wire.socket.readable() => {}
                 () = &mut alarm => {}

@@ -20,7 +20,7 @@ use driftline_protocol::api::{Output, Request, RequestId, Witness};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
-use driftline_protocol::{Inspector, Peer};
+use driftline_protocol::{Chore, Inspector, Peer};
 use operator::Errand;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -36,6 +36,17 @@ const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
 
 /// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
 const SPINNING_POLLS: u32 = 2000;
+
+/// What a chore takes for each marker, as measured on a busy document after three days.
+const CHORE_NANOS_PER_MARKER: u64 = 300;
+
+/// Only a fuzzer has small chores. They take long enough for anything to happen meanwhile.
+fn time_for(chore: &Chore, rng: &mut SmallRng) -> Duration {
+    match chore.markers {
+        ..10_000 => Duration::from_millis(1 << rng.random_range(0..12)),
+        markers => Duration::from_nanos(markers * CHORE_NANOS_PER_MARKER),
+    }
+}
 
 /// Whoever hears what a peer says.
 pub trait Listener {
@@ -76,6 +87,8 @@ pub struct Host {
     outputs: Vec<Output>,
     requests: u64,
     errands: Vec<Errand>,
+    /// Belongs to the peer's heap. It is done all at once, when a second core would have finished it.
+    chore: Option<(Time, Chore)>,
     /// What it did in a commit that failed.
     doubts: Vec<(Time, Witness)>,
     epoch: Option<u64>,
@@ -110,6 +123,7 @@ impl Host {
             outputs: Vec::new(),
             requests: 0,
             errands: Vec::new(),
+            chore: None,
             doubts: Vec::new(),
             epoch: None,
         }
@@ -160,7 +174,7 @@ impl Host {
                 .for_each(|(name, n)| *self.earlier_counts.entry(name).or_default() += n);
         }
         self.disk.crash_after(None);
-        (self.peer, self.outputs, self.deadline) = (None, Vec::new(), Time::NEVER);
+        (self.peer, self.outputs, self.chore, self.deadline) = (None, Vec::new(), None, Time::NEVER);
         (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
         self.errands.iter_mut().for_each(|errand| errand.request = None);
     }
@@ -201,8 +215,15 @@ impl Host {
         self.run_errands(now);
         let (local, wall) = (self.local(now), self.wall(now));
         let Some(peer) = &mut self.peer else { return };
+        if let Some((_, chore)) = self.chore.take_if(|(done, _)| *done <= local) {
+            self.heap.charge(|| chore.run());
+        }
         let polled = self.heap.charge(|| peer.poll(local, wall, &mut self.outputs));
-        let timer = Time { micros: peer.deadline().micros.saturating_sub(self.zero_micros) };
+        if self.chore.is_none() {
+            self.chore = peer.take_chore().map(|chore| (local + time_for(&chore, &mut self.rng), chore));
+        }
+        let deadline = self.chore.iter().fold(peer.deadline(), |deadline, (done, _)| deadline.min(*done));
+        let timer = Time { micros: deadline.micros.saturating_sub(self.zero_micros) };
         if let Err(error) = polled {
             self.doubt(now, listener);
             return self.fail(error);

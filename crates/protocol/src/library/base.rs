@@ -8,6 +8,7 @@ use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
 use driftline_text::Document;
+use std::borrow::Cow;
 
 impl Library {
     /// The newest checkpoint that this document holds in full.
@@ -52,7 +53,7 @@ impl Library {
     }
 
     pub(super) fn is_large(&self, doc: DocId) -> bool {
-        self.entry(doc).base.markers > self.thresholds.view_markers
+        self.entry(doc).base.markers > self.thresholds.many_markers
     }
 
     /// None if it is damaged.
@@ -60,11 +61,15 @@ impl Library {
         if self.entry(doc).base.at == Index(0) {
             return Some(Document::new());
         }
+        self.read_base(doc, |bytes| Document::from_own_snapshot(&bytes).ok())
+    }
+
+    /// None if it is damaged, as it is if `read` finds it so.
+    pub(super) fn read_base<T>(&mut self, doc: DocId, read: impl FnOnce(Cow<[u8]>) -> Option<T>) -> Option<T> {
         if self.is_large(doc) {
             self.shed_views();
         }
-        let bytes = self.store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
-        let base = bytes.and_then(|bytes| Document::from_own_snapshot(&bytes).ok());
+        let base = self.store.try_read(Kind::Base.slot(doc.0)).ok().flatten().and_then(read);
         if base.is_none() && !std::mem::replace(&mut self.entry_mut(doc).damaged, true) {
             self.counts.bump("damaged base");
             self.news.push(News::Lost);

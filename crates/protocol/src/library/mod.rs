@@ -8,6 +8,7 @@ mod carry;
 mod claiming;
 mod entry;
 mod inspect;
+mod install;
 mod journal;
 mod net_change;
 mod preview;
@@ -27,6 +28,7 @@ mod view;
 mod withdraw;
 
 pub use entry::is_valid_name;
+pub use install::Installing;
 pub use journal::Arrival;
 pub use net_change::{Form, NetChange};
 pub use preview::Haste;
@@ -35,6 +37,7 @@ pub use transcript::Transcript;
 
 use crate::api::{Output, Witness};
 use crate::change::{Change, DocId, Index};
+use crate::chore::Chore;
 use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
 use crate::identity::PeerId;
@@ -47,7 +50,7 @@ use progress::Progress;
 use rand::{SeedableRng, rngs::SmallRng};
 use receipts::Receipts;
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use stranded::Stranded;
 
@@ -59,6 +62,8 @@ pub enum News {
     Base(DocId, Checkpoint),
     /// Someone began or ceased to want this document first.
     Wanted(DocId, bool),
+    /// A chore is done, and a delta that had to wait can be asked for again.
+    Coded,
     /// A preview has begun to hide changes.
     Hiding(DocId),
     /// What it told its neighbours that it holds is no longer so.
@@ -70,6 +75,7 @@ pub struct Library {
     /// Waiting for the next commit.
     pub outputs: Vec<Output>,
     pub news: Vec<News>,
+    pub chores: VecDeque<Chore>,
     pub counts: Counts,
     pub now: Time,
     pub wall: Wall,
@@ -81,6 +87,7 @@ pub struct Library {
     viewed: BTreeSet<DocId>,
     previews: BTreeMap<DocId, preview::Preview>,
     images: net_change::Images,
+    codings: Vec<net_change::Coding>,
     stranded: BTreeMap<DocId, Stranded>,
     receipts: Receipts,
 
@@ -118,6 +125,7 @@ impl Library {
             store,
             outputs: Vec::new(),
             news: Vec::new(),
+            chores: VecDeque::new(),
             counts: Counts::default(),
             now,
             wall,
@@ -126,6 +134,7 @@ impl Library {
             by_name: FxHashMap::default(),
             viewed: BTreeSet::new(),
             previews: BTreeMap::new(),
+            codings: Vec::new(),
             images: net_change::Images::default(),
             stranded: BTreeMap::new(),
             tail: Vec::new(),

@@ -1,19 +1,23 @@
-//! Bringing a neighbour's base up to date, and one's own.
+//! Making what brings a neighbour's base up to date.
 //!
 //! After days without a purge, a busy document's base is tens of megabytes. So each copy is let go as soon as the next
 //! has been made from it.
 
 use super::base::apply;
-use super::entry::BaseFacts;
 use super::{Haste, Library, News};
 use crate::change::{DocId, Index};
+use crate::chore::Pending;
 use crate::codec::read_change;
 use crate::ledger::Checkpoint;
-use crate::store::Kind;
+use crate::time::Time;
 use driftline_text::{Document, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+const CODED_DELTA_WAIT: Duration = Duration::from_secs(15 * 60);
+const MARKERS_PER_REPLAYED: u64 = 256;
 
 /// What turns a document that holds `since` into the sender's base, or into a preview of it.
 pub struct NetChange {
@@ -23,6 +27,12 @@ pub struct NetChange {
     pub purged: Checkpoint,
     pub form: Form,
     pub bytes: Arc<Vec<u8>>,
+}
+
+impl NetChange {
+    pub(super) fn whole_preview(at: Checkpoint, form: Form, bytes: Vec<u8>) -> NetChange {
+        NetChange { since: Checkpoint::default(), at, purged: Checkpoint::default(), form, bytes: bytes.into() }
+    }
 }
 
 /// A *delta* is coded against `since`. An *image* is a snapshot as it lies on disk: within a site, coding would take
@@ -45,17 +55,20 @@ impl Form {
 #[derive(Default)]
 pub struct Images(BTreeMap<(DocId, Index, Index), Weak<Vec<u8>>>);
 
-/// A net change was made for a base that this peer does not have, or no longer has.
-#[derive(Debug)]
-pub struct Unfit;
+/// A large document's delta, which is coded as a chore and waits here until a feed asks for it again.
+pub struct Coding {
+    /// The document, and the neighbour's level and haste.
+    asked: (DocId, Index, Haste),
+    change: NetChange,
+    bytes: Pending<Vec<u8>>,
+    done: Option<Time>,
+}
 
 impl Library {
     /// For a neighbour at this site. None if the base is damaged.
     pub fn image(&mut self, doc: DocId) -> Option<NetChange> {
-        let since = Checkpoint::default();
         if let Some(at) = self.preview(doc).cloned() {
-            let bytes = self.load_preview(doc).snapshot_fast().into();
-            return Some(NetChange { purged: since.clone(), since, at, form: Form::PreviewImage, bytes });
+            return Some(NetChange::whole_preview(at, Form::PreviewImage, self.load_preview(doc).snapshot_fast()));
         }
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
         let key = (doc, at.index, purged.index);
@@ -63,31 +76,81 @@ impl Library {
         let bytes = match self.images.0.get(&key).and_then(Weak::upgrade) {
             Some(bytes) => bytes,
             None => {
-                let bytes = Arc::new(self.settled_copy(doc)?.snapshot_fast());
+                let bytes = Arc::new(self.settled_image(doc)?);
                 self.images.0.insert(key, Arc::downgrade(&bytes));
                 bytes
             }
         };
-        Some(NetChange { since, at, purged, form: Form::Image, bytes })
+        Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Image, bytes })
     }
 
-    /// For a neighbour elsewhere, whose copy holds `level` and the changes in `have`. None if the base is damaged.
+    /// For a neighbour elsewhere, whose copy holds `level` and the changes in `have`. None if the base is damaged, or
+    /// if it will take until [`News::Coded`].
     pub fn delta(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
         if let Some(at) = self.preview(doc).cloned() {
             // A preview can only be passed on whole, since it lacks markers that a net change might count on.
-            let since = Checkpoint::default();
-            let bytes = self.load_preview(doc).delta(&since.cut, &at.cut).into();
-            return Some(NetChange { purged: since.clone(), since, at, form: Form::PreviewDelta, bytes });
+            let bytes = self.load_preview(doc).delta(&Version::default(), &at.cut);
+            return Some(NetChange::whole_preview(at, Form::PreviewDelta, bytes));
+        }
+        let asked = (doc, level.index, haste);
+        if let Some(at) = self.codings.iter().position(|coding| coding.asked == asked) {
+            let Coding { change, bytes, .. } = self.codings[at].done.map(|_| self.codings.swap_remove(at))?;
+            return Some(NetChange { bytes: bytes.result().into(), ..change });
+        }
+        let must_wait = self.is_large(doc) && self.is_coding();
+        if must_wait && haste == Haste::None {
+            return None;
         }
         let base = self.settled_copy(doc)?;
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
         // What was purged here can no longer be told as a change.
         let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
-        let (form, bytes) = match self.thin_out(doc, &base, &since.cut, have, haste) {
-            Some(bytes) => (Form::PreviewDelta, bytes),
-            None => (Form::Delta, base.delta(&since.cut, &at.cut)),
-        };
-        Some(NetChange { since, at, purged, form, bytes: bytes.into() })
+        let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
+        if let Some(preview) = self.thin_out(doc, &base, &change, have, haste) {
+            return Some(preview);
+        }
+        let (markers, since, at) = (base.markers(), change.since.cut.clone(), change.at.cut.clone());
+        let code = move || base.into_delta(&since, &at);
+        if !self.is_large(doc) {
+            change.bytes = code().into();
+            return Some(change);
+        }
+        if !must_wait {
+            let bytes = Pending::queue(&mut self.chores, markers, code);
+            self.codings.push(Coding { asked, change, bytes, done: None });
+            self.counts.bump("delta coded as a chore");
+        }
+        None
+    }
+
+    /// Then a large base is in memory already, and whatever can wait does not load another.
+    pub(super) fn is_coding(&self) -> bool {
+        self.codings.iter().any(|coding| coding.done.is_none())
+    }
+
+    /// Tells the feeds of the deltas that are done, and forgets those that nobody came back for.
+    pub fn review_codings(&mut self) {
+        for coding in self.codings.iter_mut().filter(|coding| coding.done.is_none() && coding.bytes.is_done()) {
+            coding.done = Some(self.now);
+            self.news.push(News::Coded);
+        }
+        self.codings.retain(|coding| coding.done.is_none_or(|done| self.now - done < CODED_DELTA_WAIT));
+    }
+
+    /// How many settled changes a neighbour may lack and still get them one by one. A net change takes both ends through
+    /// every marker, however little it says.
+    pub fn most_replayed(&self, doc: DocId) -> usize {
+        let for_markers = if self.is_large(doc) { self.entry(doc).base.markers / MARKERS_PER_REPLAYED } else { 0 };
+        self.thresholds.replay_changes.max(for_markers as usize)
+    }
+
+    /// A base that has only just come can go on as it is.
+    fn settled_image(&mut self, doc: DocId) -> Option<Vec<u8>> {
+        let base = self.entry(doc).base;
+        if base.at > Index(0) && (base.at, base.purged) == (self.level(doc).index, self.purge_level(doc).index) {
+            return self.read_base(doc, |bytes| Some(bytes.into_owned()));
+        }
+        Some(self.settled_copy(doc)?.snapshot_fast())
     }
 
     /// The document at its level. That is a fold, unless writing a large base again would gain little.
@@ -98,49 +161,8 @@ impl Library {
         self.copy_at(doc, &self.level(doc).clone())
     }
 
-    /// Replaces the base, unless it is as new already.
-    pub fn install(&mut self, doc: DocId, change: NetChange) -> Result<(), Unfit> {
-        let NetChange { since, at, mut purged, form, bytes } = change;
-        let (preview, purged_there) = (form.is_preview(), purged.index);
-        self.entry_mut(doc).needs_markers &= preview;
-        let damaged = self.entry(doc).damaged;
-        let known = if preview { self.shown(doc) } else { self.level(doc) };
-        if at.index <= known.index && (preview || !damaged) {
-            return Ok(());
-        }
-        if at.index < self.entry(doc).base.at || at.index > self.progress.newest.index || purged.index > at.index {
-            return Err(Unfit);
-        }
-        if self.purge_level(doc).index > purged.index && at.index >= self.level(doc).index {
-            purged = self.purge_level(doc).clone();
-        }
-        let base = match form {
-            Form::Image | Form::PreviewImage => {
-                let mut base = Document::from_snapshot(&bytes).map_err(|_| Unfit)?;
-                if purged.index > purged_there && !preview {
-                    base.purge(&purged.cut);
-                }
-                base
-            }
-            Form::Delta | Form::PreviewDelta => {
-                if since.index > Index(0) && purged.index > since.index {
-                    return Err(Unfit);
-                }
-                let old = self.copy_at(doc, &since).ok_or(Unfit)?;
-                old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).map_err(|_| Unfit)?
-            }
-        };
-        drop(bytes);
-        if preview {
-            return self.install_preview(doc, base, since.index, &at);
-        }
-        self.counts.bump(if since.index > Index(0) { "base by net change" } else { "base by snapshot" });
-        self.install_base(doc, base, &at, &purged);
-        Ok(())
-    }
-
     /// The base, with the journal's changes up to `at`.
-    fn copy_at(&mut self, doc: DocId, at: &Checkpoint) -> Option<Document> {
+    pub(super) fn copy_at(&mut self, doc: DocId, at: &Checkpoint) -> Option<Document> {
         if at.index == Index(0) {
             return Some(Document::new());
         }
@@ -151,26 +173,5 @@ impl Library {
             }
         });
         Some(copy)
-    }
-
-    fn install_base(&mut self, doc: DocId, base: Document, at: &Checkpoint, purged: &Checkpoint) {
-        self.news.push(News::Base(doc, self.shown(doc).clone()));
-        self.progress.keep_cut(&mut self.store, at);
-        self.progress.keep_cut(&mut self.store, purged);
-        let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
-        let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
-        let snapshot = self.adopt(doc, &base, facts, journal);
-        let wall = self.wall;
-        let entry = self.entry_mut(doc);
-        (entry.exists, entry.damaged, entry.changed) = (true, false, wall);
-        self.store.put_large(Kind::Base.slot(doc.0), snapshot);
-        self.store.put_large(Kind::Journal.slot(doc.0), bytes);
-        self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
-        if self.preview(doc).is_some_and(|preview| preview.index <= at.index) {
-            self.drop_preview(doc);
-        }
-        if self.preview(doc).is_none() {
-            self.show_base(doc, base);
-        }
     }
 }

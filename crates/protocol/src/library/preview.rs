@@ -4,8 +4,8 @@
 //! preview is the sender's base without those. It is a true state of the document and safe to edit, but it is kept
 //! beside the base and never counts as holding a checkpoint, so nothing about cleanup rests on it.
 
-use super::net_change::Unfit;
-use super::{Library, News};
+use super::install::Unfit;
+use super::{Form, Library, NetChange, News};
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::store::{self, Kind};
@@ -57,31 +57,45 @@ impl Library {
         preview.unwrap_or_else(|| self.store.fail(store::damaged(slot)))
     }
 
-    /// `base` as a preview, if that is enough smaller than its net change.
+    /// `base` as a preview, if that is enough smaller than the net change.
     pub(super) fn thin_out(
         &mut self,
         doc: DocId,
         base: &Document,
-        since: &Version,
+        NetChange { since, at, purged, .. }: &NetChange,
         have: &Version,
         haste: Haste,
-    ) -> Option<Vec<u8>> {
-        let few = self.thresholds.preview_markers;
+    ) -> Option<NetChange> {
+        let few = self.thresholds.premany_markers;
         if haste == Haste::None || base.markers() <= few {
             return None;
         }
-        let (cut, mut kept) = (self.level(doc).cut.clone(), since.clone());
-        // The neighbour's user may have typed next to anything that it has.
-        kept.merge(have);
-        for edit in self.changes(doc, |span| !cut.covers(span)).iter().flat_map(|change| &change.edits) {
-            kept.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
+        let mut anchors = Version::default();
+        for edit in self.changes(doc, |span| !at.cut.covers(span)).iter().flat_map(|change| &change.edits) {
+            anchors.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
         }
-        let thin = base.thinned(&kept, &cut);
+        // The neighbour's user may have typed next to anything that it saw.
+        let (mut seen, mut unseen, mut known) = (Vec::new(), 0, base.markers());
+        base.for_each_marker_after(&since.cut, |span| {
+            known -= span.len;
+            if since.cut.touches(span) || have.touches(span) { seen.push(span) } else { unseen += span.len }
+        });
+        if unseen <= few {
+            return None;
+        }
+        let preview = if known > self.thresholds.many_markers {
+            // As a change, it would take both ends through all the markers that they share, and then the whole site.
+            anchors.merge(&seen.into());
+            let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut);
+            NetChange::whole_preview(at.clone(), Form::PreviewDelta, bytes)
+        } else {
+            [&since.cut, have].into_iter().for_each(|ids| anchors.merge(ids));
+            let bytes = base.thinned(&anchors, &at.cut).into_delta(&since.cut, &at.cut).into();
+            NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
+        };
         // A marker costs about a byte for each character that it stands for.
-        let saved = base.markers() - thin.markers();
-        let bytes = (saved > few).then(|| thin.delta(since, &cut))?;
-        let worthwhile = bytes.len() as u64 <= if haste == Haste::Much { saved * 3 } else { saved };
-        (worthwhile || few == 0).then_some(bytes)
+        let worthwhile = preview.bytes.len() as u64 <= if haste == Haste::Much { unseen * 3 } else { unseen };
+        (worthwhile || few == 0).then_some(preview)
     }
 
     pub(super) fn install_preview(

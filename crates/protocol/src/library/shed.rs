@@ -29,7 +29,7 @@ impl Library {
         let Some(view) = &self.entry(doc).view else { return };
         let before = view.document.markers();
         let interim = || self.shows_old_copy(doc) || self.preview(doc).is_some();
-        if before <= view.shed.left + self.thresholds.view_markers || interim() {
+        if before <= view.shed.left + self.thresholds.many_markers || interim() {
             return;
         }
         let thin = view.document.thinned(&Default::default(), &self.level(doc).cut);

@@ -69,6 +69,11 @@ impl Shelf {
         self.library.read_ledger(&self.ledger, Some(ME));
     }
 
+    fn install(&mut self, change: NetChange) -> Result<(), install::Unfit> {
+        let installing = self.library.begin_install(LOG, change)?.unwrap();
+        self.library.finish_install(installing)
+    }
+
     fn damage(&mut self, kind: Kind) {
         self.library.store.want_flush();
         self.library.store.commit().unwrap();
@@ -125,7 +130,7 @@ fn a_claim_waits_for_a_damaged_base_instead_of_calling_everything_moved() {
 
     let (at, bytes) = (shelf.ledger.newest().clone(), text_by(PeerId(0), "ice").snapshot_fast());
     let (since, purged) = Default::default();
-    shelf.library.install(LOG, NetChange { since, at, purged, form: Form::Image, bytes: bytes.into() }).unwrap();
+    shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: bytes.into() }).unwrap();
     assert!(shelf.claim(true).is_some_and(|claim| claim.ids.covers(ids) && claim.moved.is_empty()));
 }
 
@@ -138,12 +143,7 @@ fn a_preview_that_would_hide_an_own_edit_is_refused() {
 
     let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast());
     let (since, purged) = Default::default();
-    assert!(
-        shelf
-            .library
-            .install(LOG, NetChange { since, at, purged, form: Form::PreviewImage, bytes: bytes.into() })
-            .is_err()
-    );
+    assert!(shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes: bytes.into() }).is_err());
     assert_eq!(shelf.library.peek(LOG).unwrap(), "ice floe");
     assert!(shelf.library.lost_docs().eq([LOG]));
 }

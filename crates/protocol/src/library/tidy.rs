@@ -128,11 +128,15 @@ impl Library {
     fn step(&mut self) {
         let mut spent = 0;
         while spent < STEP_BYTES {
-            if let Some(doc) = self.tidying.to_purge.pop() {
+            // A view that has shed its markers is built again, which is quick once its base has been purged.
+            let shed = self.tidying.to_purge.last().filter(|&&doc| self.has_shed(doc));
+            if let Some(at) = shed.and_then(|shed| self.tidying.to_fold.iter().position(|doc| doc == shed)) {
+                let doc = self.tidying.to_fold.swap_remove(at);
+                spent += self.fold_for_tidiness(doc);
+            } else if let Some(doc) = self.tidying.to_purge.pop() {
                 spent += self.purge_view(doc);
             } else if let Some(doc) = self.tidying.to_fold.pop() {
-                spent += 2048 + self.entry(doc).base.bytes + self.entry(doc).journal.bytes;
-                self.fold(doc);
+                spent += self.fold_for_tidiness(doc);
             } else {
                 if std::mem::take(&mut self.tidying.flush_after) {
                     self.store.want_flush();
@@ -142,6 +146,17 @@ impl Library {
             }
         }
         self.tidying.step_at = self.now + PAUSE;
+    }
+
+    /// Returns the work done, in bytes.
+    fn fold_for_tidiness(&mut self, doc: DocId) -> u64 {
+        let work = 2048 + self.entry(doc).base.bytes + self.entry(doc).journal.bytes;
+        if self.is_large(doc) && self.is_coding() {
+            self.tidying.look_later(self.now);
+            return 0;
+        }
+        self.fold(doc);
+        work
     }
 
     /// Returns the work done, in bytes.

@@ -52,7 +52,7 @@ impl Library {
             return None;
         }
         let has_base = self.entry(doc).base.at > Index(0);
-        let base = if has_base { Some(self.store.try_read(Kind::Base.slot(doc.0)).ok()??) } else { None };
+        let base = if has_base { Some(self.store.try_read(Kind::Base.slot(doc.0)).ok()??.into_owned()) } else { None };
         Some(Form::Stored { base, journal: self.store.read(Kind::Journal.slot(doc.0)).unwrap_or_default() })
     }
 }

@@ -82,7 +82,7 @@ impl Library {
             let document = self.visible_copy(doc).ok_or(Rejection::Damaged)?;
             let weight = document.heap_bytes();
             // One that is about to shed most of that need not crowd out the rest.
-            self.make_room_for(if document.markers() > self.thresholds.view_markers { 0 } else { weight });
+            self.make_room_for(if document.markers() > self.thresholds.many_markers { 0 } else { weight });
             let (purged, oldest) = ((self.purge_level(doc).index, now), self.entry(doc).revision);
             let (history, shed) = Default::default();
             let view = View { document, history, oldest, used: now, weight, purged, purging: None, shed };

@@ -15,6 +15,7 @@ pub use inspector::Inspector;
 
 use crate::api::{Output, Witness};
 use crate::change::{DocId, Index};
+use crate::chore::Chore;
 use crate::config::Config;
 use crate::council::{Context, Council};
 use crate::identity::Key;
@@ -121,6 +122,7 @@ impl Peer {
         while let Some(event) = self.network.next_event() {
             self.handle_event(event);
         }
+        self.resume();
         self.advance_fleet();
         self.speak();
         let committed = self.commit();
@@ -131,7 +133,15 @@ impl Peer {
         Ok(())
     }
 
+    /// Work for another thread. Ask after each poll, unless one is under way.
+    pub fn take_chore(&mut self) -> Option<Chore> {
+        self.library.chores.pop_front()
+    }
+
     pub fn deadline(&self) -> Time {
+        if self.links.iter().any(|link| link.intake.can_resume()) {
+            return self.library.now;
+        }
         self.links_deadline.min(self.network.deadline()).min(self.council.deadline()).min(self.library.deadline())
     }
 
@@ -173,11 +183,10 @@ impl Peer {
             }
             Event::Down { link } => self.close_link(link),
             Event::Message { link, bytes } => {
-                if self.hear(link, &bytes).is_err() {
-                    self.library.counts.bump("garbage on a link");
-                    self.network.drop_link(self.library.now, link);
-                    self.close_link(link);
+                if let Some(link) = self.links.iter_mut().find(|known| known.id() == link) {
+                    link.intake.push_message(bytes);
                 }
+                self.hear_all(link);
             }
             Event::Routed { from, bytes } => self.council.handle(cx.now, from, &bytes),
         }
@@ -188,6 +197,29 @@ impl Peer {
         if let Some(at) = self.links.iter().position(|link| link.id() == id) {
             self.links.remove(at).close(&mut self.library);
             self.retract_for_link(id);
+        }
+    }
+
+    /// Hears what has come on a link, as far as a base that is still being decoded.
+    fn hear_all(&mut self, id: LinkId) {
+        while let Some(link) = self.links.iter_mut().find(|link| link.id() == id) {
+            let bytes = link.intake.next_message(&mut self.library);
+            self.spread_news();
+            let Some(bytes) = bytes else { return };
+            if self.hear(id, &bytes).is_err() {
+                self.library.counts.bump("garbage on a link");
+                self.network.drop_link(self.library.now, id);
+                self.close_link(id);
+            }
+            self.spread_news();
+        }
+    }
+
+    /// Carries on with whatever was waiting for a chore.
+    fn resume(&mut self) {
+        self.library.review_codings();
+        while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
+            self.hear_all(id);
         }
     }
 

@@ -153,7 +153,10 @@ impl Feed {
 
     /// The library has moved on, and may now have what was missing.
     pub fn unpark(&mut self) {
-        self.queue.extend(self.parked.drain(..));
+        for doc in self.parked.drain(..).rev() {
+            // A delta may be waiting for it in memory.
+            if self.owed.contains_key(&doc) { self.queue.push_front(doc) } else { self.marker_queue.push_front(doc) }
+        }
     }
 
     pub fn has_backlog(&self) -> bool {

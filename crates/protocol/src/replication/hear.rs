@@ -124,10 +124,7 @@ impl Link {
     fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
         if let Some((doc, change)) = self.intake.add_piece(lane, bytes)? {
             self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form.is_preview()));
-            if library.install(doc, change).is_err() {
-                library.counts.bump("unfit base");
-                self.intake.reset();
-            }
+            self.intake.install(doc, change, library);
         }
         Ok(())
     }

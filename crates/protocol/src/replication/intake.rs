@@ -3,12 +3,14 @@
 use super::Garbage;
 use super::message::Lane;
 use crate::change::DocId;
-use crate::library::NetChange;
-use std::collections::BTreeSet;
+use crate::library::{Installing, Library, NetChange};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Far more than any document's base, and it is only allocated as it arrives.
 const MAX_BASE_BYTES: u32 = 1 << 30;
+/// Once this much has gathered behind a base, the peer waits for its decoding.
+const MAX_UNHEARD_BYTES: usize = 16 << 20;
 
 /// How far this peer is behind a neighbour, by that neighbour's word.
 #[derive(Clone, Debug, Default)]
@@ -53,13 +55,51 @@ pub struct Intake {
     pub freshness: Freshness,
     /// The bases that are arriving, each with its final length.
     arriving: [Option<(DocId, NetChange, usize)>; 2],
+    /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
+    installing: Option<Installing>,
+    unheard: VecDeque<Vec<u8>>,
+    unheard_bytes: usize,
 }
 
 impl Intake {
     pub fn reset(&mut self) {
         (self.stage, self.arriving) = (Stage::Unsubscribed, [None, None]);
+        self.installing = None;
         self.freshness.owed = None;
         self.freshness.fresh.clear();
+    }
+
+    pub fn push_message(&mut self, bytes: Vec<u8>) {
+        self.unheard_bytes += bytes.len();
+        self.unheard.push_back(bytes);
+    }
+
+    pub fn can_resume(&self) -> bool {
+        self.installing.as_ref().map_or(!self.unheard.is_empty(), Installing::is_decoded)
+    }
+
+    /// None while a base is being decoded.
+    pub fn next_message(&mut self, library: &mut Library) -> Option<Vec<u8>> {
+        let overflows = self.unheard_bytes > MAX_UNHEARD_BYTES;
+        let decoded = self.installing.take_if(|installing| overflows || installing.is_decoded());
+        if decoded.is_some_and(|installing| library.finish_install(installing).is_err()) {
+            self.refuse_base(library);
+        }
+        let bytes = self.unheard.pop_front_if(|_| self.installing.is_none())?;
+        self.unheard_bytes -= bytes.len();
+        Some(bytes)
+    }
+
+    pub fn install(&mut self, doc: DocId, change: NetChange, library: &mut Library) {
+        match library.begin_install(doc, change) {
+            Ok(installing) => self.installing = installing,
+            Err(_) => self.refuse_base(library),
+        }
+    }
+
+    fn refuse_base(&mut self, library: &mut Library) {
+        library.counts.bump("unfit base");
+        self.reset();
     }
 
     pub fn begin_base(&mut self, lane: Lane, doc: DocId, change: NetChange, len: u32) -> Result<(), Garbage> {

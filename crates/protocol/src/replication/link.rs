@@ -41,7 +41,7 @@ pub struct Link {
 
     pub(super) outbox: Outbox,
     pub(super) feed: Option<Feed>,
-    pub(super) intake: Intake,
+    pub intake: Intake,
     pub(super) changes: ChangeDecoder,
     pub(super) cuts: VersionDecoder,
     pub(super) decoded: Vec<(DocId, Change)>,
@@ -139,6 +139,10 @@ impl Link {
                 feed.unpark();
             }),
             News::Wanted(doc, wanted) => self.tell_wanted(*doc, *wanted, cx),
+            News::Coded => self.feed.iter_mut().for_each(|feed| {
+                feed.unpark();
+                self.wanted.iter().for_each(|&doc| feed.promote(doc));
+            }),
             News::Hiding(doc) => self.tell_hiding(*doc, cx),
             News::Lost => self.start_over(),
         }

@@ -108,7 +108,8 @@ impl Feed {
             let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();
             // A preview, though, would come whole again.
             let patience = if self.theirs.previews.contains_key(&doc) { PREVIEW_PATIENCE } else { 1 };
-            if foldable <= patience * library.thresholds.replay_changes || !library.is_whole(doc) {
+            let most = library.most_replayed(doc).max(patience * library.thresholds.replay_changes);
+            if foldable <= most || !library.is_whole(doc) {
                 return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: ours.clone() });
             }
         }

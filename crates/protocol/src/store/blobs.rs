@@ -6,6 +6,8 @@ use rustc_hash::FxHashMap;
 
 /// An extent this large is left alone.
 const FULL_EXTENT_BYTES: usize = if cfg!(test) { 50 } else { 8 << 10 };
+/// A slot of many megabytes is cut up, so that it is never copied whole. The checksum still fits a power of two.
+const LARGEST_EXTENT_BYTES: usize = if cfg!(test) { 120 } else { (1 << 20) - 256 };
 /// A slot's key takes this many bits, and the extent's number goes above them.
 const KEY_BITS: u32 = 40;
 
@@ -36,7 +38,13 @@ impl Blobs {
     pub fn read(&self, disk: &mut dyn Disk, key: u64) -> Result<Option<Vec<u8>>, DiskError> {
         let Some(&count) = self.0.get(&key) else { return Ok(None) };
         let mut bytes = Vec::new();
-        (0..count).try_for_each(|number| read_extent(disk, extent(key, number), &mut bytes))?;
+        for number in 0..count {
+            read_extent(disk, extent(key, number), &mut bytes)?;
+            if bytes.capacity() - bytes.len() < LARGEST_EXTENT_BYTES && bytes.len() >= LARGEST_EXTENT_BYTES {
+                // It doubles, but not past what is left.
+                bytes.reserve_exact(bytes.len().min((count - number - 1) as usize * LARGEST_EXTENT_BYTES));
+            }
+        }
         Ok(Some(bytes))
     }
 
@@ -45,7 +53,7 @@ impl Blobs {
         let mut blobs = Vec::with_capacity(slots.len());
         for (key, slot) in slots {
             let before = self.0.remove(&key).unwrap_or(0);
-            let last = match slot {
+            let rest = match slot {
                 Unflushed::Appended(more) if before > 0 => {
                     let mut bytes = Vec::new();
                     read_extent(disk, extent(key, before - 1), &mut bytes)?;
@@ -55,15 +63,24 @@ impl Blobs {
                 Unflushed::Appended(bytes) | Unflushed::Replaced(bytes) => Some((0, bytes)),
                 Unflushed::Deleted => None,
             };
-            let after = last.as_ref().map_or(0, |(number, _)| number + 1);
+            let after = rest.as_ref().map_or(0, |(first, bytes)| first + extents_for(bytes.len()));
             blobs.extend((after..before).map(|number| (extent(key, number), None)));
-            if let Some((number, bytes)) = last {
-                blobs.push((extent(key, number), Some(with_checksum(extent(key, number), bytes))));
-                self.0.insert(key, after);
+            let Some((first, mut bytes)) = rest else { continue };
+            // From the back, so that the slot shrinks as its extents are made.
+            for number in (first + 1..after).rev() {
+                let last = bytes.split_off((number - first) as usize * LARGEST_EXTENT_BYTES);
+                bytes.shrink_to_fit();
+                blobs.push((extent(key, number), Some(with_checksum(extent(key, number), last))));
             }
+            blobs.push((extent(key, first), Some(with_checksum(extent(key, first), bytes))));
+            self.0.insert(key, after);
         }
         disk.write_blobs(blobs)
     }
+}
+
+fn extents_for(bytes: usize) -> u64 {
+    bytes.div_ceil(LARGEST_EXTENT_BYTES).max(1) as u64
 }
 
 fn extent(key: u64, number: u64) -> u64 {

@@ -24,6 +24,7 @@ use driftline_rules::Rule;
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::borrow::Cow;
 
 const FORMAT: u32 = 5;
 
@@ -107,14 +108,14 @@ impl Store {
 
     /// Like `get`, without a copy.
     pub fn read(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        self.try_read(slot).unwrap_or_else(|failure| self.fail(failure))
+        self.try_read(slot).map(|bytes| bytes.map(Cow::into_owned)).unwrap_or_else(|failure| self.fail(failure))
     }
 
     /// For a caller that can do without a damaged slot. Any other failure still fails the next commit.
-    pub fn try_read(&mut self, slot: Slot) -> Result<Option<Vec<u8>>, DiskError> {
+    pub fn try_read(&mut self, slot: Slot) -> Result<Option<Cow<'_, [u8]>>, DiskError> {
         let key = slot.key();
         let read = match self.unflushed.get(&key) {
-            Some(Unflushed::Replaced(bytes)) => Ok(Some(bytes.clone())),
+            Some(Unflushed::Replaced(bytes)) => return Ok(Some(bytes.into())),
             Some(Unflushed::Deleted) => Ok(None),
             Some(Unflushed::Appended(more)) => self.blobs.read(&mut *self.disk, key).map(|bytes| {
                 let mut bytes = bytes.unwrap_or_default();
@@ -123,7 +124,7 @@ impl Store {
             }),
             None => self.blobs.read(&mut *self.disk, key),
         };
-        read.map_err(|failure| match failure {
+        read.map(|bytes| bytes.map(Cow::Owned)).map_err(|failure| match failure {
             DiskError::Damaged(_) => damaged(slot),
             failure => self.failure.get_or_insert(failure).clone(),
         })

@@ -29,37 +29,20 @@ impl Document {
     ///
     /// Unless `since` is empty, this document must not have been purged beyond it.
     pub fn delta(&self, since: &Version, cut: &Version) -> Vec<u8> {
-        let (outline, mut writer, mut checksum) = (self.outline(), Writer::default(), Checksum::default());
-        let (header, texts) = Header::survey(since, &outline);
-        header.code(&mut writer);
-        let (mut model, history) = (header.model(since, cut), outline.fingerprint(since));
-        if since.is_empty() {
-            writer.uniform(1 << 32, history.0.into());
-        }
-        script::write(since, &outline, |step| {
-            checksum.add_step(&step);
-            model.step(&mut writer, &step).expect("the header allows for every delete");
-        });
-        let packed = text::write(&mut writer, &texts.kept, &texts.added);
-        let mut body = writer.finish_open();
-        body.resize(body.len().max(header.least_bytes() as usize), 0);
-        body.extend(packed);
-        body.extend(checksum.finish(history, &outline, &body).to_le_bytes());
-        body
+        self.outline().delta(since, cut)
+    }
+
+    /// Like [`Document::delta`], and frees the document before the long part.
+    pub fn into_delta(self, since: &Version, cut: &Version) -> Vec<u8> {
+        self.into_outline().delta(since, cut)
     }
 
     /// The document that wrote the delta, purged to `stable`.
     ///
     /// This one must hold all of `since`, and nothing beyond `cut`. Neither may have been purged beyond `stable`, which
     /// `since` must include. Anything else is a [`Error::Mismatch`] or [`Error::Corrupt`], never a wrong text.
-    pub fn with_delta(
-        &self,
-        since: &Version,
-        cut: &Version,
-        stable: &Version,
-        bytes: &[u8],
-    ) -> Result<Document, Error> {
-        let old = if since.is_empty() { Outline::default() } else { self.outline() };
+    pub fn with_delta(self, since: &Version, cut: &Version, stable: &Version, bytes: &[u8]) -> Result<Document, Error> {
+        let old = if since.is_empty() { Outline::default() } else { self.into_outline() };
         let mut document = old.with_delta(since, cut, bytes)?.into_document()?;
         document.purge(stable);
         Ok(document)
@@ -67,6 +50,26 @@ impl Document {
 }
 
 impl Outline {
+    fn delta(&self, since: &Version, cut: &Version) -> Vec<u8> {
+        let (mut writer, mut checksum) = (Writer::default(), Checksum::default());
+        let (header, texts) = Header::survey(since, self);
+        header.code(&mut writer);
+        let (mut model, history) = (header.model(since, cut), self.fingerprint(since));
+        if since.is_empty() {
+            writer.uniform(1 << 32, history.0.into());
+        }
+        script::write(since, self, |step| {
+            checksum.add_step(&step);
+            model.step(&mut writer, &step).expect("the header allows for every delete");
+        });
+        let packed = text::write(&mut writer, &texts.kept, &texts.added);
+        let mut body = writer.finish_open();
+        body.resize(body.len().max(header.least_bytes() as usize), 0);
+        body.extend(packed);
+        body.extend(checksum.finish(history, self, &body).to_le_bytes());
+        body
+    }
+
     pub(crate) fn with_delta(self, since: &Version, cut: &Version, bytes: &[u8]) -> Result<Outline, Error> {
         let (body, expected) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
         let mut reader = Reader::new(body);

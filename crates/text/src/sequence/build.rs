@@ -9,6 +9,8 @@ use super::{MAX_BYTES, Place, Sequence, Streams};
 use crate::{Error, utf8};
 use std::collections::VecDeque;
 
+const RUNS_PER_PASS: usize = 1 << 19;
+
 impl Sequence {
     /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written. No run
     /// may be missing, and no key may be above `clock`.
@@ -44,8 +46,9 @@ impl Sequence {
         for stream in streams.slots_mut() {
             (stream.markers, stream.index) = Default::default();
         }
-        let runs = self.order().flat_map(|leaf| self.leaves[leaf].runs().into_owned());
-        Sequence::build(streams, runs.map(Some), &self.text(), clock)
+        let (order, text): (Vec<usize>, _) = (self.order().collect(), self.text());
+        let runs = order.into_iter().flat_map(|leaf| std::mem::take(&mut self.leaves[leaf]).runs().into_owned());
+        Sequence::build(streams, runs.map(Some), &text, clock)
     }
 
     pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {
@@ -108,25 +111,31 @@ fn is_sound(run: &Run, streams: &Streams, clock: u64) -> bool {
 
 /// Fills in each stream's index and its count of markers.
 fn index(streams: &mut Streams, leaves: &[Leaf]) -> Result<(), Error> {
-    // Each run's name, and its leaf and length in one word: there may be millions.
-    let mut homes = Vec::with_capacity(leaves.iter().map(Leaf::run_count).sum());
-    for (number, leaf) in leaves.iter().enumerate() {
-        for run in leaf.runs().iter() {
-            homes.push((run.name, (number as u64) << COUNTER_BITS | run.len));
-            if !run.is_live() {
-                let markers = &mut streams[run::slot(run.deleted_by)].markers;
-                *markers = markers.saturating_add(run.len);
+    let runs: usize = leaves.iter().map(Leaf::run_count).sum();
+    // The list would take as much as the document, so a large one has its streams sorted in several passes.
+    let passes = runs.div_ceil(RUNS_PER_PASS).max(1);
+    // Each run's name, and its leaf and length in one word.
+    let mut homes = Vec::with_capacity(runs / passes);
+    for pass in 0..passes {
+        homes.clear();
+        for (number, leaf) in leaves.iter().enumerate() {
+            for run in leaf.runs().iter().filter(|run| passes == 1 || run::slot(run.name) % passes == pass) {
+                homes.push((run.name, (number as u64) << COUNTER_BITS | run.len));
+                if !run.is_live() {
+                    let markers = &mut streams[run::slot(run.deleted_by)].markers;
+                    *markers = markers.saturating_add(run.len);
+                }
             }
         }
-    }
-    homes.sort_unstable_by_key(|&(name, _)| name);
-    if homes.array_windows().any(|&[(name, home), (next, _)]| name + (home & COUNTER_LIMIT) > next) {
-        return Err(Error::Corrupt("an id is used twice"));
-    }
-    homes.dedup_by_key(|&mut (name, home)| (run::slot(name), home >> COUNTER_BITS));
-    for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
-        let entry = |&(name, home)| Entry { counter: run::counter(name), leaf: (home >> COUNTER_BITS) as usize };
-        streams[run::slot(homes[0].0)].index = Index::new(homes.iter().map(entry));
+        homes.sort_unstable_by_key(|&(name, _)| name);
+        if homes.array_windows().any(|&[(name, home), (next, _)]| name + (home & COUNTER_LIMIT) > next) {
+            return Err(Error::Corrupt("an id is used twice"));
+        }
+        homes.dedup_by_key(|&mut (name, home)| (run::slot(name), home >> COUNTER_BITS));
+        for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
+            let entry = |&(name, home)| Entry { counter: run::counter(name), leaf: (home >> COUNTER_BITS) as usize };
+            streams[run::slot(homes[0].0)].index = Index::new(homes.iter().map(entry));
+        }
     }
     streams.forget(|_| false);
     Ok(())

@@ -112,12 +112,14 @@ fn a_damaged_or_misplaced_delta_never_gives_a_wrong_text() {
         fleet.sync(1, 0, usize::MAX);
         let (sender, cut) = (&fleet.replicas[0].document, &fleet.replicas[0].have);
         let delta = sender.delta(&since, cut);
-        assert_eq!(receiver.with_delta(&since, cut, &stable, &delta).unwrap().text(), sender.text());
+        assert_eq!(receiver.clone().with_delta(&since, cut, &stable, &delta).unwrap().text(), sender.text());
         for (base, since, cut) in [(&older, &since, cut), (&receiver, &stable, cut), (&receiver, &since, &since)] {
-            assert!(base.with_delta(since, cut, &stable, &delta).ok().is_none_or(|new| new.text() == sender.text()));
+            assert!(
+                base.clone().with_delta(since, cut, &stable, &delta).ok().is_none_or(|new| new.text() == sender.text())
+            );
         }
         for damaged in (0..200).map(|_| damage(&delta, &mut fleet.rng)).filter(|damaged| *damaged != delta) {
-            assert!(receiver.with_delta(&since, cut, &stable, &damaged).is_err());
+            assert!(receiver.clone().with_delta(&since, cut, &stable, &damaged).is_err());
         }
     });
 }

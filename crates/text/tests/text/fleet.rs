@@ -233,7 +233,7 @@ impl Fleet {
             (since, to.document) = Default::default();
         }
         let delta = from.document.delta(&since, &from.have);
-        let new = to.document.with_delta(&since, &from.have, &stable, &delta).unwrap();
+        let new = to.document.clone().with_delta(&since, &from.have, &stable, &delta).unwrap();
         new.check_invariants();
         assert_eq!(spliced(&old.text(), &old.splices_to(&new)), from.naive.text());
         let purged = from.purged.max(to.purged);

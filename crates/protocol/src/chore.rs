@@ -1,0 +1,67 @@
+//! Work that is too long for a turn.
+//!
+//! Coding the markers of three days takes seconds, in which nobody's edits would be saved or passed on. So the peer
+//! hands such work to its driver. It is a pure function of what it was given, and may run on any thread, at any time.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, TryLockError};
+
+/// A driver does one at a time, since each takes much memory, and polls the peer after each.
+pub struct Chore {
+    /// About how many markers it goes through.
+    pub markers: u64,
+    work: Box<dyn FnOnce() + Send>,
+}
+
+impl Chore {
+    pub fn run(self) {
+        (self.work)();
+    }
+}
+
+/// The result of a chore. Dropping it cancels one that has not begun.
+pub(crate) struct Pending<T>(Arc<Mutex<Job<T>>>);
+
+struct Job<T> {
+    work: Option<Box<dyn FnOnce() -> T + Send>>,
+    result: Option<T>,
+}
+
+impl<T> Job<T> {
+    fn run(&mut self) {
+        if let Some(work) = self.work.take() {
+            self.result = Some(work());
+        }
+    }
+}
+
+impl<T: Send + 'static> Pending<T> {
+    pub fn done(result: T) -> Pending<T> {
+        Pending(Arc::new(Mutex::new(Job { work: None, result: Some(result) })))
+    }
+
+    pub fn queue(chores: &mut VecDeque<Chore>, markers: u64, work: impl FnOnce() -> T + Send + 'static) -> Pending<T> {
+        let job = Arc::new(Mutex::new(Job { work: Some(Box::new(work)), result: None }));
+        let awaited = Arc::downgrade(&job);
+        let work = move || awaited.upgrade().into_iter().for_each(|job| job.lock().expect(PANICKED).run());
+        chores.push_back(Chore { markers, work: Box::new(work) });
+        Pending(job)
+    }
+
+    pub fn is_done(&self) -> bool {
+        match self.0.try_lock() {
+            Ok(job) => job.result.is_some(),
+            Err(TryLockError::WouldBlock) => false,
+            Err(TryLockError::Poisoned(_)) => panic!("{PANICKED}"),
+        }
+    }
+
+    /// Unless it is done, this waits for it, or does it here.
+    pub fn result(self) -> T {
+        let mut job = self.0.lock().expect(PANICKED);
+        job.run();
+        job.result.take().expect("it has run")
+    }
+}
+
+const PANICKED: &str = "a chore has panicked";

@@ -1,0 +1,115 @@
+//! Taking a base or a preview from a neighbour. A large one is decoded as a chore.
+
+use super::entry::BaseFacts;
+use super::{Form, Library, NetChange, News};
+use crate::change::{DocId, Index};
+use crate::chore::Pending;
+use crate::ledger::Checkpoint;
+use crate::store::Kind;
+use driftline_text::Document;
+use std::sync::Arc;
+
+/// A net change was made for a base that this peer does not have, or no longer has.
+#[derive(Debug)]
+pub struct Unfit;
+
+/// A net change that is being decoded.
+pub struct Installing {
+    doc: DocId,
+    since: Index,
+    at: Checkpoint,
+    purged: Checkpoint,
+    preview: bool,
+    decoded: Pending<Option<Document>>,
+}
+
+impl Installing {
+    pub fn is_decoded(&self) -> bool {
+        self.decoded.is_done()
+    }
+}
+
+impl Library {
+    /// None if the document is as new already.
+    pub fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
+        let NetChange { since, at, purged: purged_there, form, bytes } = change;
+        let preview = form.is_preview();
+        let Some(purged) = self.purge_for(doc, &at, &purged_there, preview)? else { return Ok(None) };
+        let old = match form {
+            Form::Image | Form::PreviewImage => None,
+            _ if since.index > Index(0) && purged.index > since.index => return Err(Unfit),
+            Form::Delta | Form::PreviewDelta => Some(self.copy_at(doc, &since).ok_or(Unfit)?),
+        };
+        // A marker takes about a byte of a delta, and four of an image.
+        let markers = old.as_ref().map_or(bytes.len() as u64 / 4, |old| old.markers() + bytes.len() as u64);
+        let [from, to, stable] = [&since, &at, &purged].map(|checkpoint| checkpoint.cut.clone());
+        let decode = move || match old {
+            Some(old) => old.with_delta(&from, &to, &stable, &bytes).ok(),
+            None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
+        };
+        let decoded = match markers > self.thresholds.many_markers {
+            true => Pending::queue(&mut self.chores, markers, decode),
+            false => Pending::done(decode()),
+        };
+        let purged = if form == Form::Image { purged_there } else { purged };
+        Ok(Some(Installing { doc, since: since.index, at, purged, preview, decoded }))
+    }
+
+    /// Replaces the base, unless it has become as new meanwhile.
+    pub fn finish_install(&mut self, installing: Installing) -> Result<(), Unfit> {
+        let Installing { doc, since, at, purged: purged_before, preview, decoded } = installing;
+        let Some(purged) = self.purge_for(doc, &at, &purged_before, preview)? else { return Ok(()) };
+        self.entry_mut(doc).needs_markers &= preview;
+        let mut base = decoded.result().ok_or(Unfit)?;
+        if preview {
+            return self.install_preview(doc, base, since, &at);
+        }
+        if purged.index > purged_before.index {
+            base.purge(&purged.cut);
+        }
+        self.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
+        self.install_base(doc, base, &at, &purged);
+        Ok(())
+    }
+
+    /// How far a copy at this checkpoint is to be purged here. None if it would bring nothing.
+    fn purge_for(
+        &mut self,
+        doc: DocId,
+        at: &Checkpoint,
+        purged: &Checkpoint,
+        preview: bool,
+    ) -> Result<Option<Checkpoint>, Unfit> {
+        let known = if preview { self.shown(doc) } else { self.level(doc) };
+        if at.index <= known.index && (preview || !self.entry(doc).damaged) {
+            self.entry_mut(doc).needs_markers &= preview;
+            return Ok(None);
+        }
+        if at.index < self.entry(doc).base.at || at.index > self.progress.newest.index || purged.index > at.index {
+            return Err(Unfit);
+        }
+        let further = self.purge_level(doc).index > purged.index && at.index >= self.level(doc).index;
+        Ok(Some(if further { self.purge_level(doc) } else { purged }.clone()))
+    }
+
+    fn install_base(&mut self, doc: DocId, base: Document, at: &Checkpoint, purged: &Checkpoint) {
+        self.news.push(News::Base(doc, self.shown(doc).clone()));
+        self.progress.keep_cut(&mut self.store, at);
+        self.progress.keep_cut(&mut self.store, purged);
+        let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
+        let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
+        let snapshot = self.adopt(doc, &base, facts, journal);
+        let wall = self.wall;
+        let entry = self.entry_mut(doc);
+        (entry.exists, entry.damaged, entry.changed) = (true, false, wall);
+        self.store.put_large(Kind::Base.slot(doc.0), snapshot);
+        self.store.put_large(Kind::Journal.slot(doc.0), bytes);
+        self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
+        if self.preview(doc).is_some_and(|preview| preview.index <= at.index) {
+            self.drop_preview(doc);
+        }
+        if self.preview(doc).is_none() {
+            self.show_base(doc, base);
+        }
+    }
+}

@@ -58,14 +58,23 @@ impl Document {
         outline.into_document().expect("a document's own outline is sound")
     }
 
-    /// Visits the markers that may be news to a replica which holds `since`: it saw them live, or never at all.
-    pub fn for_each_marker_after(&self, since: &Version, mut visit: impl FnMut(Span)) {
-        let streams = &self.sequence.streams;
+    /// Of the markers whose deletes lie beyond `since`: those that are in `seen`, and how many others there are.
+    pub fn markers_after(&self, since: &Version, seen: &Version) -> (Version, u64) {
+        let (streams, mut inside, mut others) = (&self.sequence.streams, Vec::new(), 0);
         self.sequence.for_each_run(|run| {
-            if !run.is_live() && !since.contains(streams.id(run.deleted_by)) {
-                visit(Span { start: streams.id(run.name), len: run.len });
+            if run.is_live() || since.contains(streams.id(run.deleted_by)) {
+                return;
+            }
+            let span = Span { start: streams.id(run.name), len: run.len };
+            let mut rest = Piece { span, key: run.key, deletes: SmallVec::new() };
+            while rest.span.len > 0 {
+                match rest.take_alike(seen) {
+                    (piece, true) => inside.push(piece.span),
+                    (piece, false) => others += piece.span.len,
+                }
             }
         });
+        (inside.into(), others)
     }
 
     /// Whether it has all that `edit` names. If so, a thin document does with it just what the whole one would.

@@ -35,6 +35,13 @@ fn a_busy_vessel_returns_with_few_claims() {
 }
 
 #[test]
+fn edits_that_a_preview_hides_do_not_wait_for_its_markers() {
+    let report = run(include_str!("../../../../scenarios/two-ships-return.toml"), 2);
+    assert!(report.passed, "{report}");
+    assert!(report.notes["counts"]["preview renewed"].as_u64() > Some(0));
+}
+
+#[test]
 fn a_delay_is_what_the_links_make_it() {
     let report = run("[[sites]]\nname = 'far'\ncount = 2\npeers = 1\nrtt = '6s'\n[load]\nopen = 10", 1);
     assert!((6.0..7.0).contains(&report.figures.delay_p50.unwrap()), "{report}");

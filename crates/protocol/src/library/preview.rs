@@ -75,22 +75,21 @@ impl Library {
             anchors.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
         }
         // The neighbour's user may have typed next to anything that it saw.
-        let (mut seen, mut unseen, mut known) = (Vec::new(), 0, base.markers());
-        base.for_each_marker_after(&since.cut, |span| {
-            known -= span.len;
-            if since.cut.touches(span) || have.touches(span) { seen.push(span) } else { unseen += span.len }
-        });
+        let mut kept = have.clone();
+        kept.merge(&since.cut);
+        let (seen, unseen) = base.markers_after(&since.cut, &kept);
+        let shared = base.markers() - unseen - seen.spans().map(|span| span.len).sum::<u64>();
         if unseen <= few {
             return None;
         }
-        let preview = if known > self.thresholds.many_markers {
+        let preview = if shared > self.thresholds.many_markers {
             // As a change, it would take both ends through all the markers that they share, and then the whole site.
-            anchors.merge(&seen.into());
+            anchors.merge(&seen);
             let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut);
             NetChange::whole_preview(at.clone(), Form::PreviewDelta, bytes)
         } else {
-            [&since.cut, have].into_iter().for_each(|ids| anchors.merge(ids));
-            let bytes = base.thinned(&anchors, &at.cut).into_delta(&since.cut, &at.cut).into();
+            kept.merge(&anchors);
+            let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut).into();
             NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
         };
         // A marker costs about a byte for each character that it stands for.

@@ -3,6 +3,8 @@
 use crate::Error;
 pub use crate::coding::put_varint;
 use crate::coding::take_varint;
+use std::borrow::Cow;
+use std::ops::Range;
 
 pub const TRUNCATED: Error = Error::Corrupt("they end too soon");
 
@@ -63,5 +65,34 @@ impl<'a> Reader<'a> {
 
     pub fn finish(self) -> Result<(), Error> {
         if self.0.is_empty() { Ok(()) } else { Err(Error::Corrupt("they go on too long")) }
+    }
+}
+
+/// Bytes that are freed as they are read, if they are owned. Otherwise they would double the memory of what they make.
+pub struct Spool<'a> {
+    bytes: Cow<'a, [u8]>,
+    unread: Range<usize>,
+}
+
+impl<'a> Spool<'a> {
+    const WORTH_FREEING: usize = 1 << 20;
+
+    pub fn new(bytes: Cow<'a, [u8]>, unread: Range<usize>) -> Spool<'a> {
+        Spool { bytes, unread }
+    }
+
+    #[inline]
+    pub fn read<T>(&mut self, read: impl FnOnce(&mut Reader) -> Result<T, Error>) -> Result<T, Error> {
+        let mut reader = Reader(&self.bytes[self.unread.clone()]);
+        let value = read(&mut reader)?;
+        self.unread.start = self.unread.end - reader.0.len();
+        if let Cow::Owned(bytes) = &mut self.bytes
+            && self.unread.start > Spool::WORTH_FREEING.max(bytes.len() / 4)
+        {
+            bytes.drain(..self.unread.start);
+            bytes.shrink_to_fit();
+            self.unread = 0..self.unread.len();
+        }
+        Ok(value)
     }
 }

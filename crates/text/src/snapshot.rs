@@ -1,12 +1,13 @@
 //! A document as bytes: a format number, a body and a checksum.
 
-use crate::bytes::{Reader, TRUNCATED, put_varint};
+use crate::bytes::{Reader, Spool, TRUNCATED, put_varint};
 use crate::document::Echo;
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
 use crate::wire::{put_id, read_id};
 use crate::{Document, Error, Span, Version};
+use std::borrow::Cow;
 
 /// The layout in memory, copied out.
 const IMAGE: u8 = 1;
@@ -40,11 +41,11 @@ impl Document {
         seal(bytes)
     }
 
-    /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed half way.
-    pub fn from_snapshot(bytes: impl AsRef<[u8]>) -> Result<Document, Error> {
-        let mut document = Document::from_own_snapshot(bytes.as_ref())?;
-        let is_image = bytes.as_ref()[0] == IMAGE;
-        drop(bytes);
+    /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
+    pub fn from_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
+        let bytes = bytes.into();
+        let is_image = bytes.first() == Some(&IMAGE);
+        let mut document = Document::from_own_snapshot(bytes)?;
         if is_image {
             document.sequence = document.sequence.rebuild(document.clock)?;
         }
@@ -55,14 +56,15 @@ impl Document {
     ///
     /// The checksum catches damage, but beyond it the runs and the index are believed. With bytes forged to pass it,
     /// the document may be nonsense or panic later.
-    pub fn from_own_snapshot(bytes: &[u8]) -> Result<Document, Error> {
+    pub fn from_own_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
+        let bytes = bytes.into();
         let (sealed, checksum) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
         if crc32fast::hash(sealed) != u32::from_le_bytes(*checksum) {
             return Err(Error::Corrupt("the checksum is wrong"));
         }
-        let mut reader = Reader(sealed);
+        let (mut reader, body) = (Reader(sealed), 1..sealed.len());
         match reader.byte()? {
-            IMAGE => read_image(reader),
+            IMAGE => read_image(Spool::new(bytes, body)),
             COMPACT => read_compact(reader),
             format => Err(Error::UnknownFormat(format)),
         }
@@ -75,18 +77,24 @@ fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-fn read_image(mut reader: Reader) -> Result<Document, Error> {
+fn read_image(mut spool: Spool) -> Result<Document, Error> {
+    let head = spool.read(read_head)?;
+    let sequence = Sequence::read_image(&mut spool)?;
+    spool.read(|reader| Reader(reader.0).finish())?;
+    Document { sequence, ..head }.checked()
+}
+
+/// All of an image but its sequence.
+fn read_head(reader: &mut Reader) -> Result<Document, Error> {
     let (thin, clock, floor) = (reader.byte()? != 0, reader.varint()?, reader.varint()?);
     let purged = Fingerprint(reader.varint()? as u32);
     let count = reader.count(usize::MAX)?;
     let mut echoes = Vec::with_capacity(count);
     for _ in 0..count {
-        let target = Span { start: read_id(&mut reader)?, len: reader.varint()? };
-        echoes.push(Echo { target, delete: read_id(&mut reader)? });
+        let target = Span { start: read_id(reader)?, len: reader.varint()? };
+        echoes.push(Echo { target, delete: read_id(reader)? });
     }
-    let sequence = Sequence::read_image(&mut reader)?;
-    reader.finish()?;
-    Document { sequence, echoes, clock, floor, purged, last_local_key: 0, thinned_at: thin.then_some(clock) }.checked()
+    Ok(Document { echoes, clock, floor, purged, thinned_at: thin.then_some(clock), ..Document::new() })
 }
 
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {

@@ -61,7 +61,7 @@ impl Library {
         if self.entry(doc).base.at == Index(0) {
             return Some(Document::new());
         }
-        self.read_base(doc, |bytes| Document::from_own_snapshot(&bytes).ok())
+        self.read_base(doc, |bytes| Document::from_own_snapshot(bytes).ok())
     }
 
     /// None if it is damaged, as it is if `read` finds it so.

@@ -32,7 +32,7 @@ impl Transcript {
             Form::Text(text) => return Ok(text),
             Form::Stored { base, journal } => (base, journal),
         };
-        let base = base.map(|base| Document::from_own_snapshot(&base)).transpose();
+        let base = base.map(Document::from_own_snapshot).transpose();
         let (mut document, mut rest) = (base.map_err(|_| Rejection::Damaged)?.unwrap_or_default(), &journal[..]);
         while !rest.is_empty() {
             apply(&mut document, &read_change(&mut rest).map_err(|_| Rejection::Damaged)?);

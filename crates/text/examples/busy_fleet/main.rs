@@ -54,7 +54,7 @@ struct Folding {
 impl Folding {
     fn fold(&mut self, base: &mut Vec<u8>, batch: &[(usize, Edit)], stable: &Version) {
         let [loading, applying, purging, saving] = &mut self.times;
-        let mut document = timed(loading, || Document::from_own_snapshot(base).unwrap());
+        let mut document = timed(loading, || Document::from_own_snapshot(&*base).unwrap());
         timed(applying, || batch.iter().for_each(|(_, edit)| document.apply(edit).unwrap()));
         timed(purging, || document.purge(stable));
         *base = timed(saving, move || document.snapshot_fast());

@@ -9,7 +9,7 @@ use super::{MAX_BYTES, Place, Sequence, Streams};
 use crate::{Error, utf8};
 use std::collections::VecDeque;
 
-const RUNS_PER_PASS: usize = 1 << 19;
+const RUNS_PER_PASS: usize = 1 << 20;
 
 impl Sequence {
     /// `streams` has every slot that the runs name, with nothing in it but its id and how far it has written. No run
@@ -114,12 +114,14 @@ fn index(streams: &mut Streams, leaves: &[Leaf]) -> Result<(), Error> {
     let runs: usize = leaves.iter().map(Leaf::run_count).sum();
     // The list would take as much as the document, so a large one has its streams sorted in several passes.
     let passes = runs.div_ceil(RUNS_PER_PASS).max(1);
-    // Each run's name, and its leaf and length in one word.
-    let mut homes = Vec::with_capacity(runs / passes);
     for pass in 0..passes {
-        homes.clear();
+        let is_due = |run: &&Run| passes == 1 || run::slot(run.name) % passes == pass;
+        let count =
+            |leaf: &Leaf| if passes == 1 { leaf.run_count() } else { leaf.runs().iter().filter(is_due).count() };
+        // Each run's name, and its leaf and length in one word.
+        let mut homes = Vec::with_capacity(leaves.iter().map(count).sum());
         for (number, leaf) in leaves.iter().enumerate() {
-            for run in leaf.runs().iter().filter(|run| passes == 1 || run::slot(run.name) % passes == pass) {
+            for run in leaf.runs().iter().filter(is_due) {
                 homes.push((run.name, (number as u64) << COUNTER_BITS | run.len));
                 if !run.is_live() {
                     let markers = &mut streams[run::slot(run.deleted_by)].markers;

@@ -4,7 +4,7 @@ use super::leaf::Leaf;
 use super::tree::Summary;
 use super::{Sequence, Streams};
 use crate::Error;
-use crate::bytes::{Reader, put_varint};
+use crate::bytes::{Reader, Spool, put_varint};
 
 const DISORDERED: Error = Error::Corrupt("the leaves are out of order");
 
@@ -21,22 +21,24 @@ impl Sequence {
     }
 
     /// Unless the image is known to be genuine, the result is good for nothing but [`Sequence::rebuild`].
-    pub fn read_image(reader: &mut Reader) -> Result<Sequence, Error> {
-        let (streams, count) = (Streams::read(reader)?, reader.count(usize::MAX)?);
-        let (mut order, mut placed) = (Vec::with_capacity(count), vec![false; count]);
-        for _ in 0..count {
-            let leaf = reader.varint()? as usize;
-            let (live, astral, lowest) = (reader.varint()? as u32, reader.varint()? as u32, reader.varint()?);
-            *placed.get_mut(leaf).filter(|placed| !**placed).ok_or(DISORDERED)? = true;
-            order.push((leaf as u32, Summary { live, astral, lowest }));
-        }
-        if !matches!(order.first(), Some((0, _))) {
-            return Err(DISORDERED);
-        }
-        let mut leaves = Vec::with_capacity(count);
-        for _ in 0..count {
-            leaves.push(Leaf::read(reader)?);
+    pub fn read_image(spool: &mut Spool) -> Result<Sequence, Error> {
+        let (streams, order) = spool.read(|reader| Ok((Streams::read(reader)?, read_order(reader)?)))?;
+        let mut leaves = Vec::with_capacity(order.len());
+        for _ in 0..order.len() {
+            leaves.push(spool.read(Leaf::read)?);
         }
         Ok(Sequence::assemble(streams, leaves, order))
     }
+}
+
+fn read_order(reader: &mut Reader) -> Result<Vec<(u32, Summary)>, Error> {
+    let count = reader.count(usize::MAX)?;
+    let (mut order, mut placed) = (Vec::with_capacity(count), vec![false; count]);
+    for _ in 0..count {
+        let leaf = reader.varint()? as usize;
+        let (live, astral, lowest) = (reader.varint()? as u32, reader.varint()? as u32, reader.varint()?);
+        *placed.get_mut(leaf).filter(|placed| !**placed).ok_or(DISORDERED)? = true;
+        order.push((leaf as u32, Summary { live, astral, lowest }));
+    }
+    if matches!(order.first(), Some((0, _))) { Ok(order) } else { Err(DISORDERED) }
 }

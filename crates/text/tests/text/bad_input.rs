@@ -22,7 +22,7 @@ fn damage(bytes: &[u8], rng: &mut SmallRng) -> Vec<u8> {
 fn exercise(mut document: Document, stable: &Version) {
     document.check_invariants();
     let text = document.text();
-    assert_eq!(Document::from_snapshot(&document.snapshot()).unwrap().text(), text);
+    assert_eq!(Document::from_snapshot(document.snapshot()).unwrap().text(), text);
     let _ = document.insert(id(5, 0), document.len() / 2, "x");
     let _ = document.delete(id(5, 1), 0, document.len() / 2);
     document.purge(stable);

@@ -81,7 +81,7 @@ fn duplicates_change_nothing_even_once_their_stream_is_forgotten() {
     let edits = [&document.insert(id(1, 0), 0, "gone").unwrap(), &document.delete(id(1, 4), 0, 4).unwrap()];
     assert_eq!(edits.map(|edit| document.apply(edit)), [Ok(()), Ok(())]);
     document.purge(&version(&edits));
-    let mut document = Document::from_snapshot(&document.snapshot()).unwrap();
+    let mut document = Document::from_snapshot(document.snapshot()).unwrap();
     assert_eq!(
         edits.map(|edit| document.apply(edit)),
         [Err(Error::Stale(id(1, 0))), Err(Error::UnknownTarget(id(1, 0)))]
@@ -185,7 +185,7 @@ fn long_and_repetitive_texts_survive_a_snapshot() {
     for text in [words, "é".repeat(3_000_000), (1..5000).filter_map(char::from_u32).collect()] {
         let mut document = Document::new();
         document.insert(id(1, 0), 0, &text).unwrap();
-        assert!(Document::from_snapshot(&document.snapshot()).unwrap().text() == text);
+        assert!(Document::from_snapshot(document.snapshot()).unwrap().text() == text);
     }
 }
 

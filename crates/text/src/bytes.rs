@@ -69,6 +69,8 @@ impl<'a> Reader<'a> {
 }
 
 /// Bytes that are freed as they are read, if they are owned. Otherwise they would double the memory of what they make.
+///
+/// That takes an allocator which shrinks a large block in place, as the system's does.
 pub struct Spool<'a> {
     bytes: Cow<'a, [u8]>,
     unread: Range<usize>,
@@ -94,5 +96,19 @@ impl<'a> Spool<'a> {
             self.unread = 0..self.unread.len();
         }
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spool_gives_every_byte_once_and_keeps_little_of_what_it_gave() {
+        let words = 0..2_000_000u32;
+        let bytes: Vec<u8> = words.clone().flat_map(u32::to_le_bytes).collect();
+        let mut spool = Spool::new(bytes.into(), 0..4 * words.len());
+        words.for_each(|word| assert_eq!(spool.read(|reader| reader.array()), Ok(word.to_le_bytes())));
+        assert!(spool.bytes.into_owned().capacity() <= Spool::WORTH_FREEING);
     }
 }

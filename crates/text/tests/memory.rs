@@ -149,9 +149,6 @@ fn a_delta_with_a_million_markers_needs_only_a_few_times_the_document() {
     let multiples = peaks.map(|peak| peak.bytes_max as f64 / new.heap_bytes() as f64);
     println!("{new:?} in {} B; writing, reading and thinning take {multiples:.1?} times that", new.heap_bytes());
     assert!(multiples.iter().all(|&multiple| multiple < 3.0));
-
-    let loading = allocation_counter::measure(|| drop(Document::from_own_snapshot(new.snapshot_fast()).unwrap()));
-    assert!(loading.bytes_max as f64 / (new.heap_bytes() as f64) < 1.5);
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() 
     shelf.library.read_ledger(&shelf.ledger, Some(ME));
     let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
     let (since, purged) = Default::default();
-    shelf.library.install(LOG, NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
+    shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
     assert_eq!(shelf.library.transcript(LOG).and_then(Transcript::into_text).unwrap(), "snow");
 
     let mut shelf = Shelf::new();

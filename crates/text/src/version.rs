@@ -105,13 +105,22 @@ impl Version {
     /// The ids that it has and `other` lacks.
     pub fn without(&self, other: &Version) -> Version {
         let mut rest = Version::default();
-        for span in self.spans() {
-            let Range { mut start, end } = span.counters();
-            for hole in other.ranges_from(span.start).iter().take_while(|hole| hole.start < end) {
-                rest.insert(Span::new(span.start.stream, start..hole.start.max(start)));
-                start = hole.end.min(end);
+        for (stream, ours) in self.by_stream() {
+            let (mut holes, mut kept) = (other.ranges(stream), Ranges::new());
+            for &Range { mut start, end } in ours {
+                if holes.first().is_some_and(|hole| hole.end <= start) {
+                    holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
+                }
+                for hole in holes.iter().take_while(|hole| hole.start < end) {
+                    kept.extend((start < hole.start).then_some(start..hole.start));
+                    start = hole.end;
+                }
+                kept.extend((start < end).then_some(start..end));
             }
-            rest.insert(Span::new(span.start.stream, start..end));
+            if !kept.is_empty() {
+                rest.streams.push(stream);
+                rest.ranges.push(kept);
+            }
         }
         rest
     }

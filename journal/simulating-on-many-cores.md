@@ -41,3 +41,21 @@ runnable threads as cores, 14 threads got about four cores' worth, and ran at 30
 
 Only one thing: 368 bytes of heap. The Raft library creates a thread-local random generator on first use, and whichever
 peer got there first paid for it. The test that compares one thread with four found it.
+
+## Long runs
+
+Short runs had hidden what long ones spend their time and memory on. One run each, on a busy machine.
+
+- **Sampled edits.** Whenever a document grew, a peer looked for every sampled edit of it that it still lacked, which is
+  quadratic in an absence. Now it looks for the first of each stream. With a vessel cut off, 26 hours of a small fleet
+  took 6 minutes on two threads, and now 70 s on one.
+- **Disks.** Peers that fold the same changes write the same bytes, so equal blobs are kept once. Six minutes of `peak`
+  took 34.7 GB, and now 9.2 GB. We had meant to compress them, which would have cost processor time at every fold.
+- **The site that sets the front** may run until another's mail or answer can reach it, so a lone base takes turns as
+  long as a ship's. We could not tell its gain from the noise.
+
+**Wrong guesses.** We expected the checker, the replica or the making of the load to matter. The first two take seconds,
+at the end, and the third does not show. Over 70% of a profile is the peers themselves, at about 2 µs for each edit that
+a peer takes, and no function has over 6%. We also expected more of threads: half an hour of `season` at its daytime rate
+took 9.8 s on one, and 4.3 s on six. Its sites meet every 400 ms, after about a millisecond of work, so when the machine
+has more work than cores, eight threads are no faster than one.

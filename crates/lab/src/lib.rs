@@ -14,6 +14,7 @@ pub mod host;
 pub mod link;
 pub mod load;
 pub mod paths;
+mod plot;
 pub mod real;
 pub mod report;
 pub mod scenario;

@@ -32,6 +32,8 @@ enum Command {
     Fuzz(Fuzz),
     /// Checks a scenario file, and lists what will happen in it.
     Timeline { file: PathBuf },
+    /// Draws the report of a simulated run as SVG: cleanup's lag, markers, memory and disk over time.
+    Plot { report: PathBuf },
     /// Replays an editing trace through the text engine, and reports its memory and speed.
     Trace {
         file: PathBuf,
@@ -67,6 +69,11 @@ fn execute(command: Command) -> Result<bool> {
             for cue in Timeline::new(&Scenario::read(&file)?).cues {
                 println!("{:>12.3} s  {:?}", cue.at.micros as f64 / 1e6, cue.action);
             }
+            Ok(true)
+        }
+        Command::Plot { report } => {
+            let json = std::fs::read(&report).with_context(|| format!("cannot read {}", report.display()))?;
+            print!("{}", driftline_lab::sim::draw(&serde_json::from_slice(&json)?)?);
             Ok(true)
         }
         Command::Trace { file, report } => {

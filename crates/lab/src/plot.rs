@@ -1,21 +1,21 @@
-//! Two lines over time, in SVG.
+//! One or two lines over time, in SVG.
 
 use std::fmt;
 
-const WIDTH: f64 = 560.0;
-const HEIGHT: f64 = 190.0;
+pub const WIDTH: f64 = 560.0;
+pub const HEIGHT: f64 = 190.0;
 const LEFT: f64 = 56.0;
-const RIGHT: f64 = WIDTH - 16.0;
+const RIGHT: f64 = WIDTH - 26.0;
 const TOP: f64 = 30.0;
 const BOTTOM: f64 = HEIGHT - 22.0;
 const COLOURS: [&str; 2] = ["#1f6fb2", "#d9662b"];
 const TIME_UNITS: [(&str, f64); 3] = [("d", 86_400.0), ("h", 3600.0), ("min", 60.0)];
 
-pub struct Plot<'a> {
+pub struct Plot<'a, const LINES: usize> {
     pub title: &'a str,
     pub seconds: f64,
     /// Each with its name, and a value for the end of each equal slice. None leaves a gap.
-    pub lines: [(&'a str, Vec<Option<f64>>); 2],
+    pub lines: [(&'a str, Vec<Option<f64>>); LINES],
 }
 
 /// A round step that cuts `range` into at most five.
@@ -29,7 +29,7 @@ fn ticks(step: f64, most: f64) -> impl Iterator<Item = f64> {
     (0..=(most / step + 1e-6) as usize).map(move |tick| (tick as f64 * step * 1e6).round() / 1e6)
 }
 
-impl fmt::Display for Plot<'_> {
+impl<const LINES: usize> fmt::Display for Plot<'_, LINES> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Plot { title, seconds, ref lines } = *self;
         let most = lines.iter().flat_map(|(_, values)| values).flatten().copied().fold(0.1, f64::max);

@@ -19,11 +19,14 @@ pub use look::{Audit, Digest, LastLook, Shown};
 pub use mirror::{Mirror, apply};
 pub use record::{Ask, Backup, Record, edit_id};
 
+use crate::paths::Paths;
 use crate::report::Report;
+use crate::timeline::Timeline;
 use driftline_protocol::time::Time;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// All that there is to judge. Peers are known by their place in `records` and `looks`.
 pub struct Evidence<'a> {
@@ -96,6 +99,20 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     report.note("cleanup_lag_series", lags.series());
     failures.into_iter().chain(parts.into_iter().flat_map(|part| part.failures)).for_each(|why| report.fail(why));
     fates.excused()
+}
+
+/// [`judge`], for a run of a scenario.
+pub fn judge_scenario(
+    annals: &Annals,
+    records: &[Record],
+    looks: &[Option<LastLook>],
+    timeline: &Timeline,
+    paths: &Paths,
+    report: &mut Report,
+) -> driftline_text::Version {
+    let (ends, next_with_majority) = (timeline.ends, &|peer, at| paths.next_with_majority(peer, at));
+    let all_in_contact = paths.is_calm(ends, Duration::ZERO);
+    judge(&Evidence { annals, records, looks, ends, all_in_contact, next_with_majority }, report)
 }
 
 fn seconds(at: Time) -> String {

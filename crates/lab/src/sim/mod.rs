@@ -1,6 +1,7 @@
 //! Runs a scenario on virtual time, with real peers. The same scenario gives the same report on any number of threads.
 
 pub(crate) mod agenda;
+mod drawing;
 mod gauges;
 mod post;
 mod probes;
@@ -9,8 +10,10 @@ mod site;
 mod summary;
 mod user;
 
+pub use drawing::draw;
+
 use crate::chance::generator;
-use crate::check::{self, Evidence};
+use crate::check;
 use crate::delay::{self, Odds, Sampler};
 use crate::host::Charter;
 use crate::load::{Load, document_name};
@@ -138,15 +141,7 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
         (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_unshown()))))
     };
     let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
-    let evidence = Evidence {
-        annals: &world.charter.annals,
-        records: &records,
-        looks: &looks,
-        ends: timeline.ends,
-        all_in_contact: paths.is_calm(timeline.ends, Duration::ZERO),
-        next_with_majority: &|peer, at| paths.next_with_majority(peer, at),
-    };
-    let excused = check::judge(&evidence, &mut report);
+    let excused = check::judge_scenario(&world.charter.annals, &records, &looks, timeline, paths, &mut report);
     let pairs = probes.into_iter().flatten().filter(|probe| !excused.covers(probe.ids)).map(|probe| probe.pair);
     delay::judge(&Vec::from_iter(pairs), timeline, paths, &mut report);
     report.note("audits", records.iter().map(check::Record::audit_count).sum::<usize>());

@@ -13,6 +13,7 @@ fn run(text: &str, threads: usize) -> Report {
 fn smoke_passes() {
     let report = run(include_str!("../../../../scenarios/smoke.toml"), 2);
     assert!(report.passed, "{report}");
+    assert!(sim::draw(&serde_json::to_value(&report).unwrap()).unwrap().contains("Markers"));
 }
 
 #[test]

@@ -6,7 +6,6 @@
 mod account;
 mod clocks;
 mod page;
-mod plot;
 mod resources;
 mod story;
 
@@ -14,7 +13,7 @@ use super::clock::Clock;
 use super::diary::{self, Opening, Record};
 use super::hosts::host_of;
 use super::stage;
-use crate::check::{self, Annals, Evidence};
+use crate::check::{self, Annals};
 use crate::delay;
 use crate::load::Load;
 use crate::paths::Paths;
@@ -80,15 +79,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
 
     let (checked, seen): (Vec<_>, Vec<_>) = accounts.into_iter().map(|it| ((it.record, it.look), it.seen)).unzip();
     let (records, looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
-    let evidence = Evidence {
-        annals,
-        records: &records,
-        looks: &looks,
-        ends: timeline.ends,
-        all_in_contact: paths.is_calm(timeline.ends, Duration::ZERO),
-        next_with_majority: &|peer, at| paths.next_with_majority(peer, at),
-    };
-    let excused = check::judge(&evidence, &mut report);
+    let excused = check::judge_scenario(annals, &records, &looks, timeline, paths, &mut report);
     let awaited = seen.iter().flat_map(|seen| &seen.awaited);
     let sampled: usize = seen.iter().map(|seen| seen.sampled).sum();
     report.note("pairs_lost_in_the_post", sampled.saturating_sub(awaited.clone().count()));

@@ -1,7 +1,7 @@
 //! The report as one HTML page, with no script and nothing to fetch.
 
-use super::plot::Plot;
 use super::resources::{Resources, busy_share};
+use crate::plot::Plot;
 use crate::report::{Report, percentile};
 use crate::scenario::{START, show_seconds};
 use driftline_links::Traffic;

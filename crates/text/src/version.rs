@@ -93,6 +93,10 @@ impl Version {
             ranges[first] = ranges[first].start.min(new.start)..ranges[after - 1].end.max(new.end);
             if after > first + 1 {
                 ranges.drain(first + 1..after);
+                // A vessel's return leaves room for a hundred thousand holes, all of which close.
+                if ranges.capacity() > 64 + 4 * ranges.len() {
+                    ranges.shrink_to_fit();
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Keeps the tree in shape. It runs when a link, the roster or a neighbour's news has changed, or one of its own timers
 //! has come, and never for an ordinary packet.
 
+use super::links::Link;
 use super::overlay::{News, Parent, Place};
 use super::session::{Garbled, Lane};
 use super::{LinkId, Network};
@@ -30,6 +31,13 @@ impl Network {
             let children = self.links.iter().filter(|link| link.is_branch());
             let children = children.map(|link| (&link.beneath, !link.session.is_local()));
             self.branch.update(now, &self.atlas, parent_answers, children);
+            let contact = self.branch.contact();
+            let is_replaced = |link: &&Link| {
+                !link.upward && link.session.is_stalled() && link.beneath.iter().any(|it| contact.contains(it))
+            };
+            for id in self.links.iter().filter(is_replaced).map(|link| link.id).collect::<Vec<_>>() {
+                self.links.get_mut(id).expect("it was just found").session.expect_little();
+            }
         }
     }
 

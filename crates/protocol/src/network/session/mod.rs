@@ -154,6 +154,11 @@ impl Session {
         }
     }
 
+    /// Those beyond this silent link are back by another way, so nobody is waiting for it.
+    pub fn expect_little(&mut self) {
+        self.pulse.expect_little();
+    }
+
     /// Whether packets pass so often that a little more can ride on them.
     pub fn is_busy(&self) -> bool {
         self.pulse.is_busy()

@@ -99,6 +99,10 @@ impl Pulse {
         self.mean_gap_micros < BUSY_GAP_MICROS
     }
 
+    pub fn expect_little(&mut self) {
+        self.mean_gap_micros = self.mean_gap_micros.max(BUSY_GAP_MICROS);
+    }
+
     pub fn heard_at(&self) -> Time {
         self.heard_at
     }

@@ -21,7 +21,7 @@ impl Document {
         let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
         put_varint(&mut bytes, written.streams().len() as u64);
         written.spans().for_each(|span| put_id(&mut bytes, span.end()));
-        bytes.extend(self.delta(&Version::default(), &written));
+        bytes.extend(self.delta(&Version::default(), &written, &Version::default()));
         seal(bytes)
     }
 
@@ -102,5 +102,5 @@ fn read_compact(mut reader: Reader) -> Result<Document, Error> {
     let written =
         Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
     let empty = Outline { frontier, ..Default::default() };
-    empty.with_delta(&Version::default(), &written, reader.0)?.into_document()
+    empty.with_delta(&Version::default(), &written, &Version::default(), reader.0)?.into_document()
 }

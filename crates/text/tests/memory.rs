@@ -137,15 +137,16 @@ fn a_delta_with_a_million_markers_needs_only_a_few_times_the_document() {
     desk.churn(10_000, 2_000_000);
     desk.document.purge(&Version::default());
     let (new, cut, mut delta) = (&desk.document, desk.everything(), Vec::new());
+    let stable = Version::default();
     let peaks = [
-        allocation_counter::measure(|| delta = new.delta(&since, &cut)),
+        allocation_counter::measure(|| delta = new.delta(&since, &cut, &stable)),
         allocation_counter::measure(|| {
-            assert_eq!(old.clone().with_delta(&since, &cut, &since, &delta).unwrap().text(), new.text())
+            assert_eq!(old.clone().with_delta(&since, &cut, &stable, &delta).unwrap().text(), new.text())
         }),
         allocation_counter::measure(|| drop(new.thinned(&since, &cut))),
     ];
-    let whole = old.with_delta(&since, &cut, &Version::default(), &delta).unwrap();
-    assert!(whole.delta(&since, &cut) == delta && whole.markers() == new.markers());
+    let whole = old.with_delta(&since, &cut, &stable, &delta).unwrap();
+    assert!(whole.delta(&since, &cut, &stable) == delta && whole.markers() == new.markers());
     let multiples = peaks.map(|peak| peak.bytes_max as f64 / new.heap_bytes() as f64);
     println!("{new:?} in {} B; writing, reading and thinning take {multiples:.1?} times that", new.heap_bytes());
     assert!(multiples.iter().all(|&multiple| multiple < 3.0));

@@ -38,11 +38,17 @@ impl Library {
         let old = match form {
             Form::Image | Form::PreviewImage => None,
             _ if since.index > Index(0) && purged.index > since.index => return Err(Unfit),
+            _ if since.index > Index(0) && self.entry(doc).base.purged > purged_there.index => {
+                // It counts on markers that have gone here, and its sender may stay that far behind.
+                self.counts.bump("delta for a base that was purged further");
+                self.entry_mut(doc).needs_markers = true;
+                return Err(Unfit);
+            }
             Form::Delta | Form::PreviewDelta => Some(self.copy_at(doc, &since).ok_or(Unfit)?),
         };
         // A marker takes about a byte of a delta, and four of an image.
         let markers = old.as_ref().map_or(bytes.len() as u64 / 4, |old| old.markers() + bytes.len() as u64);
-        let [from, to, stable] = [&since, &at, &purged].map(|checkpoint| checkpoint.cut.clone());
+        let [from, to, stable] = [&since, &at, &purged_there].map(|checkpoint| checkpoint.cut.clone());
         let decode = move || match old {
             Some(old) => old.with_delta(&from, &to, &stable, &bytes).ok(),
             None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
@@ -51,8 +57,7 @@ impl Library {
             true => Pending::queue(&mut self.chores, markers, decode),
             false => Pending::done(decode()),
         };
-        let purged = if form == Form::Image { purged_there } else { purged };
-        Ok(Some(Installing { doc, since: since.index, at, purged, preview, decoded }))
+        Ok(Some(Installing { doc, since: since.index, at, purged: purged_there, preview, decoded }))
     }
 
     /// Replaces the base, unless it has become as new meanwhile.

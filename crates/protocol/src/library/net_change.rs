@@ -89,7 +89,7 @@ impl Library {
     pub fn delta(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
         if let Some(at) = self.preview(doc).cloned() {
             // A preview can only be passed on whole, since it lacks markers that a net change might count on.
-            let bytes = self.load_preview(doc).delta(&Version::default(), &at.cut);
+            let bytes = self.load_preview(doc).delta(&Version::default(), &at.cut, &Version::default());
             return Some(NetChange::whole_preview(at, Form::PreviewDelta, bytes));
         }
         let asked = (doc, level.index, haste);
@@ -109,8 +109,8 @@ impl Library {
         if let Some(preview) = self.thin_out(doc, &base, &change, have, haste) {
             return Some(preview);
         }
-        let (markers, since, at) = (base.markers(), change.since.cut.clone(), change.at.cut.clone());
-        let code = move || base.into_delta(&since, &at);
+        let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
+        let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable));
         if !self.is_large(doc) {
             change.bytes = code().into();
             return Some(change);

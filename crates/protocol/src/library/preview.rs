@@ -85,11 +85,11 @@ impl Library {
         let preview = if shared > self.thresholds.many_markers {
             // As a change, it would take both ends through all the markers that they share, and then the whole site.
             anchors.merge(&seen);
-            let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut);
+            let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut, &purged.cut);
             NetChange::whole_preview(at.clone(), Form::PreviewDelta, bytes)
         } else {
             kept.merge(&anchors);
-            let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut).into();
+            let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut).into();
             NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
         };
         // A marker costs about a byte for each character that it stands for.

@@ -25,7 +25,7 @@ struct CatchUp {
 
 impl CatchUp {
     fn measure(&mut self, old: &Document, new: &Document, [stable, since, cut]: [&Version; 3], share: f64) {
-        let bytes = timed(&mut self.writing, || new.delta(since, cut));
+        let bytes = timed(&mut self.writing, || new.delta(since, cut, stable));
         let caught_up = timed(&mut self.reading, || old.clone().with_delta(since, cut, stable, &bytes).unwrap());
         assert_eq!((caught_up.text(), caught_up.markers()), (new.text(), new.markers()));
         self.bytes += bytes.len();

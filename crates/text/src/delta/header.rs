@@ -3,7 +3,7 @@
 use super::coder::{Coder, NumberOdds};
 use super::ids::Ids;
 use super::model::Model;
-use super::script::{self, Action, Texts};
+use super::script::{self, Action, Common, Texts};
 use crate::Version;
 use crate::outline::Outline;
 use crate::sequence::run::LOWEST;
@@ -30,10 +30,10 @@ pub struct Header {
 
 impl Header {
     /// Goes through the steps once, to count them.
-    pub fn survey(since: &Version, new: &Outline) -> (Header, Texts) {
+    pub fn survey(common: Common, new: &Outline) -> (Header, Texts) {
         let Outline { thin, clock, floor, .. } = *new;
         let (mut header, mut skips) = (Header { thin, clock, floor, first_key: clock, ..Header::default() }, 0);
-        let texts = script::write(since, new, |step| {
+        let texts = script::write(common, new, |step| {
             header.steps += 1;
             header.echoes += step.action.deletes().len().saturating_sub(1) as u64;
             if let Some(bits) = step.skip.checked_ilog2() {

@@ -19,7 +19,7 @@ use crate::{Document, Error, Id, StreamId, Version};
 use checksum::Checksum;
 use coder::{Coder, Reader, Writer};
 use header::Header;
-use script::{Action, Step};
+use script::{Action, Common, Step};
 use std::collections::BTreeMap;
 
 const BLOATED: Error = Error::Corrupt("they claim to hold more than they can");
@@ -27,38 +27,38 @@ const BLOATED: Error = Error::Corrupt("they claim to hold more than they can");
 impl Document {
     /// What a replica that holds all of `since` needs to become this document, which holds exactly `cut`.
     ///
-    /// Unless `since` is empty, this document must not have been purged beyond it.
-    pub fn delta(&self, since: &Version, cut: &Version) -> Vec<u8> {
-        self.outline().delta(since, cut)
+    /// Unless `since` is empty, it must include `stable`, and this document must not have been purged beyond that.
+    pub fn delta(&self, since: &Version, cut: &Version, stable: &Version) -> Vec<u8> {
+        self.outline().delta(Common { since, stable }, cut)
     }
 
     /// Like [`Document::delta`], and frees the document before the long part.
-    pub fn into_delta(self, since: &Version, cut: &Version) -> Vec<u8> {
-        self.into_outline().delta(since, cut)
+    pub fn into_delta(self, since: &Version, cut: &Version, stable: &Version) -> Vec<u8> {
+        self.into_outline().delta(Common { since, stable }, cut)
     }
 
     /// The document that wrote the delta, purged to `stable`.
     ///
-    /// This one must hold all of `since`, and nothing beyond `cut`. Neither may have been purged beyond `stable`, which
-    /// `since` must include. Anything else is a [`Error::Mismatch`] or [`Error::Corrupt`], never a wrong text.
+    /// This one must hold all of `since`, and nothing beyond `cut`. It must not have been purged beyond `stable`, which
+    /// is what the writer used. Anything else is a [`Error::Mismatch`] or [`Error::Corrupt`], never a wrong text.
     pub fn with_delta(self, since: &Version, cut: &Version, stable: &Version, bytes: &[u8]) -> Result<Document, Error> {
         let old = if since.is_empty() { Outline::default() } else { self.into_outline() };
-        let mut document = old.with_delta(since, cut, bytes)?.into_document()?;
+        let mut document = old.with_delta(since, cut, stable, bytes)?.into_document()?;
         document.purge(stable);
         Ok(document)
     }
 }
 
 impl Outline {
-    fn delta(&self, since: &Version, cut: &Version) -> Vec<u8> {
+    fn delta(&self, common @ Common { since, .. }: Common, cut: &Version) -> Vec<u8> {
         let (mut writer, mut checksum) = (Writer::default(), Checksum::default());
-        let (header, texts) = Header::survey(since, self);
+        let (header, texts) = Header::survey(common, self);
         header.code(&mut writer);
         let (mut model, history) = (header.model(since, cut), self.fingerprint(since));
         if since.is_empty() {
             writer.uniform(1 << 32, history.0.into());
         }
-        script::write(since, self, |step| {
+        script::write(common, self, |step| {
             checksum.add_step(&step);
             model.step(&mut writer, &step).expect("the header allows for every delete");
         });
@@ -70,7 +70,13 @@ impl Outline {
         body
     }
 
-    pub(crate) fn with_delta(self, since: &Version, cut: &Version, bytes: &[u8]) -> Result<Outline, Error> {
+    pub(crate) fn with_delta(
+        self,
+        since: &Version,
+        cut: &Version,
+        stable: &Version,
+        bytes: &[u8],
+    ) -> Result<Outline, Error> {
         let (body, expected) = bytes.split_last_chunk().ok_or(TRUNCATED)?;
         let mut reader = Reader::new(body);
         let header = Header::default().code(&mut reader);
@@ -86,7 +92,7 @@ impl Outline {
             checksum.add_step(&step);
             advance(&mut frontier, &step.action).map(|()| step)
         });
-        let played = script::play(&self, since, steps)?;
+        let played = script::play(&self, Common { since, stable }, steps)?;
         let mut new = Outline {
             text: played.text(&text::read(&mut reader, &played.kept, header.added_bytes as usize, body)?),
             pieces: played.pieces,

@@ -1,9 +1,9 @@
 //! A net change as steps along the document.
 //!
-//! Sender and receiver share the characters that were *live at `since`*: neither can have purged those, and both have
-//! them in the same order. So a place is a count of shared characters, and needs no id. The markers that `since`
-//! already had are no landmarks, because either side may have purged them. New pieces nearly always stand left of
-//! those in their gap; where they do not, the sender restates the whole gap.
+//! Sender and receiver share the characters of `since` that *no stable edit has deleted*: neither can have purged
+//! those, and both have them in the same order. So a place is a count of shared characters, and needs no id. Stable
+//! markers are no landmarks, because either side may have purged them. New pieces nearly always stand left of those in
+//! their gap; where they do not, the sender restates the whole gap.
 
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
@@ -11,6 +11,13 @@ use crate::sequence::run::LOWEST;
 use crate::{Error, Id, Version, utf8};
 use smallvec::SmallVec;
 use std::mem;
+
+/// What both sides hold, and the part of it whose markers either may have purged.
+#[derive(Clone, Copy)]
+pub struct Common<'a> {
+    pub since: &'a Version,
+    pub stable: &'a Version,
+}
 
 #[derive(Clone)]
 pub struct Step {
@@ -22,7 +29,7 @@ pub struct Step {
 #[derive(Clone)]
 pub enum Action {
     Add(Piece),
-    /// The next shared characters have been deleted.
+    /// The next shared characters have been deleted, or deleted again.
     Delete {
         len: u64,
         deletes: SmallVec<[Id; 1]>,
@@ -59,7 +66,8 @@ enum Age {
 }
 
 /// The pieces of a document with their text, cut so that each has one age.
-fn by_age<'a>(outline: &'a Outline, since: &'a Version) -> impl Iterator<Item = (Piece, &'a str, Age)> {
+fn by_age<'a>(outline: &'a Outline, common: Common<'a>) -> impl Iterator<Item = (Piece, &'a str, Age)> {
+    let Common { since, stable } = common;
     let (mut pieces, mut text) = (outline.pieces.iter(), outline.text.as_str());
     let mut rest: Option<Piece> = None;
     std::iter::from_fn(move || {
@@ -68,7 +76,7 @@ fn by_age<'a>(outline: &'a Outline, since: &'a Version) -> impl Iterator<Item = 
         rest = (whole.span.len > 0).then_some(whole);
         let age = match old {
             false => Age::New,
-            true if piece.deletes.iter().any(|&delete| since.contains(delete)) => Age::OldMarker,
+            true if piece.deletes.iter().any(|&delete| stable.contains(delete)) => Age::OldMarker,
             true => Age::Shared,
         };
         let text = utf8::take(&mut text, piece.live());
@@ -77,16 +85,15 @@ fn by_age<'a>(outline: &'a Outline, since: &'a Version) -> impl Iterator<Item = 
 }
 
 /// Hands `emit` the steps that lead from `since` to `new`, one at a time: there may be millions.
-pub fn write(since: &Version, new: &Outline, emit: impl FnMut(Step)) -> Texts {
+pub fn write(common: Common, new: &Outline, emit: impl FnMut(Step)) -> Texts {
     let mut writer = Writer { emit, skip: 0, last: None, held_back: Vec::new(), restating: false };
     let mut texts = Texts::default();
-    for (piece, text, age) in by_age(new, since) {
+    for (piece, text, age) in by_age(new, common) {
+        let is_unchanged = piece.deletes.iter().all(|&delete| common.since.contains(delete));
         if age == Age::Shared { &mut texts.kept } else { &mut texts.added }.push_str(text);
         match age {
-            Age::Shared => writer.shared(piece),
-            Age::OldMarker if !writer.restating && piece.deletes.iter().all(|&delete| since.contains(delete)) => {
-                writer.held_back.push(piece)
-            }
+            Age::Shared => writer.shared(piece, is_unchanged),
+            Age::OldMarker if !writer.restating && is_unchanged => writer.held_back.push(piece),
             _ => {
                 writer.restating |= age == Age::OldMarker || !writer.held_back.is_empty();
                 for piece in mem::take(&mut writer.held_back).into_iter().chain([piece]) {
@@ -111,10 +118,10 @@ struct Writer<F> {
 }
 
 impl<F: FnMut(Step)> Writer<F> {
-    fn shared(&mut self, piece: Piece) {
+    fn shared(&mut self, piece: Piece, is_unchanged: bool) {
         self.end_gap(piece.key == LOWEST);
         match self.last.as_mut().map(|step| &mut step.action) {
-            _ if piece.is_live() => self.skip += piece.span.len,
+            _ if is_unchanged => self.skip += piece.span.len,
             Some(Action::Delete { len, deletes }) if self.skip == 0 && *deletes == piece.deletes => {
                 *len += piece.span.len
             }
@@ -151,8 +158,9 @@ impl Played {
 }
 
 /// Plays steps on the receiver's outline, leaving out whatever that has beyond `since`.
-pub fn play(old: &Outline, since: &Version, steps: impl Iterator<Item = Result<Step, Error>>) -> Result<Played, Error> {
-    let mut player = Player { old: by_age(old, since), rest: None, restated: None, new: Played::default() };
+pub fn play(old: &Outline, common: Common, steps: impl Iterator<Item = Result<Step, Error>>) -> Result<Played, Error> {
+    let mut player =
+        Player { since: common.since, old: by_age(old, common), rest: None, restated: None, new: Played::default() };
     for step in steps {
         let Step { skip, action } = step?;
         player.pass(skip, &[])?;
@@ -170,6 +178,7 @@ pub fn play(old: &Outline, since: &Version, steps: impl Iterator<Item = Result<S
 }
 
 struct Player<'a, I> {
+    since: &'a Version,
     old: I,
     /// What is left of a shared piece.
     rest: Option<(Piece, &'a str, Age)>,
@@ -194,12 +203,16 @@ impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
             } else if age == Age::Shared {
                 let mut piece = rest.take(len.min(rest.span.len));
                 let (passed, part) = (piece.span.len, utf8::take(&mut text, piece.live()));
-                if deletes.is_empty() {
-                    // The sender holds every delete that the receiver does.
-                    kept.push_str(piece.is_live().then_some(part).ok_or(Error::Mismatch)?);
+                if !deletes.is_empty() {
+                    piece.deletes = deletes.into();
+                } else if piece.is_live() {
+                    kept.push_str(part);
                     stretches.push((passed, true));
+                } else {
+                    piece.deletes.retain(|delete| self.since.contains(*delete));
+                    // The sender holds every delete that the receiver does.
+                    (!piece.is_live()).then_some(()).ok_or(Error::Mismatch)?;
                 }
-                piece.deletes = deletes.into();
                 if self.restated.take() == Some(true) {
                     pieces.push_as_barrier(piece)
                 } else {

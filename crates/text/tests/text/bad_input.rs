@@ -111,7 +111,7 @@ fn a_damaged_or_misplaced_delta_never_gives_a_wrong_text() {
         fleet.run(100);
         fleet.sync(1, 0, usize::MAX);
         let (sender, cut) = (&fleet.replicas[0].document, &fleet.replicas[0].have);
-        let delta = sender.delta(&since, cut);
+        let delta = sender.delta(&since, cut, &stable);
         assert_eq!(receiver.clone().with_delta(&since, cut, &stable, &delta).unwrap().text(), sender.text());
         for (base, since, cut) in [(&older, &since, cut), (&receiver, &stable, cut), (&receiver, &since, &since)] {
             assert!(

@@ -2,7 +2,7 @@
 
 use crate::{id, spliced};
 use driftline_rules::Rule;
-use driftline_text::{Carrying, Document, Edit, Error, Outcome, Span, Undo, Version};
+use driftline_text::{Carrying, Document, Edit, Error, Outcome, Span, StreamId, Undo, Version};
 
 fn holding(edits: &[&Edit]) -> Document {
     let mut document = Document::new();
@@ -171,7 +171,7 @@ fn a_delta_is_refused_by_a_base_that_lacks_only_a_marker() {
     let [start, typo, backspace] = &edits.map(Result::unwrap);
     let since = version(&[start, typo, backspace]);
     let cut = version(&[start, typo, backspace, &sender.insert(id(1, 5), 0, "thin ").unwrap()]);
-    let delta = sender.delta(&since, &cut);
+    let delta = sender.delta(&since, &cut, &since);
 
     let mut purged = holding(&[start, typo, backspace]);
     purged.purge(&since);
@@ -234,4 +234,23 @@ fn text_that_was_deleted_in_the_old_copy_changes_sides_with_nothing() {
     new.insert(id(4, 0), 3, "!").unwrap();
     new.insert(id(2, 0), 4, "pack ").unwrap();
     assert_eq!(new.reordered(&old), Version::default());
+}
+
+#[test]
+fn a_late_insert_among_old_markers_does_not_bring_them_all_again() {
+    let mut old = Document::new();
+    for n in 0..1000 {
+        old.insert(id(1, n * 7), (n * n % (n + 1)) as usize / 2, "x").unwrap();
+    }
+    let late = old.clone().insert(id(2, 0), 500, "ice").unwrap();
+    old.delete(id(1, 7000), 0, 1000).unwrap();
+    let since = Version::from_iter([Span::new(StreamId(1), 0..7001)]);
+    let (mut new, mut cut, stable) = (old.clone(), since.clone(), Version::default());
+    new.apply(&late).unwrap();
+    cut.insert(late.span());
+
+    let delta = new.delta(&since, &cut, &stable);
+    assert!(delta.len() < 40 && new.delta(&since, &cut, &since).len() > 400);
+    let caught_up = old.with_delta(&since, &cut, &stable, &delta).unwrap();
+    assert!(caught_up.snapshot() == new.snapshot());
 }

@@ -232,7 +232,7 @@ impl Fleet {
         if self.rng.random_ratio(1, 5) {
             (since, to.document) = Default::default();
         }
-        let delta = from.document.delta(&since, &from.have);
+        let delta = from.document.delta(&since, &from.have, &stable);
         let new = to.document.clone().with_delta(&since, &from.have, &stable, &delta).unwrap();
         new.check_invariants();
         assert_eq!(spliced(&old.text(), &old.splices_to(&new)), from.naive.text());

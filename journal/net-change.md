@@ -32,7 +32,8 @@ The first row's load made counters rise evenly; the others have them rise in bur
 
 **Places are counts.** Both sides have every character that was live at `since`, in the same order, so "skip 120 of those"
 needs no id. Older markers are no landmarks, since the two sides may have purged differently. New text nearly always
-stands left of them; where it does not, the sender restates that one gap.
+stands left of them; where it does not, the sender restates that one gap. (Later, [only stable markers](after-an-outage.md#a-late-edit-in-an-old-gap)
+were left out.)
 
 **Ids follow from typing.** A burst with backspaces leaves runs with holes between their ids, and then the markers that
 fill those holes, innermost first. Other people's text nests inside like brackets. So a stack of ends predicts most ids,

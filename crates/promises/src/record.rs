@@ -89,6 +89,8 @@ pub struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
     pub name: String,
+    #[serde(default)]
+    pub named: bool,
     pub matches: usize,
     pub hits: Vec<Hit>,
 }

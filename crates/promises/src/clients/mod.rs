@@ -43,7 +43,8 @@ impl Clients {
         let (typist, script) = (author(45.0), author(130.0));
         scope.spawn(move || typist::work(typist, peer));
         scope.spawn(move || script::work(script, peer));
-        let rng = SmallRng::from_rng(rng);
+        // A clone, so that searching leaves each seed its faults.
+        let rng = SmallRng::from_rng(&mut rng.clone());
         scope.spawn(move || searcher::work(self, peer, record, rng));
         scope.spawn(move || {
             let mut watcher = Watcher::new(peer, record);

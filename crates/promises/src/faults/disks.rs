@@ -6,6 +6,7 @@ use crate::record::Event;
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;
 
@@ -42,6 +43,40 @@ pub fn old(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.linger(20.0..50.0);
     if let Some(apart) = apart.filter(|_| is_overtaken) {
         apart.end_owing_reports(&[peer.number]);
+    }
+    Ok(())
+}
+
+/// All voters are restored from copies at once. They must hear every member before they decide again.
+pub fn whole_council(nemesis: &mut Nemesis) -> Result<()> {
+    if !nemesis.await_whole_fleet() {
+        return Ok(());
+    }
+    let (fleet, seats) = (nemesis.fleet, nemesis.council().0);
+    let voters: Vec<_> = seats.iter().map(|&voter| &fleet.peers[voter]).collect();
+    let _machines: Vec<_> = voters.iter().map(|voter| voter.machine.lock()).collect();
+    let backups = voters.iter().map(|voter| voter.back_up()).collect::<Result<Vec<_>>>()?;
+    let witness = nemesis.operator_outside(&seats);
+    if voters.is_empty() || !nemesis.outlast_cleanup(witness) {
+        return Ok(());
+    }
+    let _apart = fleet.set_apart(&seats);
+    nemesis.linger(2.0..4.0);
+    // A cut that is lost with all its holders is one of the council's limits.
+    let holds_its_cut = |&member: &usize| {
+        let status = fleet.peers[member].api.get::<Value>("/v1/status?members=false");
+        status.is_ok_and(|status| status["held"] == status["checkpoint"]) && fleet.council(member).0 == seats
+    };
+    if !fleet.members().iter().filter(|member| !seats.contains(member)).all(holds_its_cut) {
+        return Ok(());
+    }
+    nemesis.count("old-disk/whole-council", &seats);
+    voters.iter().for_each(|voter| voter.kill());
+    voters.iter().zip(backups).try_for_each(|(voter, backup)| voter.replace_folder(backup))?;
+    voters.iter().try_for_each(|voter| voter.start())?;
+    nemesis.linger(80.0..120.0);
+    if nemesis.choose(&seats).api.post("/v1/fleet/invite?wait=30", &json!({})).is_ok() {
+        fleet.record.broke("copy-decides-nothing", format!("the copies of {seats:?} issued a ticket"));
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use std::thread::sleep;
 
 pub type Fault = fn(&mut Nemesis) -> Result<()>;
 
-pub const STORIES: [Fault; 20] = [
+pub const STORIES: [Fault; 22] = [
     removals::plain,
     disks::old,
     removals::crash_at_each_step,
@@ -41,6 +41,8 @@ pub const STORIES: [Fault; 20] = [
     lone_voter::outgrown,
     intruders::early_joiner,
     lone_voter::moved,
+    removals::nobody_asks,
+    disks::whole_council,
 ];
 
 pub const MISHAPS: [Fault; 7] = [

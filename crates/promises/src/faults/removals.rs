@@ -123,6 +123,16 @@ pub fn plain(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Members are silent for several checkpoints and stay members, so a marker that goes early has time to show.
+pub fn nobody_asks(nemesis: &mut Nemesis) -> Result<()> {
+    nemesis.await_whole_fleet();
+    let group = nemesis.absentees();
+    let _apart = nemesis.fleet.set_apart(&group);
+    nemesis.count("silent-members", &group);
+    nemesis.linger(150.0..250.0);
+    Ok(())
+}
+
 pub fn crash_at_each_step(nemesis: &mut Nemesis) -> Result<()> {
     let Some(group) = nemesis.send_away() else { return Ok(()) };
     let peer = nemesis.choose(&group);

@@ -4,6 +4,7 @@ use super::Verdict;
 use super::facts::Facts;
 use crate::layout::{DOCS, name};
 use crate::record::{Event, Found, Hit};
+use std::cmp::Reverse;
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
     for (at, &event) in facts.events.iter().enumerate().skip(facts.settled.unwrap_or(usize::MAX)) {
@@ -12,7 +13,8 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         let mut words: Vec<&str> = query.split_whitespace().collect();
         words.dedup();
         verdict.tally("searches at rest", 1);
-        let mut flaw = (!found.is_sorted_by(|one, next| one.matches >= next.matches)).then_some("is out of order");
+        let is_in_order = found.is_sorted_by_key(|found| Reverse((found.named, found.matches)));
+        let mut flaw = (!is_in_order).then_some("is out of order");
         for view in facts.last_views().filter(|view| view.peer == *peer) {
             let text: String = view.text.iter().map(|&character| facts.characters[character].glyph).collect();
             let doc = DOCS[view.doc].0;
@@ -39,7 +41,9 @@ fn find_flaw(found: &Found, words: &[&str], text: &str) -> Option<&'static str> 
     };
     // The manual leaves open whether a word in the name is a match.
     let in_text = words.iter().filter(|word| text.contains(*word)).count();
-    if !(in_text..=words.len()).contains(&found.matches) {
+    if found.named != words.iter().all(|word| found.name.contains(word)) {
+        Some("is wrong about a name")
+    } else if !(in_text..=words.len()).contains(&found.matches) {
         Some("miscounts")
     } else if found.hits.len() > 3 || found.hits.is_empty() != (in_text == 0) {
         Some("has the wrong number of hits")

@@ -15,8 +15,8 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 6 | Two edits of one author changed places, both `exact`. | A carrier that had only the first put it right after its anchor, with a fresh key. | `bd5e8ce`, and [the rest](placing-a-reissued-edit.md) | Tests of the text and of the library. | Finds it now. |
 | 7 | `moved`, for an edit that had not. | The fix of 6 compared deleted text too, and also a rescued copy. | `166e482`, `c1638f9` | Tests of the text and of the library. | Cannot: see below. |
 | 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | A test that damages each byte of a log in turn. | Cannot: see below. |
-| 9 | After flipped bits, deleted text was back and an insert was at the start, until the rejoin ended. | The fix of 8 still showed the rescued copy, with own edits that no longer fitted it. Now it is never shown. | The commit that added this line | A test of the library. | As 8. |
-| 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | The same | A story in the simulator. | Could find it, but demands a report only at a readmission. |
+| 9 | After flipped bits, deleted text was back and an insert was at the start, until the rejoin ended. | The fix of 8 still showed the rescued copy, with own edits that no longer fitted it. Now it is never shown. | `890374d` | A test of the library. | As 8. |
+| 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Could find it, but demands a report only at a readmission. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
@@ -50,6 +50,11 @@ judged again, and still failed.
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.
+
+Another weakness showed when a searcher was added, and by accident gave each seed other faults. The planted early discard
+then broke six promises, but not `no-early-discard`. That check sees only the time between a partition and the request to
+remove, at most 90 s, and a marker takes about as long to go. So its four earlier catches were partly luck. The seeds have
+their first faults back, a new story keeps members silent for 150 s or more, and `catch` must see the bug in both.
 
 ## The design of the check
 

@@ -26,7 +26,7 @@ pub struct Thresholds {
     /// A neighbour that lacks more of a document's settled changes than this gets their net change instead.
     pub replay_changes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
-    pub premany_markers: u64,
+    pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a chore.
     pub many_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
@@ -41,7 +41,7 @@ impl Thresholds {
     pub const USUAL: Thresholds = Thresholds {
         journal_bytes: 32 << 10,
         replay_changes: 150,
-        premany_markers: 3_000,
+        preview_markers: 3_000,
         many_markers: 250_000,
         piece_bytes: 2_500,
         batch_bytes: 6 << 10,
@@ -52,7 +52,7 @@ impl Thresholds {
     pub const TINY: Thresholds = Thresholds {
         journal_bytes: 0,
         replay_changes: 3,
-        premany_markers: 0,
+        preview_markers: 0,
         many_markers: 8,
         piece_bytes: 40,
         batch_bytes: 60,

@@ -66,7 +66,7 @@ impl Library {
         have: &Version,
         haste: Haste,
     ) -> Option<NetChange> {
-        let few = self.thresholds.premany_markers;
+        let few = self.thresholds.preview_markers;
         if haste == Haste::None || base.markers() <= few {
             return None;
         }

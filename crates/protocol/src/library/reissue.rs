@@ -157,7 +157,8 @@ impl Library {
             let (span, claim) = (change.span(), self.progress.read);
             let ours = self.is_ours(span);
             self.counts.bump(if ours { "issued again" } else { "carried for another" });
-            self.outcomes.note(span, outcome);
+            let has_moved = self.stranded[&doc].moved.touches(span);
+            self.outcomes.note(span, if has_moved { Outcome::Moved } else { outcome });
             self.witness(|library| Witness::Reissued { doc: library.name(doc).clone(), change: change.clone(), claim });
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));

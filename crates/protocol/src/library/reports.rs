@@ -82,9 +82,12 @@ impl Library {
     /// Another carrier never saw all of this old copy, so only here does it show what it `reordered`.
     pub(super) fn report_carried(&mut self, doc: DocId, changes: Vec<Change>, copy: &Document, reordered: &Version) {
         for span in changes.iter().map(Change::span) {
-            let changed_sides = reordered.touches(span) && self.outcomes.claimed.touches(span);
-            self.counts.add("changed sides with other text", u64::from(changed_sides));
-            if changed_sides || self.stranded[&doc].moved.touches(span) {
+            // One that was only given up may have lived on elsewhere, just as it was.
+            if !self.outcomes.claimed.touches(span) {
+                continue;
+            }
+            self.counts.add("changed sides with other text", u64::from(reordered.touches(span)));
+            if reordered.touches(span) || self.stranded[&doc].moved.touches(span) {
                 self.outcomes.note(span, text::Outcome::Moved);
             }
         }

@@ -263,3 +263,41 @@ fn whichever_byte_of_the_log_is_damaged_the_edit_is_rescued_and_the_patchwork_is
     };
     (0..log.len()).for_each(rescue_with);
 }
+
+#[test]
+fn an_edit_that_was_given_up_and_lived_on_is_not_called_moved() {
+    let mut shelf = Shelf::new();
+    let [theirs, deleter, later] = [0, 1, 2].map(|number| Id { stream: OTHER.stream(number << 32), counter: 0 });
+    let theirs = shelf.receive(theirs, Some(0), "pack ");
+    let ours = shelf.insert(1, "thin ");
+    let original = shelf.library.changes(LOG, |span| span == ours).remove(0);
+    shelf.kill(theirs);
+
+    let anchor = Id { stream: PeerId(0).stream(0), counter: 0 };
+    let edits = [Edit::Delete { id: deleter, targets: [anchor.into()].into_iter().collect() }].into();
+    assert_eq!(shelf.library.receive(LOG, &Change { basis: shelf.ledger.index(), edits }), Arrival::New);
+    let later = shelf.receive(later, Some(2), "!");
+    shelf.kill(later);
+
+    assert_eq!(shelf.library.receive(LOG, &original), Arrival::New);
+    shelf.receive(theirs.start, Some(1), "pack ");
+    shelf.receive(later.start, Some(2), "!");
+    assert_eq!((shelf.claim(true), shelf.outcomes()), (None, vec![(ours, Outcome::Exact)]));
+}
+
+#[test]
+fn a_listing_counts_the_markers_of_a_new_base_whose_text_is_the_same() {
+    let mut shelf = Shelf::new();
+    shelf.append(" floe");
+    shelf.library.drop_view(LOG);
+    assert_eq!(shelf.library.listing(LOG).markers, 0);
+    shelf.library.text(LOG, true).unwrap();
+
+    let (mut base, theirs) = (text_by(PeerId(0), "ice"), Id { stream: OTHER.stream(0), counter: 0 });
+    let edits = [base.insert(theirs, 0, "no").unwrap(), base.delete(theirs.plus(2), 0, 2).unwrap()];
+    shelf.ledger.record(0, shelf.ledger.all_in(&edits.iter().map(Edit::span).collect()));
+    shelf.library.read_ledger(&shelf.ledger, Some(ME));
+    let ((since, purged), at) = (Default::default(), shelf.ledger.newest().clone());
+    shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: base.snapshot_fast().into() }).unwrap();
+    assert_eq!(shelf.library.listing(LOG).markers, 2);
+}

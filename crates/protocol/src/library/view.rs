@@ -168,6 +168,8 @@ impl Library {
         // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
         let displaces = base.is_none() || self.preview(doc).is_some();
         let (mut splices, from) = (Vec::new(), self.entry(doc).revision);
+        // The markers may differ though the text, and so the revision, does not.
+        self.entry_mut(doc).measured = None;
         if let Some(mut view) = self.entry_mut(doc).view.take() {
             let document = match base {
                 Some(base) => self.with_journal(doc, base),

@@ -2,7 +2,6 @@
 //!
 //! All that passes between sites goes up one link and down another. So nothing new can reach the core before the
 //! **front**, the least of each site's next event plus its latency, and a site may run up to the front plus its own.
-//! The site that sets the front is sent nothing by itself, so it may go on until another's mail or answer can come.
 //!
 //! There are no barriers. A thread takes the site of its own that holds the front back most, runs it as far as is safe,
 //! and hands in its mail. Sites stay with one thread, whose cache has their peers, unless they hold up the others. A
@@ -155,12 +154,10 @@ impl Scheduler<'_, '_> {
         let is_urgent = |place: &Place| place.at_core() - front <= place.latency / 2 || place.thread as usize >= wanted;
         let is_ours = |place: &Place| place.thread as usize == thread || place.thread as usize >= wanted;
         let may_take = |place: &Place| thread < wanted && (is_ours(place) || may_steal && is_urgent(place));
-        let choices = board.places.iter().enumerate().filter(|(_, place)| is_ready(place) && may_take(place));
-        let chosen = choices.min_by_key(|(_, place)| (!is_ours(place), place.at_core())).map(|(site, _)| site);
-        let turn = chosen.map(|site| {
-            let place = &mut board.places[site];
+        let choices = board.places.iter_mut().enumerate().filter(|(_, place)| is_ready(place) && may_take(place));
+        let turn = choices.min_by_key(|(_, place)| (!is_ours(place), place.at_core())).map(|(site, place)| {
             (place.is_running, place.first_mail, place.thread) = (true, u64::MAX, thread as u32);
-            (site, board.horizon(site, front).min(self.until))
+            (site, (front + place.latency.max(1)).min(self.until))
         });
         let left = board.places.iter().filter(|place| wanted > 1 && is_ready(place));
         let (called, urgent) =
@@ -190,15 +187,6 @@ impl Scheduler<'_, '_> {
 }
 
 impl Board {
-    /// The first moment at which mail that has yet to be sent could reach this site.
-    fn horizon(&self, site: usize, front: u64) -> u64 {
-        let place = &self.places[site];
-        let others = self.places.iter().enumerate().filter(|&(other, _)| other != site);
-        let soonest = || others.map(|(_, other)| other.at_core().min(front + 2 * other.latency)).min();
-        let at_core = if place.at_core() == front { soonest().unwrap_or(u64::MAX) } else { front };
-        at_core.saturating_add(place.latency.max(1))
-    }
-
     fn hand_in(&mut self, site: usize, next: u64, sent: &mut Vec<Mail>) {
         let place = &mut self.places[site];
         (place.is_running, place.next) = (false, next.min(place.first_mail));

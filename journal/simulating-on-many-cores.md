@@ -51,11 +51,20 @@ Short runs had hidden what long ones spend their time and memory on. One run eac
   took 6 minutes on two threads, and now 70 s on one.
 - **Disks.** Peers that fold the same changes write the same bytes, so equal blobs are kept once. Six minutes of `peak`
   took 34.7 GB, and now 9.2 GB. We had meant to compress them, which would have cost processor time at every fold.
-- **The site that sets the front** may run until another's mail or answer can reach it, so a lone base takes turns as
-  long as a ship's. We could not tell its gain from the noise.
+- **Short turns.** A turn now covers between half of a site's latency and all of it. Twenty minutes of `season` at its
+  daytime rate, on eight cores of its own:
+
+  | A site's turn | Wall |
+  |---|--:|
+  | As long as is safe, even for the site that sets the front (4cd9e36) | 3.1 s |
+  | One latency or more, as before | 1.7 s |
+  | Half a latency to one | 1.1 to 1.2 s |
 
 **Wrong guesses.** We expected the checker, the replica or the making of the load to matter. The first two take seconds,
 at the end, and the third does not show. Over 70% of a profile is the peers themselves, at about 2 µs for each edit that
-a peer takes, and no function has over 6%. We also expected more of threads: half an hour of `season` at its daytime rate
-took 9.8 s on one, and 4.3 s on six. Its sites meet every 400 ms, after about a millisecond of work, so when the machine
+a peer takes, and no function has over 6%. And we were sure that longer turns would be better, and took the first
+figures that said otherwise for noise. Counting the threads at work in each half millisecond showed one, half of the time:
+the base ran 800 ms ahead while the ships waited for its mail, and then it waited for theirs.
+
+Sites meet after about a millisecond of work, so a thread that loses its core holds up all the others. When the machine
 has more work than cores, eight threads are no faster than one.

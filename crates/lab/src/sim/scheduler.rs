@@ -148,16 +148,18 @@ impl Scheduler<'_, '_> {
             self.is_over.store(true, Relaxed);
             return None;
         };
-        // A site beyond the front could run a little, but waits until a turn is worth its while.
-        let (latest, wanted) = (front.min(self.until - 1), self.threads_wanted.load(Relaxed));
-        let is_ready = |place: &Place| place.next <= latest && !place.is_running;
+        // A turn covers between half a latency and a whole one. Shorter ones are not worth their while. Longer ones make
+        // a base and its ships take turns, each waiting for the other's mail, where they could overlap.
+        let wanted = self.threads_wanted.load(Relaxed);
+        let is_ready =
+            |place: &Place| place.next <= (front + place.latency / 2).min(self.until - 1) && !place.is_running;
         let is_urgent = |place: &Place| place.at_core() - front <= place.latency / 2 || place.thread as usize >= wanted;
         let is_ours = |place: &Place| place.thread as usize == thread || place.thread as usize >= wanted;
         let may_take = |place: &Place| thread < wanted && (is_ours(place) || may_steal && is_urgent(place));
         let choices = board.places.iter_mut().enumerate().filter(|(_, place)| is_ready(place) && may_take(place));
         let turn = choices.min_by_key(|(_, place)| (!is_ours(place), place.at_core())).map(|(site, place)| {
             (place.is_running, place.first_mail, place.thread) = (true, u64::MAX, thread as u32);
-            (site, (front + place.latency.max(1)).min(self.until))
+            (site, (front.min(place.next) + place.latency.max(1)).min(self.until))
         });
         let left = board.places.iter().filter(|place| wanted > 1 && is_ready(place));
         let (called, urgent) =

@@ -11,6 +11,9 @@ use std::ops::Range;
 /// Sorted, with a gap between any two, and never empty.
 type Ranges = SmallVec<[Range<u64>; 1]>;
 
+/// So many are merged in quicker one by one.
+const FEW_RANGES: usize = if cfg!(test) { 1 } else { 16 };
+
 /// A set of ids. Lookups cost the logarithm of the number of streams.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Span>", into = "Vec<Span>")]
@@ -103,7 +106,16 @@ impl Version {
 
     /// Adds every id of `other`.
     pub fn merge(&mut self, other: &Version) {
-        self.extend(other.spans());
+        for (stream, theirs) in other.by_stream() {
+            let mut all = Vec::new();
+            if let Some(at) = self.search(stream).ok().filter(|_| theirs.len() > FEW_RANGES) {
+                // In order, so that each goes at the end. A ship that is back leaves tens of thousands of holes.
+                all.extend(self.ranges[at].drain(..).chain(theirs.iter().cloned()));
+                all.sort_by_key(|range| range.start);
+            }
+            let ranges = if all.is_empty() { theirs } else { &all };
+            self.extend(ranges.iter().map(|range| Span::new(stream, range.clone())));
+        }
     }
 
     /// The ids that it has and `other` lacks.
@@ -227,6 +239,9 @@ mod tests {
             assert_eq!(a, spans[..8].iter().copied().collect());
             assert_eq!(ids(a.without(&b).spans()), &a_ids - &b_ids);
             assert_eq!(ids(a.intersection(&b).spans()), &a_ids & &b_ids);
+            let mut both = a.clone();
+            both.merge(&b);
+            assert_eq!(both, Version::from(spans.clone()));
             assert_eq!(a.includes(&b), a_ids.is_superset(&b_ids));
             assert_eq!(a.overlaps(&b), !a_ids.is_disjoint(&b_ids));
         }

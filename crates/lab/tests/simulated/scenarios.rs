@@ -43,6 +43,15 @@ fn edits_that_a_preview_hides_do_not_wait_for_its_markers() {
 }
 
 #[test]
+fn ships_catch_up_on_more_markers_than_a_view_keeps() {
+    let report = run(include_str!("../../../../scenarios/many-markers.toml"), 2);
+    assert!(report.passed, "{report}");
+    for count in ["view shed its markers", "view made whole", "delta coded as a chore", "preview"] {
+        assert!(report.notes["counts"][count].as_u64() > Some(0), "{count}");
+    }
+}
+
+#[test]
 fn a_delay_is_what_the_links_make_it() {
     let report = run("[[sites]]\nname = 'far'\ncount = 2\npeers = 1\nrtt = '6s'\n[load]\nopen = 10", 1);
     assert!((6.0..7.0).contains(&report.figures.delay_p50.unwrap()), "{report}");

@@ -91,7 +91,7 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
             ensure!(find_again, "{shown} already holds a member; run it, choose another --dir, or add --find-again");
             known.peers.splice(..0, contacts);
             // The roster on its disk is older than this news, and must not replace it.
-            folder.save_contacts(&Contacts { as_of: known.as_of + 1, ..known })?;
+            folder.save_contacts(&Contacts { as_of: issued.max(known.as_of + 1), ..known })?;
             return say(format!("This member will also look for its fleet at {through}.\nNext: {run_line}"));
         }
         // One that was never admitted may try again, with another ticket or name.

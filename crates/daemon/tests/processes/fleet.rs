@@ -231,6 +231,17 @@ async fn a_founder_restored_to_before_anyone_joined_decides_nothing_and_finds_it
 }
 
 #[tokio::test]
+async fn a_folder_from_just_after_init_keeps_the_contacts_that_it_is_given() {
+    let ([mut ada], [bo]) = (fleet(["ada"], "one").await, fleet(["bo"], "two").await);
+    ada.stop();
+    ada.folder.save_contacts(&Default::default()).unwrap();
+    ada.says(&format!("join {} --find-again", bo.says("invite")));
+    ada.start().await;
+    ada.append("2", "!").await.unwrap();
+    assert!(ada.folder.contacts().unwrap().peers.iter().any(|contact| contact.name == "bo"));
+}
+
+#[tokio::test]
 async fn a_fleet_of_one_goes_on_from_a_backup_once_its_operator_says_so() {
     let [mut ada] = fleet(["ada"], "one").await;
     ada.stop();

@@ -34,6 +34,9 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 /// So that a peer whose deadline stands still cannot stop the clock.
 const LEAST_TIME_BETWEEN_TIMERS: Duration = Duration::from_micros(100);
 
+/// Room for more outputs than this is given back after a poll.
+const USUAL_OUTPUTS: usize = 1024;
+
 /// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
 const SPINNING_POLLS: u32 = 2000;
 
@@ -324,7 +327,10 @@ impl Host {
             self.note_epoch();
         }
         if self.is_running() {
-            self.heap.charge(|| outputs.clear());
+            self.heap.charge(|| {
+                outputs.clear();
+                outputs.shrink_to(USUAL_OUTPUTS);
+            });
             self.outputs = outputs;
         }
     }

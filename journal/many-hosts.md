@@ -38,8 +38,13 @@ on the post alone, and not on when the edit shows.
 
 The rule "no marker goes before every member has acknowledged" compares times from different hosts. Machines were up to
 86 ms apart, which at 150 times real speed is 13 s. A tolerance that large would have blinded the check. So every packet
-between hosts carries the time, and the merge halves the difference between the quickest packets each way. What doubt
-is left was 0.2 ms in the scaled runs.
+between hosts carries the time, and the merge halves the difference between the quickest packets each way.
+
+**A wrong guess:** that one skew for each host would do. The full `three-days.toml` failed that way, on one line:
+`station.68.0` was said to discard 6 s too soon, before `station.69.0` had acknowledged. The records have each slice's
+quickest packets, and those showed the second host's clock gaining 68 ms over the run. At that moment it was 126 ms ahead
+of the first, so the acknowledgement had come 7 s *before* the discard. The merge now compares clocks in every slice,
+which left at most 0.9 ms of doubt. The run was not repeated: the same records pass, and the check has no tolerance.
 
 **A false alarm:** the first rehearsal said that a marker went before a destroyed peer had acknowledged. The peer had; its
 seat reads the witness file only every 2 s, and died first. The loopback test had passed by luck. The merge now reads the

@@ -43,7 +43,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
         &Annals::new(&founding.documents, &founding.cut())
     };
     let stories: Vec<Story> = records.par_iter().map(|record| Story::read(record, annals)).collect();
-    let clocks = Clocks::compare(&stories, scenario.clock_scale);
+    let clocks = Clocks::compare(&stories, timeline.ends, scenario.clock_scale);
     let account = |peer: usize| {
         let (host, name) = (host_of(layout.peers[peer].site, records.len()), &layout.peers[peer].name);
         let entries = diary::entries(records[host].pages_of(peer));

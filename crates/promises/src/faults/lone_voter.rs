@@ -69,6 +69,13 @@ pub fn founder(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.restore_apart(peer, backup, "lone-voter/founder")?;
     peer.stop();
     peer.find_again(&ticket)?;
+    if nemesis.rng.random() {
+        let _apart = fleet.set_apart(&[peer.number]);
+        peer.start()?;
+        nemesis.linger(0.0..20.0);
+        nemesis.strike(peer)?;
+        nemesis.count("lone-voter/crash-before-finding", &[peer.number]);
+    }
     peer.start()
 }
 

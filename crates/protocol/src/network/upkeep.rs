@@ -13,6 +13,8 @@ const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 /// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that
 /// is put right.
 const ROSTERS_MEET_IN: Duration = Duration::from_secs(60);
+/// News from above goes on naming a silent child until our own has been up the tree and back.
+const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
 
 impl Network {
     pub(super) fn place(&self) -> Place<'_> {
@@ -33,7 +35,8 @@ impl Network {
             self.branch.update(now, &self.atlas, parent_answers, children);
             let contact = self.branch.contact();
             let is_replaced = |link: &&Link| {
-                !link.upward && link.session.is_stalled() && link.beneath.iter().any(|it| contact.contains(it))
+                let is_long_silent = link.session.is_stalled() && now - link.session.heard_at() > CONTACT_LAGS_BY;
+                !link.upward && is_long_silent && link.beneath.iter().any(|peer| contact.contains(peer))
             };
             for id in self.links.iter().filter(is_replaced).map(|link| link.id).collect::<Vec<_>>() {
                 self.links.get_mut(id).expect("it was just found").session.expect_little();

@@ -60,6 +60,19 @@ fn a_site_that_is_cut_off_keeps_its_parent() {
 }
 
 #[test]
+fn a_ship_hears_its_parent_within_a_round_trip_of_its_link_coming_back() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    for gateway in [30, 35, 40, 45] {
+        fleet.run(secs(70));
+        let site = fleet.fabric.site_of(gateway);
+        fleet.fabric.cut(site);
+        fleet.run(secs(300));
+        fleet.fabric.restore(site);
+        fleet.run_until(ms(790), |fleet| fleet.node(gateway).network.parent().is_some());
+    }
+}
+
+#[test]
 fn a_site_that_is_cut_off_is_out_of_contact() {
     let mut fleet = Fleet::formed(1, &small(), PEAK);
     let sees = |fleet: &Fleet, peer: usize, count| fleet.node(peer).network.contact().len() == count;

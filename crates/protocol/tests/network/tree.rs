@@ -60,9 +60,9 @@ fn a_site_that_is_cut_off_keeps_its_parent() {
 }
 
 #[test]
-fn a_ship_hears_its_parent_within_a_round_trip_of_its_link_coming_back() {
+fn a_station_hears_its_parent_within_a_round_trip_of_its_link_coming_back() {
     let mut fleet = Fleet::formed(1, &small(), PEAK);
-    for gateway in [30, 35, 40, 45] {
+    for gateway in [10, 15, 20, 25] {
         fleet.run(secs(70));
         let site = fleet.fabric.site_of(gateway);
         fleet.fabric.cut(site);

@@ -102,6 +102,10 @@ impl Fleet {
         if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
             self.poll(peer);
         }
+        // Callers edit what they have read, so the read's own poll must bring nothing new.
+        while self.is_awake(peer) && self.machines[peer].host.has_finished_chore(self.now) {
+            self.poll(peer);
+        }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
             [Ok(Reply::Text { text, revision, markers, confirmed })] => {
                 Some(Reading { doc: doc.into(), text, revision, markers, confirmed })

@@ -145,6 +145,10 @@ impl Host {
         self.has_unpolled_input
     }
 
+    pub fn has_finished_chore(&self, now: Time) -> bool {
+        self.chore.as_ref().is_some_and(|(done, _)| *done <= self.local(now))
+    }
+
     /// When the outputs of a poll at `now` come out.
     pub fn released(&self, now: Time) -> Time {
         self.disk_busy_until.max(now)

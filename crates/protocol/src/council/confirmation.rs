@@ -149,6 +149,11 @@ impl Confirmation {
     /// ledger. That will do for the disk that it last decided on. An empty one needs every answer, and for a copy even
     /// that is too little: the configuration may be a copy too, and lack those who joined later.
     fn has_enough_alone(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> bool {
+        // It could otherwise agree to remove the last member that has the documents.
+        let lacks_the_cut = log.birthmark.is_none() && !turn.cx.have.includes(&turn.ledger.newest().cut);
+        if lacks_the_cut {
+            turn.wake(turn.now + FIRST_REPEAT);
+        }
         let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
         self.is_hopeless = match log.birthmark {
             Some(birthmark) => birthmark != turn.birthmark,
@@ -158,6 +163,7 @@ impl Confirmation {
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
         !self.is_hopeless
+            && !lacks_the_cut
             && turn.knows_every_contact()
             && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
     }

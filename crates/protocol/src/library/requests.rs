@@ -80,6 +80,10 @@ impl Library {
         })
     }
 
+    pub fn has_saved(&mut self, doc: DocId, id: &str) -> bool {
+        self.receipts.find(&mut self.store, doc, id).is_some()
+    }
+
     fn save_once(
         &mut self,
         doc: DocId,

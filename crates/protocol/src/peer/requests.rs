@@ -29,11 +29,11 @@ impl Peer {
                 self.library.text(doc, self.is_confirmed())
             }
             Request::Edit { doc, id, base, patches } => {
-                let doc = self.writable(&doc)?;
+                let doc = self.editable(&doc, &id)?;
                 self.library.edit(doc, id, base, patches)
             }
             Request::Append { doc, id, text } => {
-                let doc = self.writable(&doc)?;
+                let doc = self.editable(&doc, &id)?;
                 self.library.append(doc, id, text)
             }
             Request::Watch { doc, open } => {
@@ -82,6 +82,16 @@ impl Peer {
             return Err(Rejection::Revoked);
         }
         self.present(name)
+    }
+
+    /// A joining peer may save an edit and then lose contact. A retry must still hear that it is saved.
+    fn editable(&mut self, name: &str, id: &str) -> Result<DocId, Rejection> {
+        match self.writable(name) {
+            Err(Rejection::Joining) => {
+                self.library.find(name).filter(|&doc| self.library.has_saved(doc, id)).ok_or(Rejection::Joining)
+            }
+            verdict => verdict,
+        }
     }
 
     /// Fails until the document is fresh, and meanwhile has it sent ahead of the others.

@@ -131,3 +131,17 @@ fn garbage_never_panics_a_voter() {
         }
     }
 }
+
+#[test]
+fn a_wiped_lone_voter_decides_nothing_until_it_holds_the_cut() {
+    let mut fleet = Fleet::led(8, &[1, 1]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0)])), Ok(()));
+    fleet.edit(1);
+    fleet.within(MINUTE * 2, |fleet| fleet.voters() == [0] && fleet.is_clean());
+    fleet.wipe(0);
+    fleet.peers[0].busy_until = fleet.now + MINUTE * 5;
+    let motion = fleet.submit(1, 1, remove(&[1]));
+    fleet.run(MINUTE * 4);
+    assert!(!fleet.decisions.contains_key(&motion));
+    fleet.within(MINUTE * 2, |fleet| fleet.decisions.contains_key(&motion));
+}

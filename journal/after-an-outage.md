@@ -48,6 +48,13 @@ happened in one of 4,000 fuzz seeds.
 | Median of the worst stall | 4.95 s | 2.54 s |
 | Bytes an edit | 4.05 | 4.02 |
 
+## What it costs elsewhere
+
+With few sites, the hubs' links and the probes are a large share of all bytes. `twenty-minutes-away.toml` went from 4.15 to
+5.65 bytes an edit. Its `steady_p99` fell from 0.45 to 0.31 s, but its `delay_p99` rose from 7.1 to 7.8 s: there that is
+the very last open document, which waits behind the parities and the others' previews. We took the main number's side.
+Probes into a dead link are counted, though nobody pays for them. `HURRIED_PACE` is the one value to change.
+
 ## What is left
 
 The link. A site has some fifteen documents open, the busiest five of which take 5 to 18 kB each as previews. From 0.9 s on,
@@ -68,3 +75,6 @@ Two ways round that were thought through and not built:
 - That faster probes could not slow anything. A test of failover went from 2.8 s to 3.5 s. The change had only moved which
   packet was lost: one lost knock had always cost 0.7 s, in one seed of sixteen. A gateway now knocks twice (`9568818`), and the
   worst of those seeds takes 3.2 s.
+- That a parent could stop probing once the fleet's news named its silent child as present (`bebbb4b`). That news is an echo
+  of its own, so it stopped every time. The median after an author's outage went back from 1.5 to 2.1 s, and we saw that only
+  in the next full run, since the same run's other gain hid it. It has a test now.

@@ -96,7 +96,8 @@ impl Seating<'_> {
         } else {
             self.is_settled && seats > wanted
         };
-        spare && self.able.iter().filter(|&&other| other != voter).count() >= majority(seats - 1)
+        let has_handed_over = self.is_absent(voter) || self.turn.ledger.can_spare(voter);
+        spare && has_handed_over && self.able.iter().filter(|&&other| other != voter).count() >= majority(seats - 1)
     }
 
     fn wanted(&self, candidates: &PeerSet) -> Vec<PeerId> {

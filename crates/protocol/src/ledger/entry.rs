@@ -116,6 +116,9 @@ impl Ledger {
         outsiders.filter(|(_, row)| **row < self.stable.index).for_each(|(_, row)| *row = Index(0));
 
         let grew = cut != *self.newest.cut;
+        if grew && self.voters().len() == 1 {
+            self.head.cut_alone = index;
+        }
         self.table = self.table.next(&rows, (grew || self.epoch_is_new()).then_some(index), self.age());
         self.newest = Checkpoint { index, cut: if grew { Arc::new(cut) } else { self.newest.cut.clone() } };
         Some(())

@@ -114,6 +114,8 @@ struct Head {
     wall: Wall,
     /// The checkpoint that last advanced stable.
     stable_advanced: Index,
+    /// The last checkpoint in which a lone voter made the cut grow. Nobody else need have held those edits.
+    cut_alone: Index,
 }
 
 /// A part of the ledger, and the index at which it last changed.
@@ -297,6 +299,11 @@ impl Ledger {
     /// How far a voter must have read for its vote to count.
     pub(crate) fn fresh_from(&self) -> Index {
         self.newest_claim().max(self.head.stable_advanced)
+    }
+
+    /// Whether some other member is known to hold all that a lone voter has ever put in a cut.
+    pub(crate) fn can_spare(&self, voter: PeerId) -> bool {
+        self.roster.members().any(|member| member.id != voter && self.row(member.id) >= self.head.cut_alone)
     }
 
     /// Whether no checkpoint has followed the newest epoch.

@@ -145,3 +145,18 @@ fn a_wiped_lone_voter_decides_nothing_until_it_holds_the_cut() {
     assert!(!fleet.decisions.contains_key(&motion));
     fleet.within(MINUTE * 2, |fleet| fleet.decisions.contains_key(&motion));
 }
+
+#[test]
+fn a_lone_voter_leaves_only_once_another_member_holds_its_cut() {
+    let mut fleet = Fleet::led(9, &[1, 1]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0)])), Ok(()));
+    fleet.within(MINUTE * 2, |fleet| fleet.voters() == [0] && fleet.is_clean());
+    fleet.run(MINUTE);
+    fleet.peers[1].busy_until = fleet.now + MINUTE * 3;
+    let edit = fleet.edit(0).unwrap();
+    fleet.cut_off(&[0]);
+    fleet.within(MINUTE, |fleet| fleet.ledger().newest().cut.contains(edit));
+    fleet.cut_off(&[]);
+    assert_eq!(fleet.ask(0, remove(&[0])), Ok(()));
+    fleet.within(MINUTE * 4, Fleet::is_clean);
+}

@@ -259,7 +259,9 @@ fn whichever_byte_of_the_log_is_damaged_the_edit_is_rescued_and_the_patchwork_is
         log[damaged_byte] ^= 1;
         disk.truncate_log(0).and_then(|()| disk.append_log(&log)).unwrap();
         assert_eq!(rescue(Box::new(disk), Box::new(empty.clone()), &config()), Ok(1));
-        assert_eq!(Shelf::on(empty).library.peek(LOG), Err(Rejection::Damaged));
+        let mut library = Shelf::on(empty).library;
+        assert_eq!(library.peek(LOG), Err(Rejection::Damaged));
+        assert!(library.old_copy(LOG).text().starts_with('!'));
     };
     (0..log.len()).for_each(rescue_with);
 }

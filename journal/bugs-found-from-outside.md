@@ -17,7 +17,7 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 8 | After flipped bits, a text with half of someone's edit, until the rejoin ended. | The rescue applied what followed a hole in the journal as far as it would fit. | `166e482` | A test that damages each byte of a log in turn. | Cannot: see below. |
 | 9 | After flipped bits, deleted text was back and an insert was at the start, until the rejoin ended. | The fix of 8 still showed the rescued copy, with own edits that no longer fitted it. Now it is never shown. | `890374d` | A test of the library. | As 8. |
 | 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Could find it, but demands a report only at a readmission. |
-| 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | The commit that added this line | A test on real processes. | Cannot: the contacts are the daemon's. |
+| 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | `8bc46f8` | A test on real processes. | Cannot: the contacts are the daemon's. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
@@ -48,6 +48,7 @@ judged again, and still failed.
 | That a withdrawn edit is back on every peer at the end. | A revoked peer gets nothing more. | That it is back on every member. |
 | That a confirmed peer has all that all others had shown. | One of them showed it from an old copy, which it cannot pass on. | All but edits that were issued again. |
 | That a moved insert passes no character that every peer had. | Its carrier may know of a deletion that another peer has yet to see. | That it passes none that is never deleted. |
+| That `moved` lost the neighbour that it had when it was saved (seed 6016). | It was issued again, `exact`, behind new text. That version died in a second removal, and by then its new neighbour was deleted. | That, or, only after a report of `exact`, a neighbour from a text shown before that report. |
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.

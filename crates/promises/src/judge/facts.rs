@@ -22,6 +22,7 @@ pub struct Fate<'r> {
     pub made: Option<usize>,
     /// Every outcome that was ever reported.
     pub outcomes: Vec<&'r str>,
+    pub first_reported: Option<Moment>,
 }
 
 pub struct Character {
@@ -145,6 +146,7 @@ impl<'r> Facts<'r> {
             Event::Reports { reports, .. } => {
                 for report in reports {
                     let Some(&edit) = report.id.as_deref().and_then(|id| self.edit_by_id.get(id)) else { continue };
+                    self.edits[edit].first_reported.get_or_insert(at);
                     if !self.edits[edit].was(&report.outcome) {
                         self.edits[edit].outcomes.push(&report.outcome);
                     }
@@ -168,9 +170,20 @@ impl<'r> Facts<'r> {
             self.characters.push(Character { glyph, edit: number, deleters: Vec::new() });
         }
         let (inserted, deleted) = ((first..self.characters.len()).collect(), self.numbers(&edit.deletes));
-        let (saved, ids, is_rejected, made, outcomes) = Default::default();
+        let (saved, ids, is_rejected, made, outcomes, first_reported) = Default::default();
         self.edit_by_id.insert(&edit.id, number);
-        self.edits.push(Fate { edit, inserted, deleted, sent, saved, ids, is_rejected, made, outcomes });
+        self.edits.push(Fate {
+            edit,
+            inserted,
+            deleted,
+            sent,
+            saved,
+            ids,
+            is_rejected,
+            made,
+            outcomes,
+            first_reported,
+        });
     }
 
     fn add_view(&mut self, mut view: View<'r>, text: &[char], verdict: &mut Verdict) {

@@ -1,7 +1,7 @@
 //! Reports are complete and true.
 
 use super::Verdict;
-use super::facts::{Facts, Fate};
+use super::facts::{Facts, Fate, View};
 use super::order::was_reordered;
 use crate::layout::{DOCS, name};
 use crate::record::{Event, Moment, PeerNo, Report};
@@ -64,18 +64,20 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         numbers
     };
     let was_gone = |&old: &usize| facts.characters[old].deleters.len() > 1 || facts.may_be_void(facts.origin(old));
+    let follows_the_lost = |view: &View| {
+        view.text.windows(2).any(|pair| {
+            fate.inserted.contains(&pair[1])
+                && !fate.inserted.contains(&pair[0])
+                && (facts.may_be_gone(pair[0], at) || facts.origin(pair[0]).was("moved"))
+        })
+    };
     // Its neighbour is what stood to its left once it was saved, which its author may not have seen. Or it is
-    // something that a later patch of the same edit deleted.
+    // something that a later patch of the same edit deleted. Or it was issued again, `exact`, and that version died too.
     let lost_a_neighbour = || {
+        let mut earlier = facts.views.iter().take_while(|view| Some(view.at) < fate.first_reported);
         edit.patches.len() > 1 && fate.deleted.iter().any(was_gone)
-            || fate.made.is_none_or(|view| {
-                let mut pairs = facts.views[view].text.windows(2);
-                pairs.any(|pair| {
-                    fate.inserted.contains(&pair[1])
-                        && !fate.inserted.contains(&pair[0])
-                        && (facts.may_be_gone(pair[0], at) || facts.origin(pair[0]).was("moved"))
-                })
-            })
+            || fate.made.is_none_or(|view| follows_the_lost(&facts.views[view]))
+            || fate.outcomes[0] == "exact" && earlier.any(follows_the_lost)
     };
     if report.doc != DOCS[edit.doc].0 {
         return Some("names another document");

@@ -173,3 +173,21 @@ fn a_lone_voter_on_a_copy_records_no_checkpoint() {
     reads(4).breaks(&[]);
     reads(5).breaks(&["copy-decides-nothing"]);
 }
+
+#[test]
+fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() {
+    let report = |outcome| {
+        let report = json!({"id": "e1", "doc": "log.md", "outcome": outcome, "text": "x", "stretches": []});
+        json!({"is": "reports", "peer": 1, "reports": [report]})
+    };
+    let got = json!({"text": "abc", "version": "v", "confirmed": true, "markers": 0});
+    let story = || {
+        let story =
+            Story::new().then(json!({"is": "read", "peer": 1, "doc": 0, "asked": 2, "is_live": true, "got": got}));
+        let made = json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[0, 0, "x"]], "id": "e1"});
+        story.saves(1, "e1", "[x]a", "").then(made).saves(0, "e2", "[y]a", "").shows(0, "yxabc")
+    };
+    story().then(report("exact")).saves(0, "e3", "", "y").then(report("moved")).breaks(&[]);
+    story().then(report("exact")).then(report("moved")).breaks(&["reports-true"]);
+    story().saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
+}

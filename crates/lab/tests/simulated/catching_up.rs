@@ -1,6 +1,7 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -133,4 +134,22 @@ fn storm_of_damage(seed: u64) -> u64 {
 fn damaged_bases_are_fetched_again_and_nothing_is_lost() {
     let seeds = std::env::var("DAMAGE_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     assert!((0..seeds).into_par_iter().map(storm_of_damage).sum::<u64>() > seeds);
+}
+
+#[test]
+fn a_joiner_that_loses_contact_still_answers_the_retry_of_an_edit_that_it_saved() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut noise = || (0..10_000).map(|_| rng.random_range('a'..='z')).collect();
+    let documents = (0..40).map(|number| (format!("doc {number}"), noise())).collect();
+    let mut fleet = Fleet::new(Plan { founders: 1, documents, audit_chance: 0.0, ..Plan::new(&[0, 3], "") });
+    let (base, joiner) = (0, 1);
+    fleet.join(joiner, base);
+    fleet.run_to_the_moment(|fleet| fleet.read(joiner, "doc 0").is_some());
+    let now = fleet.read(joiner, "doc 0").unwrap();
+    assert!(fleet.append_to(joiner, &now, "floe"));
+    fleet.isolate(&[joiner]);
+    fleet.run_for(MINUTE);
+    assert_eq!(fleet.state(joiner), Some(State::Joining));
+    fleet.retry(joiner);
+    fleet.assert_promises_kept();
 }

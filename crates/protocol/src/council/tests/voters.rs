@@ -152,11 +152,12 @@ fn a_lone_voter_leaves_only_once_another_member_holds_its_cut() {
     assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0)])), Ok(()));
     fleet.within(MINUTE * 2, |fleet| fleet.voters() == [0] && fleet.is_clean());
     fleet.run(MINUTE);
-    fleet.peers[1].busy_until = fleet.now + MINUTE * 3;
+    fleet.peers[1].busy_until = fleet.now + MINUTE * 2;
     let edit = fleet.edit(0).unwrap();
     fleet.cut_off(&[0]);
     fleet.within(MINUTE, |fleet| fleet.ledger().newest().cut.contains(edit));
     fleet.cut_off(&[]);
     assert_eq!(fleet.ask(0, remove(&[0])), Ok(()));
+    assert!(fleet.peers[1].library.have.contains(edit));
     fleet.within(MINUTE * 4, Fleet::is_clean);
 }

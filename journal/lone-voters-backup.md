@@ -63,3 +63,12 @@ Each of these stalled a fleet and lost nothing. The first three could happen bef
   now judged by the roster as it stands.
 - **The checker did not know the members of an epoch** that began and ended within one poll, and failed three sound seeds
   in 15,000. It now takes such an epoch from the history, and holds every discard against it as before.
+
+Later runs of 100,000 seeds found two more, both because a lone voter's cut is held by nobody else:
+
+- **A wiped lone voter agreed to remove the only peer that had the documents** (seed 84956). It had caught up with the
+  ledger, and not with the cut. Now it waits for both.
+- **A lone voter handed over its seat and was removed before its successor had its edits** (seeds 55087 and 72870). The
+  checker saw only a missing report, but had that peer never returned, cleanup would have stopped for good. Waiting for the
+  newest checkpoint before any voter leaves would slow every change of voters under load. So the ledger remembers the last
+  cut that was made alone, and a voter that is not absent leaves only once another member has acknowledged that.

@@ -27,7 +27,7 @@ pub fn draw(report: &Report, resources: &Resources) -> String {
     };
     let most = ("most", 1.0);
     let plots = [
-        plot("Delay to an open document, by when the edit was saved (s)", ("p99", 0.99), &|slice| {
+        plot("Delay to an open document, by time of saving (s)", ("p99", 0.99), &|slice| {
             resources.delays(slice, |pair| pair.among_open)
         }),
         plot("Markers on a peer", most, &|slice| {

@@ -18,6 +18,7 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 9 | After flipped bits, deleted text was back and an insert was at the start, until the rejoin ended. | The fix of 8 still showed the rescued copy, with own edits that no longer fitted it. Now it is never shown. | `890374d` | A test of the library. | As 8. |
 | 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Could find it, but demands a report only at a readmission. |
 | 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | `8bc46f8` | A test on real processes. | Cannot: the contacts are the daemon's. |
+| 12 | A member's character left two other members' texts for two seconds on their clocks, and came back with no report (seed 6109). | Not confirmed. It stood just before an edit that died, so those two seem to have given it up, while its author and others kept it. | Open | | |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
@@ -34,7 +35,8 @@ two kinds apart.
 ## In the check
 
 Each of these failed runs that had kept every documented promise. After each change the records of the real bugs were
-judged again, and still failed.
+judged again, and still failed, but for one: seed 498, first put down to bug 3, passes today's judge. The character that
+its insert had passed was not its neighbour, but the sixth to its left.
 
 | It demanded | Why that was wrong | It now demands |
 |---|---|---|
@@ -68,4 +70,4 @@ The cost is that the load is not prose, so it says nothing of compression.
 needs to know who held what, which a client cannot. But "no peer forgets what it showed" and "all end alike" imply it.
 
 **Wrong guess:** that power cuts and lost voters would find the bugs. No run lost a saved insert, or forked the history.
-Six of the eight lie in the last steps of a rejoin, and the other two came from flipped bits.
+Six of the first eight lie in the last steps of a rejoin, and the other two came from flipped bits.

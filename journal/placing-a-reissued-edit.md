@@ -39,3 +39,8 @@ Two more were only thought through:
 
 That the right end of the gap would cure everything. It cannot: the commonest case left was a race, in which the carrier
 has never heard of the text that it must pass.
+
+That only what *arrived* after the dead text need be given up. Holders get concurrent edits in different orders, so some gave
+up an edit that its author kept. It left their text for two seconds, with no report (seed 6109 from outside). Now all who
+hold both give it up. A holder that never got the dead text still keeps the edit, so that flicker is rarer but not ruled out.
+Ruling it out would take a change that names its right neighbour.

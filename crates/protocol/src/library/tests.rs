@@ -197,6 +197,20 @@ fn an_edit_typed_just_before_dead_text_is_claimed_with_it() {
 }
 
 #[test]
+fn an_edit_is_given_up_even_if_the_dead_text_after_it_arrived_later() {
+    let mut shelf = Shelf::new();
+    let ours = shelf.append(" floe");
+    let id = Id { stream: OTHER.stream(0), counter: 0 };
+    let edit =
+        Edit::Insert { id, anchor: Some(Id { stream: PeerId(0).stream(0), counter: 2 }), clock: 1, text: "!".into() };
+    let theirs = Change { basis: shelf.ledger.index(), edits: [edit].into() };
+    assert_eq!(shelf.library.receive(LOG, &theirs), Arrival::New);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "ice floe!");
+    shelf.kill(theirs.span());
+    assert!(shelf.claim(true).is_some_and(|claim| claim.ids.covers(ours)));
+}
+
+#[test]
 fn edits_that_change_sides_between_two_withdrawals_are_called_moved() {
     let mut shelf = Shelf::new();
     let passage = shelf.append(" floe");

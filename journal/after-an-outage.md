@@ -48,9 +48,12 @@ happened in one of 4,000 fuzz seeds.
 | Median of the worst stall | 4.95 s | 2.54 s |
 | Bytes an edit | 4.05 | 4.02 |
 
+With both, the full `peak.toml` has a `delay_p99` of 2.43 s at 3.50 bytes an edit (`ed29b9d`).
+
 ## What it costs elsewhere
 
-With few sites, the hubs' links and the probes are a large share of all bytes. `twenty-minutes-away.toml` went from 4.15 to
+On 600 real processes, `peak-short` takes 3.8 bytes an edit where the baseline took 3.1, though not all of that is from
+here. With few sites, the hubs' links and the probes are a large share of all bytes. `twenty-minutes-away.toml` went from 4.15 to
 5.65 bytes an edit. Its `steady_p99` fell from 0.45 to 0.31 s, but its `delay_p99` rose from 7.1 to 7.8 s: there that is
 the very last open document, which waits behind the parities and the others' previews. We took the main number's side.
 Probes into a dead link are counted, though nobody pays for them. `HURRIED_PACE` is the one value to change.

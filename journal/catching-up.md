@@ -49,7 +49,6 @@ A neighbour that lacks more than 150 settled changes of a document gets a net ch
 replays left a hole in its version for each burst of typing, and with few authors, moving memory, which we put down to keeping those sorted, was a quarter of
 the profile while a site caught up.
 
-## What is left
+## After days, not minutes
 
-An edit anchored at a marker that a preview lacks stays hidden until the markers come, which is last. That is the
-worst case of about 20 s in `peak.toml`. Fetching the markers of such a document at once would cure it.
+[Long absences](long-absences.md) has what broke when the same design met three days of markers.

@@ -4,7 +4,7 @@
 
 `season.toml` was once stopped at day 18, because each vessel's return took over five minutes to simulate. We took that
 for a slow simulator. It was partly that, and mostly the protocol: `return-10k` has one peer and 20 documents, but a
-vessel of five is away for five days, and strands some 900,000 edits in 200 documents behind 35 kbit/s.
+vessel of five is away for four days, and strands some 700,000 edits in 200 documents behind 35 kbit/s.
 
 Three small fleets showed it, each a base, two stations and one vessel. All figures are simulated, one run each.
 

@@ -41,6 +41,7 @@ That the right end of the gap would cure everything. It cannot: the commonest ca
 has never heard of the text that it must pass.
 
 That only what *arrived* after the dead text need be given up. Holders get concurrent edits in different orders, so some gave
-up an edit that its author kept. It left their text for two seconds, with no report (seed 6109 from outside). Now all who
-hold both give it up. A holder that never got the dead text still keeps the edit, so that flicker is rarer but not ruled out.
-Ruling it out would take a change that names its right neighbour.
+up an edit that its author kept. It left their text for two seconds, with no report (seed 6109 from outside). Having all who
+hold both give it up was not enough either (`b6d84d5`, seed 7057), since its author may never have had the dead text. Holders
+cannot be made to agree, short of a change that names its right neighbour. So a peer that gives up a living edit goes on showing
+the old copy, as an author does. That holds up the document there for some seconds, and nothing vanishes.

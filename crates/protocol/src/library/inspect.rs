@@ -101,6 +101,10 @@ impl Library {
         self.stranded.values().map(|stranded| stranded.changes).sum()
     }
 
+    pub fn has_any_stranded_own(&self) -> bool {
+        self.stranded.keys().any(|&doc| self.has_stranded_own(doc))
+    }
+
     pub fn shows_any_old_copy(&self) -> bool {
         self.stranded.keys().any(|&doc| self.shows_old_copy(doc))
     }

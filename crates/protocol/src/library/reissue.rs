@@ -95,7 +95,7 @@ impl Library {
                 .iter()
                 .map(|(_, waiting)| waiting.by_stream().map(|(_, ranges)| ranges.len()).sum::<usize>())
                 .sum(),
-            is_author: unclaimed.iter().any(|&(doc, _)| self.shows_old_copy(doc)),
+            is_author: unclaimed.iter().any(|&(doc, _)| self.has_stranded_own(doc)),
             is_watched: unclaimed.iter().any(|&(doc, _)| self.is_watched(doc)),
             beneath_shipmate,
         };

@@ -22,6 +22,8 @@ pub struct Stranded {
     seen: Version,
     /// The old copy was pieced together from a damaged disk. It serves to place the changes, and is never shown.
     pub is_patchwork: bool,
+    /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
+    has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     others: Version,
 }
@@ -40,14 +42,14 @@ struct OldCopy {
     moved: Version,
     seen: Version,
     is_patchwork: bool,
+    has_living: bool,
     others: Version,
 }
 
 /// How changes came to be stranded.
 pub enum Cause {
     Born,
-    /// The fleet was showing these of them.
-    Withdrawn(Version),
+    Withdrawn { seen: Version, has_living: bool },
     Rescued,
 }
 
@@ -58,8 +60,12 @@ pub struct Reanchored {
 }
 
 impl Library {
-    /// A user's own edits never vanish from before their eyes. Someone else's may, until they are issued again.
+    /// A user's own edits never vanish from before their eyes. Someone else's dead ones may, until issued again.
     pub fn shows_old_copy(&self, doc: DocId) -> bool {
+        self.stranded.get(&doc).is_some_and(|stranded| stranded.has_living) || self.has_stranded_own(doc)
+    }
+
+    pub(super) fn has_stranded_own(&self, doc: DocId) -> bool {
         let is_ours = |&stream| Some(PeerId::author_of(stream)) == self.me;
         self.stranded.get(&doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
     }
@@ -91,15 +97,17 @@ impl Library {
     /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
     pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, cause: Cause) {
         let is_patchwork = matches!(cause, Cause::Rescued);
-        let (mut moved, mut seen) = (Version::default(), Version::default());
-        if let Cause::Withdrawn(shown) = cause {
-            seen = shown;
-        }
+        let (mut seen, mut has_living) = match cause {
+            Cause::Withdrawn { seen, has_living } => (seen, has_living),
+            Cause::Born | Cause::Rescued => Default::default(),
+        };
+        let mut moved = Version::default();
         if let Some(earlier) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved = earlier.moved.clone();
             seen.merge(&earlier.seen);
+            has_living |= earlier.has_living;
             let changes = self.stranded_changes(doc);
             let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
             let (held, waiting) = changes.into_iter().partition(|change| is_back(change.span()));
@@ -112,7 +120,15 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), moved, seen, is_patchwork, others };
+        let old = OldCopy {
+            snapshot: copy.snapshot_fast(),
+            changes: dead.len(),
+            moved,
+            seen,
+            is_patchwork,
+            has_living,
+            others,
+        };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
         self.set_stranded(doc, &dead, old);
@@ -189,9 +205,9 @@ impl Library {
     }
 
     fn set_stranded(&mut self, doc: DocId, changes: &[Change], old: OldCopy) {
-        let OldCopy { moved, seen, is_patchwork, others, .. } = old;
+        let OldCopy { moved, seen, is_patchwork, has_living, others, .. } = old;
         let ids = changes.iter().map(Change::span).collect();
-        let stranded = Stranded { ids, changes: changes.len(), moved, seen, is_patchwork, others };
+        let stranded = Stranded { ids, changes: changes.len(), moved, seen, is_patchwork, has_living, others };
         self.stranded.insert(doc, stranded);
         self.stranded_may_move_in(doc);
     }

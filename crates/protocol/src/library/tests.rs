@@ -211,6 +211,17 @@ fn an_edit_is_given_up_even_if_the_dead_text_after_it_arrived_later() {
 }
 
 #[test]
+fn anothers_edit_that_is_given_up_alive_stays_in_view() {
+    let mut shelf = Shelf::new();
+    let [first, second] = [0, 1].map(|number| Id { stream: OTHER.stream(number << 32), counter: 0 });
+    let dying = shelf.receive(first, None, "pack ");
+    let living = shelf.receive(second, None, "thin ");
+    shelf.kill(dying);
+    assert!(!shelf.library.have().touches(living));
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "thin pack ice");
+}
+
+#[test]
 fn edits_that_change_sides_between_two_withdrawals_are_called_moved() {
     let mut shelf = Shelf::new();
     let passage = shelf.append(" floe");

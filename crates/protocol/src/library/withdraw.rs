@@ -43,11 +43,12 @@ impl Library {
             let copy = self.fleet_copy_or_fail(doc);
             let mut given_up = typed_before(&dead, &journal, &copy, &ledger.newest().cut);
             self.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
+            let has_living = !dead.includes(&given_up);
             given_up.merge(&dead);
             let was_seen = |span| !was_away || reissued.touches(span) || !dead.touches(span);
             let dead: Vec<Change> = with_dependents(&journal, &given_up).cloned().collect();
             withdrawn.extend(dead.iter().map(Change::span));
-            self.withdraw(doc, copy, dead, was_seen);
+            self.withdraw(doc, copy, dead, was_seen, has_living);
         }
         // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
         let withdrawn = Version::from(withdrawn);
@@ -59,7 +60,14 @@ impl Library {
         self.news.push(News::Lost);
     }
 
-    fn withdraw(&mut self, doc: DocId, copy: Document, mut dead: Vec<Change>, was_seen: impl Fn(Span) -> bool) {
+    fn withdraw(
+        &mut self,
+        doc: DocId,
+        copy: Document,
+        mut dead: Vec<Change>,
+        was_seen: impl Fn(Span) -> bool,
+        has_living: bool,
+    ) {
         let ids: Version = dead.iter().map(Change::span).collect();
         self.counts.add("changes withdrawn", dead.len() as u64);
         // A change that was never shown, being hidden or garbage, has no place in the old copy. Its sender can carry it.
@@ -67,7 +75,7 @@ impl Library {
         let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
         dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
         let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
-        self.strand(doc, copy, dead, Cause::Withdrawn(seen));
+        self.strand(doc, copy, dead, Cause::Withdrawn { seen, has_living });
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);

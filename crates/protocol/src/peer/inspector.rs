@@ -54,7 +54,7 @@ impl Inspector<'_> {
             Some(Standing::Revoked) => State::Revoked,
             Some(Standing::Removed) => State::Removed,
             _ if peer.is_joining() => State::Joining,
-            _ if passed_by || library.shows_any_old_copy() => State::Rejoining,
+            _ if passed_by || library.has_any_stranded_own() => State::Rejoining,
             _ => State::Member,
         }
     }
@@ -72,7 +72,7 @@ impl Inspector<'_> {
             markers: library.markers(),
             memory_bytes: library.store.memory_bytes() + library.views().map(|(_, heap, _)| heap).sum::<usize>(),
             disk_bytes: library.store.disk_bytes(),
-            reach: if library.shows_any_old_copy() { Reach::ThisPeer } else { reach() },
+            reach: if library.has_any_stranded_own() { Reach::ThisPeer } else { reach() },
             stranded: library.stranded_count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),

@@ -55,7 +55,8 @@ It passed every correctness gate, with `delay_p99` 34 s and a worst pair of 7.9 
 stall just as the first one's edits arrive. Our explanation is that their next net change restates the gaps in which those edits
 fell, which is three days of markers, held in a plain list and then sent for seven minutes. f4403e0 ended such restating. On one document with
 eight hours away, a ship out for two minutes across the return and a third holding cleanup back, the heap was 70 MiB before it and 40 MiB after. That run did
-not show the long delay on either side, and the three days have not been run again.
+not show the long delay on either side. The same over 72 hours is
+`catch-up-one.toml`: at 1257991 it gives 238 MiB, on the hub, and a worst delay of 6.2 s. `catch-up-busiest.toml` has not been run again.
 
 The floor of this design is two copies, about 160 MiB, since a fold holds the document and its snapshot. It still grows with
 the absence, by about 50 MiB a day at this load. Getting below that means a base that is never whole in memory, with its markers in

@@ -128,7 +128,8 @@ impl Case<'_> {
             let was_lacked = is_back
                 && (evidence.records[author].lacked.covers(ids) || history.was_reissued(original))
                 && held.covers(ids);
-            let was_dropped = look.state == State::Revoked && evidence.all_in_contact && !held.covers(ids);
+            let is_owed = !held.covers(ids) || evidence.records[author].lacked.covers(ids);
+            let was_dropped = look.state == State::Revoked && evidence.all_in_contact && is_owed;
             let remembers = || evidence.records[author].remembered.covers(ids) && !fates.destroyed.covers(ids);
             if (was_lacked || was_dropped) && remembers() && !reported.contains_key(&ids.start) {
                 return Err(format!(

@@ -22,7 +22,7 @@ use driftline_protocol::api::Output;
 use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::time::Time;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeMap;
@@ -103,6 +103,8 @@ pub struct Fleet {
     packets_sent: u64,
     /// The most that any peer has read.
     epochs_read: usize,
+    /// The changes that a peer has ceased to show.
+    vanished: Version,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
 }
@@ -159,6 +161,7 @@ impl Fleet {
             under_way: Agenda::default(),
             packets_sent: 0,
             epochs_read: 0,
+            vanished: Version::default(),
             changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
             charter,
             plan,

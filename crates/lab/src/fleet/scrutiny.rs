@@ -54,8 +54,14 @@ impl Fleet {
             let Output::Witness(witness) = output else { continue };
             match witness {
                 Witness::Issued { doc, change, .. } => self.changes.entry(doc.clone()).or_default().push(change.span()),
-                Witness::Grew { doc } | Witness::Discarded { doc, .. } | Witness::Withdrawn { doc, .. } => {
+                Witness::Grew { doc } | Witness::Discarded { doc, .. } => _ = changed.insert(doc),
+                Witness::Withdrawn { doc, ids } => {
                     changed.insert(doc);
+                    let gone = |inspector: &mut Inspector| {
+                        let spans = ids.spans().filter(|&ids| !inspector.is_preview(doc) && !inspector.shows(doc, ids));
+                        Version::from_iter(spans)
+                    };
+                    self.vanished.merge(&self.machines[peer].host.inspect(gone).unwrap_or_default());
                 }
                 Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Witness::Reissued { .. } | Witness::MayDiscard { .. } => {}

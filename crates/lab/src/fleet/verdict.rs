@@ -114,6 +114,12 @@ impl Fleet {
         self.heal();
         let came_to_rest = self.run_until(|fleet| fleet.has_failed() || fleet.is_at_rest());
         let (members, now, charter) = (self.in_good_standing(), self.now, self.charter.clone());
+        let unclaimed = |inspector: &mut Inspector| {
+            let claims = inspector.ledger()?.claims_after(Index(0));
+            Some(inspector.have().without(&claims.flat_map(|(_, claim)| claim.ids.spans()).collect()))
+        };
+        let unclaimed = members.first().and_then(|&peer| self.inspect(peer, unclaimed)?);
+        let flickered = self.vanished.intersection(&unclaimed.unwrap_or_default());
         let look = |mut machine: super::Machine| {
             let island = members.contains(&machine.host.number).then_some(0);
             (machine.host.last_look(now, island), machine.host.record)
@@ -131,6 +137,9 @@ impl Fleet {
         };
         let mut report = Report::new("sim");
         check::judge(&evidence, &mut report);
+        if let Some(ids) = flickered.spans().next() {
+            report.fail(format!("{ids:?} left a peer's text, and came back without being issued again"));
+        }
         if !came_to_rest {
             report.fail("the fleet did not come to rest in an hour of full contact".to_owned());
         }

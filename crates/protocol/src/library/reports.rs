@@ -87,7 +87,7 @@ impl Library {
                 continue;
             }
             self.counts.add("changed sides with other text", u64::from(reordered.touches(span)));
-            if reordered.touches(span) || self.stranded[&doc].moved.touches(span) {
+            if reordered.touches(span) || self.stranded[&doc].past.moved.touches(span) {
                 self.outcomes.note(span, text::Outcome::Moved);
             }
         }

@@ -16,6 +16,12 @@ use serde::{Deserialize, Serialize};
 pub struct Stranded {
     pub ids: Version,
     pub changes: usize,
+    pub past: Past,
+}
+
+/// What is known of how they came to be as they are. It is kept on disk with the old copy.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Past {
     /// Those that lost their place when two old copies were made one.
     pub moved: Version,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
@@ -30,7 +36,7 @@ pub struct Stranded {
 
 impl Stranded {
     pub fn shows(&self, ids: Span) -> bool {
-        self.ids.touches(ids) || self.others.touches(ids)
+        self.ids.touches(ids) || self.past.others.touches(ids)
     }
 }
 
@@ -39,11 +45,7 @@ struct OldCopy {
     snapshot: Vec<u8>,
     /// How many of the stranded changes it holds. The later ones were made on it.
     changes: usize,
-    moved: Version,
-    seen: Version,
-    is_patchwork: bool,
-    has_living: bool,
-    others: Version,
+    past: Past,
 }
 
 /// How changes came to be stranded.
@@ -62,7 +64,7 @@ pub struct Reanchored {
 impl Library {
     /// A user's own edits never vanish from before their eyes. Someone else's dead ones may, until issued again.
     pub fn shows_old_copy(&self, doc: DocId) -> bool {
-        self.stranded.get(&doc).is_some_and(|stranded| stranded.has_living) || self.has_stranded_own(doc)
+        self.stranded.get(&doc).is_some_and(|stranded| stranded.past.has_living) || self.has_stranded_own(doc)
     }
 
     pub(super) fn has_stranded_own(&self, doc: DocId) -> bool {
@@ -102,7 +104,7 @@ impl Library {
             Cause::Born | Cause::Rescued => Default::default(),
         };
         let mut moved = Version::default();
-        if let Some(earlier) = self.stranded.get(&doc) {
+        if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved = earlier.moved.clone();
@@ -120,15 +122,8 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let old = OldCopy {
-            snapshot: copy.snapshot_fast(),
-            changes: dead.len(),
-            moved,
-            seen,
-            is_patchwork,
-            has_living,
-            others,
-        };
+        let past = Past { moved, seen, is_patchwork, has_living, others };
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), past };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
         self.set_stranded(doc, &dead, old);
@@ -183,8 +178,8 @@ impl Library {
     ) -> (Vec<Reanchored>, Version) {
         let (old, level) = (self.old_copy(doc), self.level(doc).clone());
         let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
-        let Stranded { ids, seen, .. } = &self.stranded[&doc];
-        let carrying = Carrying { settled: Version::clone(&level.cut), carried: ids.clone(), seen: seen.clone() };
+        let Stranded { ids, past, .. } = &self.stranded[&doc];
+        let carrying = Carrying { settled: Version::clone(&level.cut), carried: ids.clone(), seen: past.seen.clone() };
         let Ok(reissued) = copy.reanchor(&old, &edits, &carrying) else {
             return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
         };
@@ -205,10 +200,8 @@ impl Library {
     }
 
     fn set_stranded(&mut self, doc: DocId, changes: &[Change], old: OldCopy) {
-        let OldCopy { moved, seen, is_patchwork, has_living, others, .. } = old;
         let ids = changes.iter().map(Change::span).collect();
-        let stranded = Stranded { ids, changes: changes.len(), moved, seen, is_patchwork, has_living, others };
-        self.stranded.insert(doc, stranded);
+        self.stranded.insert(doc, Stranded { ids, changes: changes.len(), past: old.past });
         self.stranded_may_move_in(doc);
     }
 }

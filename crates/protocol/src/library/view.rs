@@ -98,7 +98,7 @@ impl Library {
     /// What this peer's user sees of a document. None if it is damaged.
     pub(super) fn visible_copy(&mut self, doc: DocId) -> Option<Document> {
         match self.stranded.get(&doc) {
-            Some(stranded) if stranded.is_patchwork => None,
+            Some(stranded) if stranded.past.is_patchwork => None,
             _ if self.shows_old_copy(doc) => Some(self.old_copy(doc)),
             _ => self.fleet_copy(doc),
         }

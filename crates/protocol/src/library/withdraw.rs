@@ -92,7 +92,7 @@ impl Library {
 ///
 /// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are given up
 /// and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any more.
-/// The order of arrival is no guide, since it differs among holders, and they must all give up the same.
+/// The order of arrival is no guide, since it differs among holders.
 fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
     let leaning = copy.leaning_on(dead, cut);
     journal.iter().map(Change::span).filter(|&span| leaning.touches(span)).collect()

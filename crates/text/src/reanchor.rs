@@ -49,7 +49,7 @@ impl Document {
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
         let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
-        let mut survivors = Survivors::find(ranks, pieces, carried);
+        let mut survivors = Survivors::find(ranks, pieces, carried, seen);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -145,12 +145,15 @@ struct Survivors {
 }
 
 impl Survivors {
-    fn find(ranks: Atlas, new: Pieces, carried: &Version) -> Survivors {
+    fn find(ranks: Atlas, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
         let (live, displaced, strangers) = Default::default();
         let mut survivors = Survivors { ranks, live, displaced, strangers };
         let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
         survivors.add_in_order(spans(), carried);
-        survivors.add_strangers(spans());
+        // Only an insert that others have seen passes them, and an ordinary return has none.
+        if !seen.is_empty() {
+            survivors.add_strangers(spans());
+        }
         survivors
     }
 

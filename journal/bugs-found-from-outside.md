@@ -18,7 +18,7 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 9 | After flipped bits, deleted text was back and an insert was at the start, until the rejoin ended. | The fix of 8 still showed the rescued copy, with own edits that no longer fitted it. Now it is never shown. | `890374d` | A test of the library. | As 8. |
 | 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Demands that report now, but did not reach the case in 25,000 seeds with the fix out: it must revoke between two returns. |
 | 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | `8bc46f8` | A test on real processes. | Cannot: the contacts are the daemon's. |
-| 12 | A member's edits left two other members' texts for two seconds on their clocks, and came back with no report (seeds 6109 and 7057). | They stood just before an edit that died. Those two gave them up, while their author kept them. | `1b2f38c`, after [a first try](placing-a-reissued-edit.md) in `b6d84d5` | Two tests of the library. | Finds it now, in about one seed of 2,000. |
+| 12 | A member's edits left two other members' texts for two seconds on their clocks, and came back with no report (seeds 6109 and 7057). | They stood just before an edit that died. Those two gave them up, while their author kept them. | `1b2f38c`, after [a first try](placing-a-reissued-edit.md) in `b6d84d5` | Two tests of the library. | Looks for it now. With the fix out, a first draft of that check failed 12 seeds of 20,000, at least one of them falsely. |
 | 13 | `moved`, for an append that had kept its neighbour and its order (seed 8008). The text was right. | Not known. Its author had been removed for the second time in that run. | Open | | |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,

@@ -1,6 +1,7 @@
 //! Checks Driftline's promises from outside. It knows only the documents and the public interface; see
 //! `docs/promises.md`.
 
+mod afterwards;
 mod clients;
 mod faults;
 mod fleet;

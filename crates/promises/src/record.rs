@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -73,6 +74,24 @@ pub struct Epoch {
     pub names: Vec<String>,
     pub by: Option<String>,
     pub reason: Option<String>,
+}
+
+impl Epoch {
+    pub fn is_by_policy(&self) -> bool {
+        self.event == "removed" && self.by.is_none()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reach {
+    pub shown: bool,
+    pub reach: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authors {
+    pub version: String,
+    pub runs: Vec<(String, usize)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +163,17 @@ pub enum Event {
         found: Vec<Found>,
         damaged: Vec<String>,
     },
+    Reached {
+        peer: PeerNo,
+        id: String,
+        asked: Moment,
+        got: Reach,
+    },
+    Authors {
+        peer: PeerNo,
+        doc: DocNo,
+        got: Authors,
+    },
     Status {
         peer: PeerNo,
         got: Status,
@@ -165,6 +195,10 @@ pub enum Event {
     },
     RemovalAgreed {
         reason: String,
+    },
+    /// From now on, the policy may remove these.
+    LeftToPolicy {
+        peers: Vec<PeerNo>,
     },
 
     Fault {
@@ -231,13 +265,15 @@ impl Record {
         self.note(Event::Broke { promise: promise.into(), evidence });
     }
 
-    /// The document and ids of the last edit that this peer was sent since that moment, and saved.
-    pub fn last_saved(&self, peer: PeerNo, since: Moment) -> Option<(DocNo, String)> {
+    /// The last edit that was sent and saved in that time, by that peer or any, and its ids.
+    pub fn last_saved(&self, peer: Option<PeerNo>, during: Range<Moment>) -> Option<(Edit, String)> {
         let entries = self.0.lock().unwrap();
         let mut saved = HashMap::new();
-        entries[since..].iter().rev().find_map(|entry| match &entry.event {
+        entries[during].iter().rev().find_map(|entry| match &entry.event {
             Event::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
-            Event::Sent(edit) if edit.peer == peer => Some((edit.doc, saved.get(&edit.id)?.to_string())),
+            Event::Sent(edit) if peer.is_none_or(|peer| edit.peer == peer) => {
+                saved.get(&edit.id).map(|ids| (edit.clone(), ids.to_string()))
+            }
             _ => None,
         })
     }

@@ -1,5 +1,6 @@
 //! One run: found a fleet, load it, break it, heal it, look at it, and judge the record.
 
+use crate::afterwards;
 use crate::clients::{self, Clients, Watcher};
 use crate::faults::{MISHAPS, Nemesis, STORIES};
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
@@ -64,23 +65,21 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
         }
     }
     let clients = Clients::default();
-    thread::scope(|scope| {
+    let has_settled = thread::scope(|scope| {
         for peer in &fleet.peers[INVITED] {
             clients.attend(scope, peer, &fleet.record, &mut rng);
         }
         let outcome = cause_faults(plan, fleet, &clients, seed, &mut rng);
         clients.are_finishing.store(true, Relaxed);
-        if outcome.is_ok() {
-            settle(fleet);
-        }
+        let outcome = outcome.map(|()| settle(fleet));
         clients.are_done.store(true, Relaxed);
         outcome
     })?;
     take_last_look(fleet);
-    Ok(())
+    if has_settled { afterwards::check(fleet, seed) } else { Ok(()) }
 }
 
-/// The seed chooses the first story, so that any 22 seeds in a row tell them all. One run in four has no mishaps.
+/// The seed chooses the first story, so that any 24 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
     let [mut teller, mut meddler] = [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng) });
     let began = Instant::now();
@@ -107,8 +106,9 @@ fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &
     })
 }
 
-/// Waits until all are at rest for a second on end, since a retried edit may still be on its way.
-fn settle(fleet: &Fleet) {
+/// Waits until all are at rest for a second on end, since a retried edit may still be on its way. Returns whether they
+/// came to rest.
+fn settle(fleet: &Fleet) -> bool {
     let mut unrest = None;
     let mut last_unrest = Instant::now();
     let limit = fleet.seconds(PROGRESS_LIMIT_SECONDS);
@@ -119,7 +119,7 @@ fn settle(fleet: &Fleet) {
         }
         last_unrest.elapsed() > Duration::from_secs(1)
     });
-    match unrest {
+    match &unrest {
         Some((promise, evidence)) => {
             let statuses = fleet.members().into_iter().map(|peer| (peer, fleet.peers[peer].status()));
             let council = fleet.peers[0].api.get::<Value>("/v1/fleet").unwrap_or_default()["council"].take();
@@ -128,13 +128,14 @@ fn settle(fleet: &Fleet) {
         }
         None => fleet.record.note(Event::Settled),
     }
+    unrest.is_none()
 }
 
 /// The first promise of progress that is not kept yet.
 fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
     let mut members: Vec<_> = fleet.members().into_iter().map(|peer| &fleet.peers[peer]).collect();
     let ask = |peer: &Peer, path: &str| peer.api.get::<Value>(path).unwrap_or_default();
-    for peer in fleet.revoked.lock().unwrap().iter().map(|&peer| &fleet.peers[peer]) {
+    for peer in fleet.revoked.lock().unwrap().iter().map(|&peer| &fleet.peers[peer]).filter(|peer| peer.is_set_up()) {
         let roster = ask(members[0], "/v1/fleet");
         let mut roster = roster["members"].as_array().into_iter().flatten();
         if !roster.any(|member| member["name"] == peer.name() && member["standing"] == "revoked") {
@@ -159,6 +160,9 @@ fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
         if status["markers"] != 0 {
             return Some(("cleans-up", format!("{} keeps {} markers", peer.name(), status["markers"])));
         }
+        if status["reach"] != "everyone" {
+            return Some(("reach-true", format!("{}'s edits reach only {}", peer.name(), status["reach"])));
+        }
         let bloated = memory["documents"].as_array()?.iter().find(is_bloated)?;
         Some(("cleans-up", format!("{} has {bloated}", peer.name())))
     })
@@ -180,5 +184,6 @@ fn look_at(peer: &Peer, record: &Record) -> Option<()> {
     Watcher::new(peer, record).look()?;
     let texts = (0..DOCS.len()).map(|doc| Some(clients::read(peer, doc, record)?.text));
     let texts: Vec<_> = texts.collect::<Option<_>>()?;
+    (0..DOCS.len()).try_for_each(|doc| clients::authors(peer, doc, record))?;
     clients::queries(&texts).iter().try_for_each(|query| clients::search(peer, query, record))
 }

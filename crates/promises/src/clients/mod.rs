@@ -1,14 +1,16 @@
-//! The load. Each peer has a typist on a WebSocket, a script on plain HTTP, a searcher, and someone who watches its
-//! status.
+//! The load. Each peer has a typist on a WebSocket, a script on plain HTTP, a searcher, a tracker of edits, and
+//! someone who watches its status.
 
 mod author;
 mod script;
 mod searcher;
+mod tracker;
 mod typist;
 mod watcher;
 
 pub use script::read;
 pub use searcher::{queries, search};
+pub use tracker::authors;
 pub use watcher::Watcher;
 
 use crate::fleet::Peer;
@@ -43,9 +45,12 @@ impl Clients {
         let (typist, script) = (author(45.0), author(130.0));
         scope.spawn(move || typist::work(typist, peer));
         scope.spawn(move || script::work(script, peer));
-        // A clone, so that searching leaves each seed its faults.
-        let rng = SmallRng::from_rng(&mut rng.clone());
-        scope.spawn(move || searcher::work(self, peer, record, rng));
+        // A clone, so that those who only ask leave each seed its faults.
+        let mut rng = rng.clone();
+        for work in [searcher::work, tracker::work] {
+            let rng = SmallRng::from_rng(&mut rng);
+            scope.spawn(move || work(self, peer, record, rng));
+        }
         scope.spawn(move || {
             let mut watcher = Watcher::new(peer, record);
             while !self.are_done.load(Relaxed) {

@@ -1,18 +1,12 @@
 //! Writes down a peer's status, its roster's history and its reports, whenever they change.
 
 use crate::fleet::Peer;
-use crate::record::{Epoch, Event, Record, Status};
-use serde::Deserialize;
+use crate::record::{Event, Record, Status};
 
 pub struct Watcher<'a> {
     peer: &'a Peer,
     record: &'a Record,
     last: Option<Status>,
-}
-
-#[derive(Deserialize)]
-struct Roster {
-    history: Vec<Epoch>,
 }
 
 impl<'a> Watcher<'a> {
@@ -32,7 +26,7 @@ impl<'a> Watcher<'a> {
         }
         if got.state != "joining" {
             if last.as_ref().is_none_or(|last| last.epoch != got.epoch) {
-                self.record.note(Event::History { peer, epochs: api.get::<Roster>("/v1/fleet").ok()?.history });
+                self.record.note(Event::History { peer, epochs: self.peer.history()? });
             }
             if last.is_none_or(|last| last.reports != got.reports) {
                 self.record.note(Event::Reports { peer, reports: api.get("/v1/reports").ok()? });

@@ -29,7 +29,7 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
         socket.send_to(&garbage, member.api.address)?;
         nemesis.linger(1.0..2.0);
     }
-    if member.api.get_as::<Value>(&stranger.api.authorization(), "/v1/docs").is_ok() {
+    if member.api.get_with::<Value>(("Authorization", &stranger.api.authorization()), "/v1/docs").is_ok() {
         fleet.record.broke("strangers-out", format!("{} took another peer's token", member.name()));
     }
     for (intruder, fault) in [(stranger, "knock/stranger"), (latecomer, "knock/used-ticket")] {

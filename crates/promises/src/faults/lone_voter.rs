@@ -16,7 +16,7 @@ impl Nemesis<'_> {
     }
 
     /// Leaves the choice of voters to the council again, which other stories count on.
-    fn grow_council(&self, peer: &Peer) -> bool {
+    pub(super) fn grow_council(&self, peer: &Peer) -> bool {
         let demand = |what, is_true: &dyn Fn() -> bool| self.demand("comes-back", what, is_true);
         demand("the council did not take the choice of voters back", &|| {
             peer.api.put("/v1/fleet/voters", &json!({"names": []})).is_ok()

@@ -1,11 +1,11 @@
 //! Short faults of one machine or link, and the one that hits all machines.
 
 use super::Nemesis;
-use crate::layout::{CREW, PEERS};
+use crate::layout::{CREW, DOCS, PEERS, doc_path};
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use serde_json::json;
+use serde_json::{Value, json};
 
 const DAY_SECONDS: i64 = 86_400;
 
@@ -49,6 +49,11 @@ pub fn bad_disk(nemesis: &mut Nemesis) -> Result<()> {
     peer.ail_disk(ailment)?;
     nemesis.count(&format!("{ailment}-disk"), &[peer.number]);
     nemesis.linger(10.0..40.0);
+    if let Err(code) = peer.api.get::<Value>(&doc_path(DOCS.len() - 1))
+        && code.starts_with("disk-")
+    {
+        nemesis.fleet.record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
+    }
     let loses_power = nemesis.rng.random_bool(0.6);
     if loses_power {
         nemesis.cut_power(peer)?;

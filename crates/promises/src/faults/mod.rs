@@ -4,8 +4,10 @@
 mod disks;
 mod intruders;
 mod lone_voter;
+mod lost_council;
 mod mishaps;
 mod removals;
+mod silence;
 
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
 use crate::layout::{FOUNDERS, doc_path};
@@ -20,7 +22,7 @@ use std::thread::sleep;
 
 pub type Fault = fn(&mut Nemesis) -> Result<()>;
 
-pub const STORIES: [Fault; 22] = [
+pub const STORIES: [Fault; 24] = [
     removals::plain,
     disks::old,
     removals::crash_at_each_step,
@@ -41,8 +43,10 @@ pub const STORIES: [Fault; 22] = [
     lone_voter::outgrown,
     intruders::early_joiner,
     lone_voter::moved,
-    removals::nobody_asks,
+    silence::nobody_asks,
     disks::whole_council,
+    silence::by_policy,
+    lost_council::restored,
 ];
 
 pub const MISHAPS: [Fault; 7] = [
@@ -129,9 +133,9 @@ impl<'a> Nemesis<'a> {
         let (fleet, since) = (self.fleet, self.fleet.record.now());
         let (mut edit, mut waiting) = (None, side.to_vec());
         let has_spread = wait_until(fleet.seconds(PROGRESS_LIMIT_SECONDS), || {
-            edit = edit.take().or_else(|| fleet.record.last_saved(side[0], since));
-            let Some((doc, ids)) = &edit else { return false };
-            let path = format!("{}/reach?ids={ids}", doc_path(*doc));
+            edit = edit.take().or_else(|| fleet.record.last_saved(Some(side[0]), since..fleet.record.now()));
+            let Some((edit, ids)) = &edit else { return false };
+            let path = format!("{}/reach?ids={ids}", doc_path(edit.doc));
             waiting.retain(|&peer| !fleet.peers[peer].api.get::<Value>(&path).is_ok_and(|got| got["shown"] == true));
             waiting.is_empty()
         });

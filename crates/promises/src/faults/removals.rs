@@ -31,7 +31,7 @@ pub fn ask(fleet: &Fleet, operator: &Peer, peers: &[PeerNo], revokes: bool) -> b
 
 impl<'a> Nemesis<'a> {
     /// The ship, or anyone, or any two.
-    fn absentees(&mut self) -> Vec<PeerNo> {
+    pub(super) fn absentees(&mut self) -> Vec<PeerNo> {
         let mut group = self.fleet.members();
         group.shuffle(&mut self.rng);
         match self.rng.random_range(0..4) {
@@ -120,16 +120,6 @@ pub fn plain(nemesis: &mut Nemesis) -> Result<()> {
         }
     }
     nemesis.send_away();
-    Ok(())
-}
-
-/// Members are silent for several checkpoints and stay members, so a marker that goes early has time to show.
-pub fn nobody_asks(nemesis: &mut Nemesis) -> Result<()> {
-    nemesis.await_whole_fleet();
-    let group = nemesis.absentees();
-    let _apart = nemesis.fleet.set_apart(&group);
-    nemesis.count("silent-members", &group);
-    nemesis.linger(150.0..250.0);
     Ok(())
 }
 

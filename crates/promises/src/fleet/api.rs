@@ -28,11 +28,16 @@ impl Api {
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
-        self.get_as(&self.authorization(), path)
+        self.get_with(("Authorization", &self.authorization()), path)
     }
 
-    pub fn get_as<T: DeserializeOwned>(&self, authorization: &str, path: &str) -> Result<T, Failure> {
-        decode(self.agent.get(self.url(path)).header("Authorization", authorization).call())
+    /// It has the token too, unless that is the header.
+    pub fn get_with<T: DeserializeOwned>(&self, (name, value): (&str, &str), path: &str) -> Result<T, Failure> {
+        let mut request = self.agent.get(self.url(path)).header(name, value);
+        if name != "Authorization" {
+            request = request.header("Authorization", self.authorization());
+        }
+        decode(request.call())
     }
 
     pub fn post(&self, path: &str, body: &Value) -> Result<Value, Failure> {

@@ -2,7 +2,7 @@
 
 use super::api::Api;
 use crate::layout::{self, PEERS, SITES};
-use crate::record::{Event, Moment, PeerNo, Record, Status};
+use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
 use anyhow::{Context, Result, ensure};
 use driftline_powercut::Watch;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -98,7 +98,7 @@ impl Peer {
         self.call(&["join", ticket, "--find-again"])
     }
 
-    fn call(&self, arguments: &[&str]) -> Result<()> {
+    pub fn call(&self, arguments: &[&str]) -> Result<()> {
         let output = self.command().args(arguments).output().context("running driftline")?;
         ensure!(output.status.success(), "{}: {}", arguments[0], String::from_utf8_lossy(&output.stderr));
         Ok(())
@@ -106,7 +106,11 @@ impl Peer {
 
     /// Returns the ticket. Its end is reckoned on wall clocks, which may be a month wrong here.
     pub fn invite(&self) -> Option<String> {
-        let request = serde_json::json!({"expires_seconds": 365 * 86_400});
+        self.invite_for(365 * 86_400)
+    }
+
+    pub fn invite_for(&self, seconds: u64) -> Option<String> {
+        let request = serde_json::json!({"expires_seconds": seconds});
         Some(self.api.post("/v1/fleet/invite", &request).ok()?["ticket"].as_str()?.into())
     }
 
@@ -234,6 +238,12 @@ impl Peer {
         })
     }
 
+    /// It never runs again.
+    pub fn destroy(&self) -> Result<()> {
+        self.replace_disk(None)?;
+        Ok(fs::remove_file(self.folder.join("config.toml"))?)
+    }
+
     /// Kills the peer, and does that to `data`.
     pub fn spoil_disk(&self, what: Event, spoil: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         self.cut_power()?;
@@ -250,6 +260,10 @@ impl Peer {
 
     pub fn status(&self) -> Option<Status> {
         self.api.get("/v1/status?members=false").ok()
+    }
+
+    pub fn history(&self) -> Option<Vec<Epoch>> {
+        serde_json::from_value(self.api.get::<serde_json::Value>("/v1/fleet").ok()?["history"].take()).ok()
     }
 
     pub fn is_in_good_standing(&self) -> bool {

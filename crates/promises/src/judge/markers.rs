@@ -47,13 +47,14 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
 
 /// Whether everyone must take it for a member all that while. A request to remove it may be agreed long after, so it
 /// counts from when it was sent until all have read of a later return.
-fn stays_member(facts: &Facts, peer: PeerNo, since: Moment, until: Moment) -> bool {
-    let mut asked = Vec::new();
+pub fn stays_member(facts: &Facts, peer: PeerNo, since: Moment, until: Moment) -> bool {
+    let (mut asked, mut is_left_to_policy) = (Vec::new(), false);
     let mut histories = FxHashMap::<PeerNo, &[Epoch]>::default();
     let mut newest: &[Epoch] = &[];
     for (at, &event) in facts.events.iter().enumerate() {
         match event {
             Event::RemovalAsked { peers, reason, .. } if at < until && peers.contains(&peer) => asked.push(reason),
+            Event::LeftToPolicy { peers } => is_left_to_policy |= at < until && peers.contains(&peer),
             Event::History { peer: reader, epochs } => {
                 newest = if epochs.len() > newest.len() { epochs } else { newest };
                 if at < since {
@@ -64,7 +65,9 @@ fn stays_member(facts: &Facts, peer: PeerNo, since: Moment, until: Moment) -> bo
         }
     }
     let names_it = |epoch: &&Epoch| epoch.names.iter().any(|named| named == name(peer));
-    let is_asked = |epoch: &&Epoch| epoch.reason.as_ref().is_some_and(|reason| asked.contains(&reason));
+    let is_asked = |epoch: &&Epoch| {
+        is_left_to_policy && epoch.is_by_policy() || epoch.reason.as_ref().is_some_and(|reason| asked.contains(&reason))
+    };
     let last_removal = newest.iter().filter(names_it).filter(is_asked).map(|epoch| epoch.epoch).max().unwrap_or(0);
     histories.values().all(|epochs| {
         let standing = epochs.iter().filter(names_it).max_by_key(|epoch| epoch.epoch);

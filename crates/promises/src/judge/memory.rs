@@ -60,6 +60,17 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
                 }
                 replay.forget(peer, back_to);
             }
+            Event::Reached { peer, ref id, asked, ref got } => {
+                let edit = facts.edit_by_id[id.as_str()];
+                let fate = &facts.edits[edit];
+                let may_be_out = facts.may_be_void(fate) || facts.may_be_withdrawn(fate, peer, at);
+                verdict.tally("answers on whether an edit is shown", 1);
+                if got.shown {
+                    replay.vouch(peer, edit, at);
+                } else if replay.peers[peer].holds[edit] < asked && !may_be_out {
+                    verdict.breach("reach-true", format!("@{at}: {} denies that it shows {fate}", name(peer)));
+                }
+            }
             Event::Searched { .. } => replay.look_at_search(at, verdict),
             _ => {}
         }

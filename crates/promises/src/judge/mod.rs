@@ -6,6 +6,7 @@ mod facts;
 mod markers;
 mod memory;
 mod order;
+mod reach;
 mod reports;
 mod roster;
 mod search;
@@ -80,6 +81,7 @@ pub fn judge(entries: &[Entry]) -> Verdict {
     let orphans = memory::check(&facts, &mut verdict);
     order::check(&facts, &orphans, &mut verdict);
     markers::check(&facts, &mut verdict);
+    reach::check(&facts, &mut verdict);
     reports::check(&facts, &mut verdict);
     roster::check(&facts, &mut verdict);
     search::check(&facts, &mut verdict);

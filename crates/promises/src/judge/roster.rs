@@ -1,4 +1,4 @@
-//! There is one history of the roster, and nothing happens in it that an operator did not ask for.
+//! There is one history of the roster, and nothing happens in it that neither an operator nor the policy asked for.
 
 use super::Verdict;
 use super::facts::Facts;
@@ -9,13 +9,18 @@ use std::collections::BTreeMap;
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
     let mut history = BTreeMap::<u64, &Epoch>::new();
     let mut asked = BTreeMap::<&str, (PeerNo, &[PeerNo], bool)>::new();
-    let mut agreed = Vec::new();
+    let (mut agreed, mut left_to_policy) = (Vec::new(), Vec::new());
     for (at, &event) in facts.events.iter().enumerate() {
         match event {
             Event::RemovalAsked { by, peers, reason, revokes } => drop(asked.insert(reason, (*by, peers, *revokes))),
             Event::RemovalAgreed { reason } => agreed.push((at, reason.as_str())),
+            Event::LeftToPolicy { peers } => left_to_policy.extend(peers),
             Event::History { peer, epochs } => {
                 for epoch in epochs {
+                    let is_new = !history.contains_key(&epoch.epoch);
+                    if is_new && epoch.is_by_policy() && !names_only(epoch, &left_to_policy) {
+                        verdict.breach("removal-explicit", format!("@{at}: no policy asked for {epoch:?}"));
+                    }
                     let known = *history.entry(epoch.epoch).or_insert(epoch);
                     if known != epoch {
                         verdict.breach("one-history", format!("@{at}: {} has {epoch:?}, not {known:?}", name(*peer)));
@@ -30,20 +35,21 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     verdict.tally("epochs", history.len());
 
     let mut revoked = Vec::new();
-    for epoch in history.values() {
-        let are_among = |peers: &[PeerNo]| epoch.names.iter().all(|named| peers.iter().any(|&it| name(it) == named));
+    for epoch in history.values().filter(|epoch| !epoch.is_by_policy()) {
         if epoch.event == "removed" || epoch.event == "revoked" {
             let request = epoch.reason.as_deref().and_then(|reason| asked.get(reason));
             let is_as_asked = request.is_some_and(|&(by, peers, revokes)| {
                 let is_operator = FOUNDERS.contains(&by) && !revoked.iter().any(|it: &&String| *it == name(by));
                 let is_signed = epoch.by.as_deref() == Some(name(by));
-                is_operator && is_signed && are_among(peers) && revokes == (epoch.event == "revoked")
+                is_operator && is_signed && names_only(epoch, peers) && revokes == (epoch.event == "revoked")
             });
             if !is_as_asked {
                 verdict.breach("removal-explicit", format!("no operator asked for {epoch:?}"));
             }
             revoked.extend(epoch.names.iter().filter(|_| epoch.event == "revoked"));
-        } else if !are_among(&Vec::from_iter(INVITED)) || epoch.names.iter().any(|named| revoked.contains(&named)) {
+        } else if !names_only(epoch, &Vec::from_iter(INVITED))
+            || epoch.names.iter().any(|named| revoked.contains(&named))
+        {
             verdict.breach("strangers-out", format!("the history has {epoch:?}"));
         }
     }
@@ -63,6 +69,10 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
             check_shut_out(facts, peers[0], by, at, verdict);
         }
     }
+}
+
+fn names_only(epoch: &Epoch, peers: &[PeerNo]) -> bool {
+    epoch.names.iter().all(|named| peers.iter().any(|&it| name(it) == named))
 }
 
 /// A peer that starts with nobody to talk to must not say that it has caught up.

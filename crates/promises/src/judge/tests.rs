@@ -49,6 +49,13 @@ impl Story {
         )
     }
 
+    fn tells(self, peer: usize, id: &str, shown: bool, reach: &str) -> Story {
+        let asked = self.0.len();
+        self.then(
+            json!({"is": "reached", "peer": peer, "id": id, "asked": asked, "got": {"shown": shown, "reach": reach}}),
+        )
+    }
+
     fn has_read(self, peer: usize, checkpoint: u64) -> Story {
         let got = json!({
             "state": "member", "confirmed": false, "epoch": 1, "checkpoint": checkpoint, "stable": 0,
@@ -146,7 +153,46 @@ fn a_removed_peer_is_owed_reports() {
 #[test]
 fn nobody_is_removed_unasked() {
     let epoch = json!({"epoch": 9, "event": "removed", "names": ["ship6"], "by": null, "reason": "silent"});
-    Story::new().then(json!({"is": "history", "peer": 0, "epochs": [epoch]})).breaks(&["removal-explicit"]);
+    let history = || json!({"is": "history", "peer": 0, "epochs": [epoch]});
+    let policy = |peer: usize| json!({"is": "left-to-policy", "peers": [peer]});
+    Story::new().then(history()).then(policy(6)).breaks(&["removal-explicit"]);
+    Story::new().then(policy(7)).then(history()).breaks(&["removal-explicit"]);
+    Story::new().then(policy(6)).then(history()).breaks(&[]);
+}
+
+#[test]
+fn shown_is_what_a_read_shows() {
+    Story::new().tells(1, "e0", false, "this-peer").shows(1, "").breaks(&[]);
+    Story::new().tells(1, "e0", true, "this-peer").shows(1, "").breaks(&["nothing-lost"]);
+    Story::new().shows(1, "abc").tells(1, "e0", false, "this-peer").breaks(&["reach-true"]);
+}
+
+#[test]
+fn reach_crosses_no_partition() {
+    let apart = |peers: &[usize], reach| {
+        Story::new().tells(0, "e0", true, reach).then(json!({"is": "were-apart", "peers": peers, "since": 0}))
+    };
+    apart(&[0, 1], "this-peer").breaks(&[]);
+    apart(&[0, 1], "another-site").breaks(&["reach-true"]);
+    apart(&[0, 2], "another-site").breaks(&[]);
+    apart(&[6], "everyone").breaks(&["reach-true"]);
+}
+
+#[test]
+fn an_edit_at_another_site_outlives_its_disk() {
+    let lost_after = |reach| Story::new().tells(0, "e0", true, reach).loses_disk(0).settles().shows(0, "");
+    lost_after("this-peer").breaks(&[]);
+    lost_after("another-site").breaks(&["reach-true"]);
+}
+
+#[test]
+fn each_character_has_its_author() {
+    let lists = |runs: Value| {
+        let story = Story::new().saves(1, "e1", "a[x]b", "").shows(0, "axbc");
+        story.then(json!({"is": "authors", "peer": 0, "doc": 0, "got": {"version": "4", "runs": runs}}))
+    };
+    lists(json!([["north0", 1], ["north1", 1], ["north0", 2]])).breaks(&[]);
+    lists(json!([["north0", 4]])).breaks(&["authors-true"]);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use super::Verdict;
 use super::facts::{Facts, View};
+use crate::layout::name;
+use crate::record::Event;
 use rustc_hash::FxHashMap;
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
@@ -27,6 +29,16 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         }
     }
     verdict.tally("texts", facts.views.len());
+
+    for (at, &event) in facts.events.iter().enumerate() {
+        let Event::Authors { peer, doc, got } = event else { continue };
+        let Some(view) = versions.get(&(*peer, *doc, got.version.as_str())) else { continue };
+        verdict.tally("lists of authors", 1);
+        let told = got.runs.iter().flat_map(|(author, len)| std::iter::repeat_n(author.as_str(), *len));
+        if !told.eq(view.text.iter().map(|&character| name(facts.origin(character).edit.peer))) {
+            verdict.breach("authors-true", format!("@{at}: not the authors of the text {}", view.place()));
+        }
+    }
 
     let mut last = FxHashMap::<_, &View>::default();
     for view in facts.last_views() {

@@ -1,0 +1,37 @@
+//! Someone who asks how far edits have got, and who wrote what.
+
+use super::Clients;
+use crate::fleet::Peer;
+use crate::layout::{LIVE_DOCS, doc_path};
+use crate::record::{DocNo, Event, Record};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::Duration;
+
+pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) {
+    while !clients.are_finishing.load(Relaxed) {
+        sleep(Duration::from_millis(rng.random_range(0..200)));
+        let _disk = peer.disk.read().unwrap();
+        if rng.random_ratio(1, 8) {
+            authors(peer, rng.random_range(LIVE_DOCS), record);
+        }
+        let back = *[100, 1000, 10_000, 30_000].choose(&mut rng).expect("it is not empty");
+        let before = record.now().saturating_sub(rng.random_range(0..back));
+        let author = rng.random_bool(0.6).then_some(peer.number);
+        let Some((edit, ids)) = record.last_saved(author, 0..before) else { continue };
+        let asked = record.now();
+        if let Ok(got) = peer.api.get(&format!("{}/reach?ids={ids}", doc_path(edit.doc))) {
+            record.note(Event::Reached { peer: peer.number, id: edit.id, asked, got });
+        }
+    }
+}
+
+/// Returns None if the peer did not answer.
+pub fn authors(peer: &Peer, doc: DocNo, record: &Record) -> Option<()> {
+    let got = peer.api.get(&format!("{}/authors", doc_path(doc))).ok()?;
+    record.note(Event::Authors { peer: peer.number, doc, got });
+    Some(())
+}

@@ -20,6 +20,8 @@ pub struct Connection {
     pub started: Instant,
     /// When it was established, or last brought a packet.
     pub heard: Instant,
+    /// When it last carried one either way.
+    pub used: Instant,
     /// When we first sent since then, and how often.
     unanswered: Option<(Instant, u32)>,
     timers_ran: Instant,
@@ -27,8 +29,8 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(now: Instant, quic: quinn_proto::Connection, key: Option<Key>) -> Connection {
-        let (established, settled) = (false, false);
-        Connection { quic, key, established, settled, started: now, heard: now, unanswered: None, timers_ran: now }
+        let (established, settled, [started, heard, used, timers_ran]) = (false, false, [now; 4]);
+        Connection { quic, key, established, settled, started, heard, used, unanswered: None, timers_ran }
     }
 
     pub fn is_settled(&mut self) -> bool {
@@ -43,10 +45,11 @@ impl Connection {
     }
 
     pub fn hear(&mut self, now: Instant) {
-        (self.heard, self.unanswered) = (now, None);
+        (self.heard, self.used, self.unanswered) = (now, now, None);
     }
 
     pub fn send(&mut self, now: Instant, bytes: Vec<u8>) {
+        self.used = now;
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         if let Err(error) = self.quic.datagrams().send(bytes.into(), true) {
             tracing::debug!(%error, "dropped a packet");

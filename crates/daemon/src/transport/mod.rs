@@ -33,6 +33,8 @@ const HANDSHAKES_BEFORE_RETRY: usize = 64;
 const MAX_HANDSHAKES: usize = 256;
 /// Both ends may dial at once, and must not each forget the connection that the other keeps.
 const MAX_CONNECTIONS_PER_KEY: usize = 4;
+/// A connection takes some 60 kB, and sooner or later every member knocks at a hub.
+const MAX_IDLE_CONNECTIONS: usize = 16;
 const MAX_WAITING_PACKETS: usize = 4;
 const QUICK_DIALS: u32 = 60;
 /// TLS's alert for having no protocol in common.
@@ -60,12 +62,14 @@ pub struct Transport {
     config: Arc<TransportConfig>,
     patience: Patience,
     book: Book,
-    connections: HashMap<ConnectionHandle, Connection>,
+    /// Boxed, because each is kilobytes, and the table never shrinks.
+    connections: HashMap<ConnectionHandle, Box<Connection>>,
     /// The connection to send on: the one that was last heard from.
     routes: HashMap<Key, ConnectionHandle>,
     dials: HashMap<Key, Dial>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
+    swept: Option<Instant>,
     events: VecDeque<Event>,
     outgoing: VecDeque<(SocketAddr, Vec<u8>)>,
     buffer: Vec<u8>,
@@ -95,6 +99,7 @@ impl Transport {
             routes: HashMap::new(),
             dials: HashMap::new(),
             deadline: None,
+            swept: None,
             events: VecDeque::new(),
             outgoing: VecDeque::new(),
             buffer: Vec::new(),
@@ -134,6 +139,12 @@ impl Transport {
     pub fn advance(&mut self, now: Instant) {
         if self.deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.handles(|_| true).into_iter().for_each(|handle| self.drive(now, handle));
+        }
+        // Idle means unused from one sweep to the next, so a peer that wakes from a long sleep keeps its links.
+        let swept = *self.swept.get_or_insert(now);
+        if now - swept > self.patience.disuse {
+            self.keep_at_most(MAX_IDLE_CONNECTIONS, |_, connection| connection.used < swept);
+            self.swept = Some(now);
         }
     }
 
@@ -216,7 +227,7 @@ impl Transport {
     }
 
     fn add(&mut self, now: Instant, handle: ConnectionHandle, connection: Connection) {
-        self.connections.insert(handle, connection);
+        self.connections.insert(handle, Box::new(connection));
         self.drive(now, handle);
     }
 

@@ -207,6 +207,26 @@ fn strangers_are_few_and_do_not_push_members_out() {
 }
 
 #[test]
+fn members_that_once_knocked_are_forgotten_and_can_knock_again() {
+    let mut sky = Sky::new(60);
+    sky.ends[0].set_book((0..60).map(|end| (key(end), None)));
+    (1..60).for_each(|member| sky.send(member, 0, 20));
+    sky.run(30.0);
+    assert_eq!(sky.ends[0].connections.len(), 59);
+    // One is a link that is out: we send, and hear nothing.
+    sky.loss = 1.0;
+    for _ in 0..30 {
+        sky.send(0, 1, 20);
+        sky.run(30.0);
+    }
+    sky.loss = 0.0;
+    assert_eq!(sky.ends[0].connections.len(), 1 + MAX_IDLE_CONNECTIONS);
+    assert_eq!(sky.seconds_to_deliver(0, 1), 1.0);
+    let forgotten = (2..60).find(|&member| !sky.ends[0].routes.contains_key(&key(member))).unwrap();
+    assert!(sky.seconds_to_deliver(forgotten, 0) <= 4.0);
+}
+
+#[test]
 fn mangled_and_replayed_datagrams_deliver_nothing() {
     let mut sky = Sky::connected();
     sky.send(0, 1, 100);

@@ -29,6 +29,8 @@ pub struct Patience {
     pub doubt: Duration,
     /// Between runs of a settled connection's timers, which only retire old keys.
     pub housekeeping: Duration,
+    /// Before a connection that carries nothing either way counts as idle.
+    pub disuse: Duration,
     /// Before a connection on which nothing arrives is forgotten.
     pub silence: Duration,
     first_round_trip: Duration,
@@ -45,6 +47,7 @@ impl Patience {
             staleness: scaled(3.0, 0.1),
             doubt: scaled(30.0, 1.0),
             housekeeping: scaled(600.0, 10.0),
+            disuse: scaled(300.0, 5.0),
             silence: scaled(7.0 * 86_400.0, 60.0),
             first_round_trip: scaled(0.7, 0.02),
         }

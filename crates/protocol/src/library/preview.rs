@@ -187,7 +187,7 @@ pub fn apply_to_preview(preview: &mut Document, change: &Change, hidden: &mut Ve
         }
         Edit::Delete { .. } => !edit.names().any(|target| hidden.touches(target)),
     };
-    if hidden.ranges(span.start.stream).is_empty() && change.edits.iter().all(can_apply) {
+    if !hidden.has_stream(span.start.stream) && change.edits.iter().all(can_apply) {
         for edit in &change.edits {
             let _garbage = preview.apply_reporting(edit, splices);
         }

@@ -3,13 +3,12 @@
 //! A stream runs through all documents, and documents catch up one by one, so a peer can hold a stream's later edits
 //! without its earlier ones. Once it has caught up, each stream is a single range from zero: a plain version vector.
 
-use crate::{Id, Span, StreamId};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use std::ops::Range;
+mod ranges;
 
-/// Sorted, with a gap between any two, and never empty.
-type Ranges = SmallVec<[Range<u64>; 1]>;
+use crate::{Id, Span, StreamId};
+use ranges::{List, Ranges};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// So many are merged in quicker one by one.
 const FEW_RANGES: usize = if cfg!(test) { 1 } else { 16 };
@@ -20,6 +19,7 @@ const FEW_RANGES: usize = if cfg!(test) { 1 } else { 16 };
 pub struct Version {
     /// Sorted, and apart from `ranges` so that a search touches few cache lines.
     streams: Vec<StreamId>,
+    /// None is empty.
     ranges: Vec<Ranges>,
 }
 
@@ -33,14 +33,18 @@ impl Version {
         &self.streams
     }
 
+    pub fn has_stream(&self, stream: StreamId) -> bool {
+        self.search(stream).is_ok()
+    }
+
     /// The counters that it has of one stream, in order.
     pub fn ranges(&self, stream: StreamId) -> &[Range<u64>] {
-        self.search(stream).map_or(&[], |at| &self.ranges[at])
+        self.search(stream).map_or(&[], |at| self.ranges[at].as_slice())
     }
 
     /// Each stream with its counters, in order.
     pub fn by_stream(&self) -> impl Iterator<Item = (StreamId, &[Range<u64>])> {
-        self.streams.iter().zip(&self.ranges).map(|(&stream, ranges)| (stream, &ranges[..]))
+        self.streams.iter().zip(&self.ranges).map(|(&stream, ranges)| (stream, ranges.as_slice()))
     }
 
     /// How many gaps lie between the ranges of its streams.
@@ -50,7 +54,8 @@ impl Version {
 
     /// All its ids, in order.
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.by_stream().flat_map(|(stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range.clone())))
+        let streams = self.streams.iter().zip(&self.ranges);
+        streams.flat_map(|(&stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range)))
     }
 
     pub fn contains(&self, id: Id) -> bool {
@@ -61,12 +66,12 @@ impl Version {
     pub fn covers(&self, span: Span) -> bool {
         let wanted = span.counters();
         let spans_it = |range: &Range<u64>| range.start <= wanted.start && wanted.end <= range.end;
-        span.len == 0 || self.ranges_from(span.start).first().is_some_and(spans_it)
+        span.len == 0 || self.range_from(span.start).is_some_and(spans_it)
     }
 
     /// Whether it has any id of `span`.
     pub fn touches(&self, span: Span) -> bool {
-        span.len > 0 && self.ranges_from(span.start).first().is_some_and(|range| range.start < span.end().counter)
+        span.len > 0 && self.range_from(span.start).is_some_and(|range| range.start < span.end().counter)
     }
 
     pub fn includes(&self, other: &Version) -> bool {
@@ -84,24 +89,10 @@ impl Version {
         }
         let at = self.search(span.start.stream).unwrap_or_else(|at| {
             self.streams.insert(at, span.start.stream);
-            self.ranges.insert(at, Ranges::new());
+            self.ranges.insert(at, Ranges::default());
             at
         });
-        let ranges = &mut self.ranges[at];
-        let first = ranges.partition_point(|range| range.end < new.start);
-        let after = first + ranges[first..].partition_point(|range| range.start <= new.end);
-        if first == after {
-            ranges.insert(first, new);
-        } else {
-            ranges[first] = ranges[first].start.min(new.start)..ranges[after - 1].end.max(new.end);
-            if after > first + 1 {
-                ranges.drain(first + 1..after);
-                // A vessel's return leaves room for a hundred thousand holes, all of which close.
-                if ranges.capacity() > 64 + 4 * ranges.len() {
-                    ranges.shrink_to_fit();
-                }
-            }
-        }
+        self.ranges[at].insert(new);
     }
 
     /// Adds every id of `other`.
@@ -110,7 +101,7 @@ impl Version {
             let mut all = Vec::new();
             if let Some(at) = self.search(stream).ok().filter(|_| theirs.len() > FEW_RANGES) {
                 // In order, so that each goes at the end. A ship that is back leaves tens of thousands of holes.
-                all.extend(self.ranges[at].drain(..).chain(theirs.iter().cloned()));
+                all.extend(std::mem::take(&mut self.ranges[at]).iter().chain(theirs.iter().cloned()));
                 all.sort_by_key(|range| range.start);
             }
             let ranges = if all.is_empty() { theirs } else { &all };
@@ -122,7 +113,7 @@ impl Version {
     pub fn without(&self, other: &Version) -> Version {
         let mut rest = Version::default();
         for (stream, ours) in self.by_stream() {
-            let (mut holes, mut kept) = (other.ranges(stream), Ranges::new());
+            let (mut holes, mut kept) = (other.ranges(stream), List::new());
             for &Range { mut start, end } in ours {
                 if holes.first().is_some_and(|hole| hole.end <= start) {
                     holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
@@ -135,7 +126,7 @@ impl Version {
             }
             if !kept.is_empty() {
                 rest.streams.push(stream);
-                rest.ranges.push(kept);
+                rest.ranges.push(Ranges::List(kept));
             }
         }
         rest
@@ -164,10 +155,9 @@ impl Version {
         streams.binary_search(&stream)
     }
 
-    /// The ranges of `id`'s stream that reach `id` or lie after it.
-    fn ranges_from(&self, id: Id) -> &[Range<u64>] {
-        let ranges = self.ranges(id.stream);
-        &ranges[ranges.partition_point(|range| range.end <= id.counter)..]
+    /// The first range of `id`'s stream that reaches `id` or lies after it.
+    fn range_from(&self, id: Id) -> Option<&Range<u64>> {
+        self.ranges[self.search(id.stream).ok()?].reaching(id.counter)
     }
 }
 

@@ -116,7 +116,7 @@ impl Fleet {
         let (members, now, charter) = (self.in_good_standing(), self.now, self.charter.clone());
         let unclaimed = |inspector: &mut Inspector| {
             let claims = inspector.ledger()?.claims_after(Index(0));
-            Some(inspector.have().without(&claims.flat_map(|(_, claim)| claim.ids.spans()).collect()))
+            Some(inspector.have().without(&claims.flat_map(|(_, claim)| Vec::from(claim.ids)).collect()))
         };
         let unclaimed = members.first().and_then(|&peer| self.inspect(peer, unclaimed)?);
         let flickered = self.vanished.intersection(&unclaimed.unwrap_or_default());

@@ -3,9 +3,11 @@
 use super::{Age, Denial, Ledger, Standing};
 use crate::change::Index;
 use crate::identity::PeerId;
+use crate::store;
 use driftline_rules::Rule;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a first claim shuts out rivals: enough to issue, reach the voters, and be cut.
@@ -32,13 +34,37 @@ pub struct Claim {
 pub(super) struct Claimed {
     pub index: Index,
     age: Age,
-    claim: Claim,
+    claim: Packed,
+}
+
+/// A claim as the ledger keeps it, which is for ever. A vessel's has a range for each burst of typing, and a range takes
+/// two bytes like this, rather than sixteen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Claim", into = "Claim")]
+struct Packed(Arc<[u8]>);
+
+impl From<Claim> for Packed {
+    fn from(claim: Claim) -> Packed {
+        Packed(store::encode(&claim).into())
+    }
+}
+
+impl From<Packed> for Claim {
+    fn from(packed: Packed) -> Claim {
+        postcard::from_bytes(&packed.0).expect("we packed it ourselves")
+    }
+}
+
+impl Claimed {
+    fn unpack(&self) -> Claim {
+        self.claim.clone().into()
+    }
 }
 
 impl Ledger {
-    /// Oldest first. No two claims share an index.
-    pub fn claims_after(&self, index: Index) -> impl DoubleEndedIterator<Item = (Index, &Claim)> + Clone {
-        self.claimed_after(index).iter().map(|claimed| (claimed.index, &claimed.claim))
+    /// Oldest first. No two claims share an index. Each is unpacked as it is reached.
+    pub fn claims_after(&self, index: Index) -> impl DoubleEndedIterator<Item = (Index, Claim)> + Clone {
+        self.claimed_after(index).iter().map(|claimed| (claimed.index, claimed.unpack()))
     }
 
     /// Zero if there has been none.
@@ -68,16 +94,33 @@ impl Ledger {
     }
 
     pub(super) fn record_claim(&mut self, claim: Claim) {
-        self.claims.push(Claimed { index: self.index(), age: self.age(), claim });
+        self.claims.push(Claimed { index: self.index(), age: self.age(), claim: claim.into() });
     }
 
     /// Two shipmates could cancel each other's claims for ever, so each round gives the claimant twice as long.
     fn lock_out(&self, claim: &Claim) -> Duration {
-        let earlier = self.claims.iter().filter(|earlier| earlier.claim.ids.overlaps(&claim.ids));
-        let waits = earlier.enumerate().filter(|(_, earlier)| earlier.claim.by != claim.by).map(|(round, rival)| {
+        let earlier = self.claims.iter().map(|claimed| (claimed, claimed.unpack()));
+        let rounds = earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)).enumerate();
+        let waits = rounds.filter(|(_, (_, earlier))| earlier.by != claim.by).map(|(round, (rival, _))| {
             let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(self.age().since(rival.age));
             if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
         });
         waits.max().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::found;
+    use driftline_text::Span;
+
+    #[test]
+    fn a_vessels_claim_is_kept_in_a_few_bytes_for_each_burst() {
+        let bursts = (0..10_000).map(|burst| Span::new(PeerId(1).stream(0), 60 * burst..60 * burst + 25));
+        let (mut ledger, ids) = (found(3), Version::from_iter(bursts));
+        assert_eq!(ledger.ask_claim(1, ids.clone()), Some(Ok(())));
+        assert!(ledger.claims[0].claim.0.len() < 20_000);
+        assert_eq!(ledger.claims[0].unpack().ids, ids);
     }
 }

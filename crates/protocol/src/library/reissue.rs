@@ -115,7 +115,7 @@ impl Library {
         let hidden = self.stranded[&doc].ids.spans().any(|span| self.is_hidden(doc, span));
         let coming = hidden
             || ledger.newest().cut.overlaps(&lacking)
-            || recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused));
+            || (!refused.is_empty() && recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused)));
         (!coming).then(|| lacking.without(&refused))
     }
 

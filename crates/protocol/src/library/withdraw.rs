@@ -17,7 +17,7 @@ impl Library {
             if Rule::ClaimsRemembered.holds() || !ledger.newest().cut.overlaps(&claim.ids) {
                 doomed.merge(&claim.ids.intersection(&self.have));
             }
-            self.read_claim(claim);
+            self.read_claim(&claim);
         }
         self.tail.retain_mut(|(basis, ids)| {
             *ids = ids.without(&ledger.newest().cut);
@@ -32,7 +32,8 @@ impl Library {
         // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
         let was_away = self.progress.read < ledger.stable().index;
         let read_before = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= self.progress.read);
-        let reissued: Version = read_before.flat_map(|(_, claim)| claim.ids.spans()).collect();
+        let mut reissued = Version::default();
+        read_before.for_each(|(_, claim)| reissued.merge(&claim.ids));
         let mut withdrawn = Vec::new();
         for doc in self.docs_where(|entry| !entry.journal.tips.is_empty()).collect::<Vec<_>>() {
             let journal = self.changes(doc, |_| true);
@@ -81,7 +82,7 @@ impl Library {
         self.store.put(Kind::Journal.slot(doc.0), &bytes);
         self.entry_mut(doc).journal = journal;
         // A stream that lost a change is given up, so that nothing new follows what is dead.
-        self.next_sent.take_if(|next| !ids.ranges(next.stream).is_empty());
+        self.next_sent.take_if(|next| ids.has_stream(next.stream));
 
         self.replace_view(doc, None);
         self.witness(|library| Witness::Withdrawn { doc: library.name(doc).clone(), ids });
@@ -103,7 +104,7 @@ fn with_dependents<'a>(journal: &'a [Change], doomed: &'a Version) -> impl Itera
     let mut dead = Version::default();
     journal.iter().filter(move |change| {
         let span = change.span();
-        let follows = !dead.ranges(span.start.stream).is_empty();
+        let follows = dead.has_stream(span.start.stream);
         let names = change.edits.iter().flat_map(|edit| edit.names()).any(|named| dead.touches(named));
         let dies = doomed.touches(span) || follows || (names && Rule::DependentsDie.holds());
         if dies {

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 const MAX_LAG_BYTES: usize = 64 << 20;
+/// What a waiting message takes besides its text.
+const MESSAGE_OVERHEAD_BYTES: usize = 96;
 const MAX_AWAITS: usize = 100_000;
 const STATE_PERIOD: Duration = Duration::from_millis(500);
 /// Going through the awaited edits may take one part in this many of the time.
@@ -29,9 +31,11 @@ pub struct Outbox {
     _held: oneshot::Sender<()>,
 }
 
+pub type Messages = mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>;
+
 /// The client's end of an outbox.
 pub struct Inbox {
-    pub messages: mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>,
+    pub messages: Messages,
     /// Ends when the engine lets go of the follower, however much is still to be sent.
     pub dismissal: oneshot::Receiver<()>,
 }
@@ -43,8 +47,12 @@ impl Outbox {
     }
 
     /// After one message that did not fit, none is ever taken again.
-    fn push(&self, text: Utf8Bytes) {
-        match self.room.clone().try_acquire_many_owned(text.len().min(MAX_LAG_BYTES / 2) as u32) {
+    pub fn push(&self, text: Utf8Bytes) {
+        match self
+            .room
+            .clone()
+            .try_acquire_many_owned((text.len() + MESSAGE_OVERHEAD_BYTES).min(MAX_LAG_BYTES / 2) as u32)
+        {
             Ok(share) => drop(self.sender.send((text, share))),
             Err(_) => self.room.close(),
         }
@@ -200,5 +208,7 @@ impl Followers {
 }
 
 fn encode(message: &FromPeer) -> Utf8Bytes {
-    serde_json::to_string(message).expect("our own messages always encode").into()
+    let mut text = serde_json::to_string(message).expect("our own messages always encode");
+    text.shrink_to_fit();
+    text.into()
 }

@@ -14,7 +14,7 @@ mod host;
 mod wire;
 
 pub use clock::system_wall;
-pub use followers::{FollowerId, Inbox, Outbox};
+pub use followers::{FollowerId, Inbox, Messages, Outbox};
 pub use handle::Handle;
 pub use history::Sample;
 

@@ -3,7 +3,7 @@
 use super::documents::Named;
 use super::server::Seat;
 use super::{App, MAX_REQUEST_BYTES};
-use crate::engine::{FollowerId, Handle, Inbox, Outbox};
+use crate::engine::{FollowerId, Handle, Inbox, Messages, Outbox};
 use crate::live::{FromClient, Wish};
 use crate::problem::{Code, Problem};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
@@ -11,7 +11,7 @@ use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
 use driftline_protocol::api::Request;
 use futures_util::stream::SplitStream;
-use futures_util::{FutureExt, SinkExt, StreamExt};
+use futures_util::{FutureExt, Sink, SinkExt, StreamExt};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,17 +57,8 @@ fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
         let Ok(follower) = engine.follow(outbox).await else { return };
         let (mut sink, stream) = socket.split();
-        let write = async {
-            while let Some((text, _share)) = messages.recv().await {
-                sink.feed(Message::Text(text)).await?;
-                if messages.is_empty() {
-                    sink.flush().await?;
-                }
-            }
-            Ok::<_, axum::Error>(())
-        };
         tokio::select! {
-            _ = write => {}
+            _ = write(&mut messages, &mut sink) => {}
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
             () = read(stream, &engine, follower, first) => {}
         }
@@ -75,6 +66,21 @@ fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(
         let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
         drop(seat);
     })
+}
+
+/// Sends all that waits, as far as the socket takes it. Left to itself, the runtime would stop after 128 messages for each
+/// of the engine's turns, and a busy turn makes thousands.
+async fn write<S: Sink<Message> + Unpin>(messages: &mut Messages, sink: &mut S) -> Result<(), S::Error> {
+    tokio::task::unconstrained(async {
+        while let Some((text, _share)) = messages.recv().await {
+            sink.feed(Message::Text(text)).await?;
+            if messages.is_empty() {
+                sink.flush().await?;
+            }
+        }
+        Ok(())
+    })
+    .await
 }
 
 async fn read(mut stream: SplitStream<WebSocket>, engine: &Handle, id: FollowerId, first: Option<(Arc<str>, Wish)>) {
@@ -93,5 +99,18 @@ async fn read(mut stream: SplitStream<WebSocket>, engine: &Handle, id: FollowerI
             },
             Err(error) => engine.refuse(id, Code::Malformed.because(format!("the message is wrong: {error}"))).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_keeps_up_gets_all_of_a_busy_turn_before_the_next() {
+        let (outbox, Inbox { mut messages, .. }) = Outbox::new();
+        (0..5000).for_each(|_| outbox.push("{}".into()));
+        assert!(write(&mut messages, &mut futures_util::sink::drain()).now_or_never().is_none());
+        assert!(messages.is_empty());
     }
 }

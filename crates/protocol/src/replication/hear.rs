@@ -98,9 +98,10 @@ impl Link {
         }
         let mut names = Ok(());
         let doc_of = |name: &str| intern(library, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
-        self.changes.decode(batch, doc_of, &mut self.decoded)?;
+        let mut decoded = Vec::new();
+        self.changes.decode(batch, doc_of, &mut decoded)?;
         names?;
-        for (doc, change) in self.decoded.drain(..) {
+        for (doc, change) in decoded {
             if self.intake.stage != Stage::Fed {
                 break;
             }
@@ -117,7 +118,6 @@ impl Link {
                 Arrival::Dead => self.intake.reset(),
             }
         }
-        self.decoded.shrink_to(256);
         Ok(())
     }
 

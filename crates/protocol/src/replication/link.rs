@@ -44,7 +44,6 @@ pub struct Link {
     pub intake: Intake,
     pub(super) changes: ChangeDecoder,
     pub(super) cuts: VersionDecoder,
-    pub(super) decoded: Vec<(DocId, Change)>,
 }
 
 impl Link {
@@ -64,7 +63,6 @@ impl Link {
             intake: Intake::default(),
             changes: ChangeDecoder::new(),
             cuts: VersionDecoder::new(),
-            decoded: Vec::new(),
         };
         link.send(&Message::Hello { read: cx.library.read(), term }, cx);
         for doc in cx.library.wanted_docs().collect::<Vec<_>>() {

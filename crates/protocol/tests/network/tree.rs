@@ -24,6 +24,14 @@ fn six_hundred_peers_spread_over_the_hubs_with_one_link_a_site() {
 }
 
 #[test]
+fn a_larger_fleet_makes_hubs_of_more_of_its_fast_sites() {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(1); 20], vec![STATION.of(1); 492]].concat(), Load::Idle);
+    fleet.run(secs(180));
+    assert_eq!(fleet.crossings().len(), 511);
+    assert!((1..512).all(|site| children_of(&fleet, site) <= 32));
+}
+
+#[test]
 fn with_no_fast_site_the_tree_has_low_degree() {
     let mut fleet = Fleet::formed(1, &[STATION.of(2); 120], Load::Idle);
     fleet.run(secs(180));

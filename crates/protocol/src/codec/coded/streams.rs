@@ -40,7 +40,7 @@ impl Streams {
         self.mentioned += 1;
         match self.slots.get_mut(slot) {
             Some(old) => drop(self.slot_of.remove(&std::mem::replace(old, stream).id)),
-            None => self.slots.push(stream),
+            None => super::push_sparingly(&mut self.slots, stream),
         }
         Ok(slot)
     }

@@ -7,7 +7,10 @@
 const FAN_OUT: u64 = 6;
 /// Beyond this, one processor is the limit rather than the link.
 const MAX_CHILDREN: u64 = 256;
-const MAX_HUBS: usize = 8;
+/// There are this many hubs if there are so many fast sites, and more once each would feed more than `SITES_PER_HUB`.
+const USUAL_HUBS: usize = 8;
+/// Each costs its hub half a megabyte, and the coding of every edit.
+const SITES_PER_HUB: usize = 32;
 /// A hub's uplink is at least this many times as fast as an ordinary downlink.
 const HUB_SPEED: u32 = 4;
 /// How many of its parent's equals a site turns to before it takes any that answers.
@@ -33,7 +36,8 @@ impl Plan<'_> {
         let mut rates: Vec<u32> = sites.iter().map(|site| site.down_kbit).collect();
         let ordinary_kbit = (*rates.select_nth_unstable((sites.len() - 1) / 2).1).max(1);
         let hub_kbit = ordinary_kbit.saturating_mul(HUB_SPEED).max(sites[0].up_kbit / HUB_SPEED);
-        let hubs = sites.iter().take(MAX_HUBS).take_while(|site| site.can_be_dialled && site.up_kbit >= hub_kbit);
+        let wanted = USUAL_HUBS.max(sites.len() / SITES_PER_HUB);
+        let hubs = sites.iter().take(wanted).take_while(|site| site.can_be_dialled && site.up_kbit >= hub_kbit);
         Plan { sites, ordinary_kbit, hubs: hubs.count().max(1) }
     }
 

@@ -35,6 +35,7 @@ mod reanchor;
 mod remote;
 mod sequence;
 mod snapshot;
+mod survivors;
 mod thin;
 mod utf8;
 mod version;

@@ -2,18 +2,17 @@
 
 use crate::atlas::Atlas;
 use crate::local::push_span;
-use crate::pieces::Pieces;
-use crate::{Document, Edit, Error, Id, Span, Version};
+use crate::survivors::Survivors;
+use crate::{Document, Edit, Error, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 
 /// What became of a stranded edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Exact,
-    /// An insert whose anchor is no longer live, so it went after the nearest character to the left that is. Or its
-    /// anchor has moved, and it followed.
+    /// An insert whose anchor is no longer live, so it went after the nearest character to the left that is. Or it
+    /// followed its anchor to the other side of some live text.
     Moved,
     /// A delete that found nothing left to remove.
     AlreadyGone,
@@ -56,16 +55,15 @@ impl Document {
             new.check_room(edit.id(), edit.span().len, 0)?;
             match edit {
                 Edit::Insert { id, anchor, text, .. } => {
-                    let follows = anchor.filter(|&anchor| survivors.displaced.contains(anchor));
-                    let exact = anchor.is_none_or(|anchor| survivors.contains(anchor));
-                    let anchor = follows.or(survivors.left_of(*id, seen.contains(*id))?);
+                    let rank = survivors.rank(*id).ok_or(Error::UnknownTarget(*id))?;
+                    let follows = anchor.filter(|&anchor| survivors.is_displaced(anchor));
+                    let has_anchor = anchor.is_none_or(|anchor| survivors.is_in_order(anchor));
+                    let anchor = follows.or(survivors.left_of(rank, seen.contains(*id)));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
-                    if follows.is_some() {
-                        survivors.displaced.insert(edit.span())
-                    } else {
-                        survivors.add(edit.span())
-                    }
+                    // What the anchor had passed may have been deleted since.
+                    let exact = has_anchor || follows.is_some() && survivors.agree_on(*id, rank, &new);
+                    survivors.add(edit.span(), follows.is_some());
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }
                 Edit::Delete { id, targets } => {
@@ -129,108 +127,5 @@ impl Document {
             }
         }
         needed
-    }
-}
-
-/// The characters of the old copy that are live in the new one.
-struct Survivors {
-    /// Where each character stands in the old copy, markers counted.
-    ranks: Atlas,
-    /// By the rank of the first character.
-    live: BTreeMap<u64, Span>,
-    /// These are live too, but stand elsewhere than they did.
-    displaced: Version,
-    /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
-    strangers: BTreeMap<u64, Id>,
-}
-
-impl Survivors {
-    fn find(ranks: Atlas, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
-        let (live, displaced, strangers) = Default::default();
-        let mut survivors = Survivors { ranks, live, displaced, strangers };
-        let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
-        survivors.add_in_order(spans(), carried);
-        // Only an insert that others have seen passes them, and an ordinary return has none.
-        if !seen.is_empty() {
-            survivors.add_strangers(spans());
-        }
-        survivors
-    }
-
-    fn add_strangers(&mut self, live: impl Iterator<Item = Span>) {
-        let mut before = 0;
-        for span in live {
-            let last = self.ranks.parts(span).filter(|(part, _)| !self.displaced.touches(*part)).last();
-            before = last.map_or(before, |(part, rank)| rank + part.len);
-            if self.rank(span.start.plus(span.len - 1)).is_none() {
-                self.strangers.insert(before, span.start.plus(span.len - 1));
-            }
-        }
-    }
-
-    fn add(&mut self, span: Span) {
-        self.live.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
-    }
-
-    /// Takes the new copy's live characters as they stand. Only `carried` ones can be out of their old order.
-    fn add_in_order(&mut self, live: impl Iterator<Item = Span>, carried: &Version) {
-        let (mut doubtful, mut after) = (Vec::new(), 0);
-        let parts: Vec<_> = live.flat_map(|span| self.ranks.parts(span)).map(Some).chain([None]).collect();
-        for part in parts {
-            if let Some(part) = part.filter(|(span, _)| carried.touches(*span)) {
-                doubtful.push(part);
-                continue;
-            }
-            let before = part.map_or(u64::MAX, |(_, rank)| rank);
-            for (span, rank) in doubtful.drain(..).chain(part) {
-                if (after..=before).contains(&rank) || rank == before {
-                    self.live.insert(rank, span);
-                    after = rank + span.len;
-                } else {
-                    self.displaced.insert(span);
-                }
-            }
-        }
-    }
-
-    fn remove(&mut self, span: Span) {
-        if self.displaced.touches(span) {
-            self.displaced = self.displaced.without(&Version::from_iter([span]));
-        }
-        for (part, start) in self.ranks.parts(span) {
-            let end = start + part.len;
-            while let Some((&rank, &had)) =
-                self.live.range(..end).next_back().filter(|(rank, had)| *rank + had.len > start)
-            {
-                self.live.remove(&rank);
-                if rank + had.len > end {
-                    self.live.insert(end, Span { start: had.start.plus(end - rank), len: rank + had.len - end });
-                }
-                if rank < start {
-                    self.live.insert(rank, Span { len: start - rank, ..had });
-                }
-            }
-        }
-    }
-
-    fn rank(&self, id: Id) -> Option<u64> {
-        self.ranks.parts(id.into()).next().map(|(_, rank)| rank)
-    }
-
-    /// The last survivor whose rank is below `end`.
-    fn below(&self, end: u64) -> Option<Id> {
-        self.live.range(..end).next_back().map(|(rank, span)| span.start.plus(span.len.min(end - rank) - 1))
-    }
-
-    fn contains(&self, id: Id) -> bool {
-        self.rank(id).is_some_and(|rank| self.below(rank + 1) == Some(id))
-    }
-
-    fn left_of(&self, id: Id, past_strangers: bool) -> Result<Option<Id>, Error> {
-        let rank = self.rank(id).ok_or(Error::UnknownTarget(id))?;
-        let left = self.below(rank);
-        let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
-        let stranger = self.strangers.range(after_left..=rank).next_back().filter(|_| past_strangers);
-        Ok(stranger.map(|(_, &last)| last).or(left))
     }
 }

@@ -25,7 +25,7 @@ use driftline_protocol::time::Time;
 use driftline_text::{Span, Version};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,6 +107,8 @@ pub struct Fleet {
     vanished: Version,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
+    /// Every text that a peer would have shown, by document.
+    pub texts: BTreeMap<Arc<str>, BTreeSet<String>>,
 }
 
 /// All that one poll said.
@@ -163,6 +165,7 @@ impl Fleet {
             epochs_read: 0,
             vanished: Version::default(),
             changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
+            texts: BTreeMap::new(),
             charter,
             plan,
         };

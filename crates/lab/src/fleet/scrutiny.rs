@@ -48,6 +48,16 @@ impl Fleet {
         }
     }
 
+    fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
+        use Witness::{Grew, Issued, Withdrawn};
+        for output in outputs {
+            if let Output::Witness(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) = output {
+                let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
+                self.texts.entry(doc.clone()).or_default().extend(text.flatten());
+            }
+        }
+    }
+
     pub(super) fn scrutinise(&mut self, peer: usize, outputs: &[Output]) {
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
@@ -70,6 +80,7 @@ impl Fleet {
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
         self.check_assurances(peer);
+        self.note_texts(peer, outputs);
         let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;

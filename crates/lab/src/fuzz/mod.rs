@@ -1,5 +1,6 @@
 //! Small fleets and their faults, drawn from a seed. A seed replays exactly.
 
+mod moves;
 mod places;
 mod squall;
 mod storm;

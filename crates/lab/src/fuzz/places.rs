@@ -2,8 +2,10 @@
 //!
 //! The replica that never purges cannot tell: it is fed the peers' own re-issued edits, so it agrees with their order.
 
+use super::moves::has_moved;
 use crate::fleet::Fleet;
 use driftline_protocol::api::Outcome;
+use driftline_text::Splice;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -15,18 +17,33 @@ struct Pair {
     right: char,
 }
 
+impl Pair {
+    fn leads_into(&self, text: &str) -> bool {
+        text.contains(self.right) && !text.contains(self.left)
+    }
+}
+
 #[derive(Default)]
 pub struct Places {
     pairs: Vec<Pair>,
     typed: Vec<(usize, char)>,
     /// Characters whose author has since lost its disk, and with it any report.
     untold: FxHashSet<char>,
+    deleted: FxHashSet<char>,
 }
 
 impl Places {
     /// To be called for every edit, saved or not.
     pub fn typed(&mut self, author: usize, fresh: impl Iterator<Item = char>) {
         self.typed.extend(fresh.map(|character| (author, character)));
+    }
+
+    /// To be called for every edit, saved or not, with the text that it was made in and its patches.
+    pub fn deletes(&mut self, text: &str, patches: &[Splice]) {
+        let mut text = Vec::from_iter(text.chars());
+        for Splice { position, deleted, inserted } in patches {
+            self.deleted.extend(text.splice(*position..position + deleted, inserted.chars()));
+        }
     }
 
     /// `text` is what the edit that typed `fresh` left on its own peer.
@@ -40,21 +57,27 @@ impl Places {
         self.untold.extend(self.typed.iter().filter(|(author, _)| *author == peer).map(|(_, character)| character));
     }
 
-    /// The pairs that have changed sides in a fleet at rest.
+    /// In a fleet at rest: the pairs that have changed sides unreported, and the reports of a move that there was not.
     pub fn broken(&self, fleet: &mut Fleet) -> Vec<String> {
         let members = fleet.in_good_standing();
         let mut excused = self.untold.clone();
         excused.extend(self.typed.iter().filter(|(author, _)| !members.contains(author)).map(|(_, it)| it));
-        for report in members.iter().flat_map(|&peer| fleet.reports(peer)) {
-            excused.extend(report.text.chars().filter(|_| report.outcome == Outcome::Moved));
-        }
-        let mut places = FxHashMap::<&str, FxHashMap<char, usize>>::default();
-        let mut broken = Vec::new();
+        let mut moved = Vec::from_iter(members.iter().flat_map(|&peer| fleet.reports(peer)));
+        moved.retain(|report| report.outcome == Outcome::Moved);
+        excused.extend(moved.iter().flat_map(|report| report.text.chars()));
+        let docs = Vec::from_iter(fleet.texts.keys().cloned());
+        let readings = docs.iter().filter_map(|doc| fleet.read(*members.first()?, doc));
+        let places: FxHashMap<char, usize> =
+            readings.flat_map(|reading| Vec::from_iter(reading.text.chars().zip(0..))).collect();
+        let is_gone = |it| self.deleted.contains(&it) || !places.contains_key(&it);
+        // Only a client that was answered knows what its edit stood next to.
+        moved.retain(|report| {
+            let mut before = self.pairs.iter().filter(|pair| pair.leads_into(&report.text)).peekable();
+            before.peek().is_some() && !before.any(|pair| is_gone(pair.left))
+        });
+        let idle = moved.iter().filter(|report| !has_moved(report, &fleet.texts[&*report.doc], is_gone));
+        let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         for Pair { doc, author, left, right } in &self.pairs {
-            let places = places.entry(doc).or_insert_with(|| {
-                let reading = members.first().and_then(|&peer| fleet.read(peer, doc));
-                reading.iter().flat_map(|reading| reading.text.chars().zip(0..)).collect()
-            });
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

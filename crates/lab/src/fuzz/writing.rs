@@ -52,10 +52,12 @@ impl Writers {
                     self.earlier.iter().filter(|(reader, then)| *reader == peer && then.doc == now.doc).collect();
                 let base = own[own.len().saturating_sub(3)..].choose(rng).map_or(&now, |(_, then)| then).clone();
                 let patch = self.patch(rng, &mut base.text.chars().count());
+                self.places.deletes(&base.text, std::slice::from_ref(&patch));
                 fleet.edit_from(peer, &base, patch)
             }
             kind => {
-                let patches = (0..if kind < 7 { 3 } else { 1 }).map(|_| self.patch(rng, &mut length)).collect();
+                let patches = Vec::from_iter((0..if kind < 7 { 3 } else { 1 }).map(|_| self.patch(rng, &mut length)));
+                self.places.deletes(&now.text, &patches);
                 fleet.edit(peer, &now, patches)
             }
         };

@@ -208,6 +208,24 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
 }
 
 #[test]
+fn an_insert_has_not_moved_if_all_that_its_anchor_passed_was_deleted_before_it() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind 40").unwrap();
+    let mut old = new.clone();
+    let passage = old.insert(id(2, 0), 7, "calm").unwrap();
+    let early = old.insert(id(3, 0), 11, " sea").unwrap();
+    let delete = old.delete(id(3, 4), 5, 2).unwrap();
+    let late = old.insert(id(3, 5), 13, ", fog").unwrap();
+
+    new.insert(passage.id(), 5, "calm").unwrap();
+    let carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
+    let reissued = new.reanchor(&old, &[early, delete, late], &carrying).unwrap();
+    assert_eq!((new.text(), old.text()), ("wind calm sea, fog".into(), "wind calm sea, fog".into()));
+    let outcomes = Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome));
+    assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact]);
+}
+
+#[test]
 fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind kn").unwrap();

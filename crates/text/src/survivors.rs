@@ -1,0 +1,135 @@
+//! What a re-issued insert can hold on to: the characters of the old copy that are live in the new one.
+
+use crate::atlas::Atlas;
+use crate::pieces::Pieces;
+use crate::{Document, Id, Span, Version};
+use std::collections::BTreeMap;
+
+pub struct Survivors {
+    /// Where each character stands in the old copy, markers counted.
+    ranks: Atlas,
+    in_order: Ranked,
+    /// Another carrier has put these elsewhere than they stood.
+    displaced: Ranked,
+    /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
+    strangers: BTreeMap<u64, Id>,
+}
+
+impl Survivors {
+    pub fn find(ranks: Atlas, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
+        let (in_order, displaced, strangers) = Default::default();
+        let mut survivors = Survivors { ranks, in_order, displaced, strangers };
+        let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
+        survivors.sort(spans(), carried);
+        // Only an insert that others have seen passes them, and an ordinary return has none.
+        if !seen.is_empty() {
+            survivors.add_strangers(spans());
+        }
+        survivors
+    }
+
+    /// Takes the new copy's live characters as they stand. Only `carried` ones can be out of their old order.
+    fn sort(&mut self, live: impl Iterator<Item = Span>, carried: &Version) {
+        let (mut doubtful, mut after) = (Vec::new(), 0);
+        let parts: Vec<_> = live.flat_map(|span| self.ranks.parts(span)).map(Some).chain([None]).collect();
+        for part in parts {
+            if let Some(part) = part.filter(|(span, _)| carried.touches(*span)) {
+                doubtful.push(part);
+                continue;
+            }
+            let before = part.map_or(u64::MAX, |(_, rank)| rank);
+            for (span, rank) in doubtful.drain(..).chain(part) {
+                if (after..=before).contains(&rank) || rank == before {
+                    self.in_order.0.insert(rank, span);
+                    after = rank + span.len;
+                } else {
+                    self.displaced.0.insert(rank, span);
+                }
+            }
+        }
+    }
+
+    fn add_strangers(&mut self, live: impl Iterator<Item = Span>) {
+        let mut before = 0;
+        for span in live {
+            let last = self.ranks.parts(span).filter(|&(_, rank)| !self.displaced.contains(rank)).last();
+            before = last.map_or(before, |(part, rank)| rank + part.len);
+            if self.rank(span.start.plus(span.len - 1)).is_none() {
+                self.strangers.insert(before, span.start.plus(span.len - 1));
+            }
+        }
+    }
+
+    pub fn add(&mut self, span: Span, is_displaced: bool) {
+        let set = if is_displaced { &mut self.displaced } else { &mut self.in_order };
+        set.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
+    }
+
+    pub fn remove(&mut self, span: Span) {
+        for (part, start) in self.ranks.parts(span) {
+            self.in_order.remove(start, start + part.len);
+            self.displaced.remove(start, start + part.len);
+        }
+    }
+
+    pub fn rank(&self, id: Id) -> Option<u64> {
+        self.ranks.parts(id.into()).next().map(|(_, rank)| rank)
+    }
+
+    pub fn is_in_order(&self, id: Id) -> bool {
+        self.rank(id).is_some_and(|rank| self.in_order.contains(rank))
+    }
+
+    pub fn is_displaced(&self, id: Id) -> bool {
+        self.rank(id).is_some_and(|rank| self.displaced.contains(rank))
+    }
+
+    /// Where an insert of that rank belongs.
+    pub fn left_of(&self, rank: u64, past_strangers: bool) -> Option<Id> {
+        let left = self.in_order.below(rank);
+        let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
+        let stranger = self.strangers.range(after_left..=rank).next_back().filter(|_| past_strangers);
+        stranger.map(|(_, &last)| last).or(left)
+    }
+
+    /// Whether the nearest survivors on each side of `id`, which is not yet among them, are on that side in `new` too.
+    pub fn agree_on(&self, id: Id, rank: u64, new: &Document) -> bool {
+        let place = new.position_of(id);
+        [&self.in_order, &self.displaced].iter().all(|set| {
+            set.below(rank).is_none_or(|left| new.position_of(left) < place)
+                && set.above(rank).is_none_or(|right| new.position_of(right) > place)
+        })
+    }
+}
+
+/// Stretches of the old copy, by the rank of their first character.
+#[derive(Default)]
+struct Ranked(BTreeMap<u64, Span>);
+
+impl Ranked {
+    fn contains(&self, rank: u64) -> bool {
+        self.0.range(..=rank).next_back().is_some_and(|(start, span)| rank < start + span.len)
+    }
+
+    /// The last character whose rank is below `end`.
+    fn below(&self, end: u64) -> Option<Id> {
+        self.0.range(..end).next_back().map(|(rank, span)| span.start.plus(span.len.min(end - rank) - 1))
+    }
+
+    /// The first character after `rank`, which it does not contain.
+    fn above(&self, rank: u64) -> Option<Id> {
+        self.0.range(rank..).next().map(|(_, span)| span.start)
+    }
+
+    fn remove(&mut self, start: u64, end: u64) {
+        while let Some((&rank, &had)) = self.0.range(..end).next_back().filter(|(rank, had)| *rank + had.len > start) {
+            self.0.remove(&rank);
+            if rank + had.len > end {
+                self.0.insert(end, Span { start: had.start.plus(end - rank), len: rank + had.len - end });
+            }
+            if rank < start {
+                self.0.insert(rank, Span { len: start - rank, ..had });
+            }
+        }
+    }
+}

@@ -3,8 +3,9 @@
 use super::{Fleet, Machine};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
 use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision};
+use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
-use driftline_text::{Span, Splice};
+use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +37,8 @@ pub(super) struct Client {
     sent: Vec<Sent>,
     /// Whether the peer has called itself confirmed since it started.
     pub was_confirmed: bool,
+    /// How far the peer had read at some recent time, and what it held then.
+    pub unheard: Option<(Index, Time, Version)>,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
 }

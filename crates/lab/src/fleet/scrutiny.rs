@@ -8,6 +8,9 @@ use driftline_protocol::{Inspector, Transcript};
 use driftline_text::Version;
 use rand::Rng;
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+const LONGEST_HIDING: Duration = Duration::from_secs(120);
 
 impl Fleet {
     /// When anyone first reads that a peer is back, that peer owes a report for each edit that only it has.
@@ -48,6 +51,29 @@ impl Fleet {
         }
     }
 
+    /// A member that hears nothing from the council still comes to show what it gets from others.
+    fn check_delivery(&mut self, peer: usize) {
+        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
+        let me = host.config.profile.key;
+        let hidden = host.inspect(|inspector| {
+            let ledger = inspector.ledger()?;
+            let is_placed =
+                ledger.roster().by_key(&me)?.is_member() && inspector.health().held >= ledger.stable().index;
+            let earlier = client.unheard.take().filter(|(read, ..)| is_placed && *read == ledger.index());
+            if earlier.as_ref().is_some_and(|&(_, since, _)| self.now - since < LONGEST_HIDING) {
+                client.unheard = earlier;
+                return None;
+            }
+            client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
+            let had = earlier.filter(|_| !*is_damaged)?.2;
+            let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
+            docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| had.covers(ids) && !inspector.shows(doc, ids)))
+        });
+        if let Some(Some(ids)) = hidden {
+            host.record.fail(self.now, format!("has held {ids:?} for minutes, and does not show it"));
+        }
+    }
+
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Witness::{Grew, Issued, Withdrawn};
         for output in outputs {
@@ -80,6 +106,7 @@ impl Fleet {
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
         self.check_assurances(peer);
+        self.check_delivery(peer);
         self.note_texts(peer, outputs);
         let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {

@@ -15,12 +15,8 @@ struct Pair {
     author: usize,
     left: char,
     right: char,
-}
-
-impl Pair {
-    fn leads_into(&self, text: &str) -> bool {
-        text.contains(self.right) && !text.contains(self.left)
-    }
+    /// The right one is the first of what the author typed.
+    leads_in: bool,
 }
 
 #[derive(Default)]
@@ -50,7 +46,13 @@ impl Places {
     pub fn saved(&mut self, author: usize, doc: &Arc<str>, fresh: &[char], text: &str) {
         let pairs = text.chars().zip(text.chars().skip(1));
         let made = pairs.filter(|(left, right)| fresh.contains(left) || fresh.contains(right));
-        self.pairs.extend(made.map(|(left, right)| Pair { doc: doc.clone(), author, left, right }));
+        self.pairs.extend(made.map(|(left, right)| Pair {
+            doc: doc.clone(),
+            author,
+            left,
+            right,
+            leads_in: !fresh.contains(&left),
+        }));
     }
 
     pub fn forget(&mut self, peer: usize) {
@@ -72,12 +74,13 @@ impl Places {
         let is_gone = |it| self.deleted.contains(&it) || !places.contains_key(&it);
         // Only a client that was answered knows what its edit stood next to.
         moved.retain(|report| {
-            let mut before = self.pairs.iter().filter(|pair| pair.leads_into(&report.text)).peekable();
+            let mut before =
+                self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
             before.peek().is_some() && !before.any(|pair| is_gone(pair.left))
         });
         let idle = moved.iter().filter(|report| !has_moved(report, &fleet.texts[&*report.doc], is_gone));
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
-        for Pair { doc, author, left, right } in &self.pairs {
+        for Pair { doc, author, left, right, .. } in &self.pairs {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

@@ -3,7 +3,8 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Outcome, State};
+use driftline_protocol::ledger::Standing;
 use rayon::prelude::*;
 use std::time::Duration;
 
@@ -87,4 +88,34 @@ fn come_back(number: usize) {
 #[test]
 fn shipmates_come_back_in_every_order() {
     (0..120).into_par_iter().for_each(come_back);
+}
+
+#[test]
+fn one_who_is_back_gets_edits_while_its_claim_waits_for_the_council() {
+    let (mut fleet, [voter, shore, mate]) = Fleet::with_text([0, 1, 2], "Log. Day 2: fog. End.");
+    fleet.agree(voter, Order::SetVoters(vec![voter]));
+    fleet.isolate(&[mate]);
+    fleet.agree(voter, Order::Remove(vec![mate]));
+    fleet.insert_after(mate, "fog. ", "Day 3: ice. ");
+    fleet.delete(shore, "Day 2: fog. ");
+    fleet.settle();
+
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| {
+        fleet.standing(mate, mate) == Some(Standing::Member) && fleet.inspect(mate, |it| it.health().stranded) > Some(0)
+    });
+    fleet.run_to_the_moment(|fleet| fleet.standing(shore, mate) == Some(Standing::Member));
+    fleet.isolate(&[voter]);
+    fleet.append(shore, " Signed.");
+    fleet.settle();
+    assert_eq!(
+        (fleet.text(mate), fleet.text(shore)),
+        ("Log. Day 3: ice. End. Signed.".into(), "Log. End. Signed.".into())
+    );
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(shore), "Log. Day 3: ice. End. Signed.");
+    assert_eq!(Vec::from_iter(fleet.reports(mate).iter().map(|report| report.outcome)), [Outcome::Moved]);
+    fleet.assert_promises_kept();
 }

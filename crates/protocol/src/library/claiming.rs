@@ -21,8 +21,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(120);
 pub struct Claiming {
     /// Something has happened that may let stranded changes move on.
     pub look: bool,
-    /// When to look again, because one poll had done enough.
+    /// When to look again, because one poll had done enough, or to refresh old copies.
     pub go_on_at: Option<Time>,
+    /// No old copy is refreshed before this.
+    pub refresh_at: Time,
     /// What each document was last found to be waiting to issue. There can be too much to work out at every poll.
     pub waiting: FxHashMap<DocId, Option<Arc<Version>>>,
     /// The documents that only wait to be fresh. A link can make them so just by being heard again.

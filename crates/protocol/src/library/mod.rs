@@ -14,6 +14,7 @@ mod net_change;
 mod preview;
 mod progress;
 mod receipts;
+mod refresh;
 mod reissue;
 mod reports;
 mod requests;

@@ -1,6 +1,7 @@
 //! How far the library has come: the ledger that it has read, the checkpoint that it holds, and what it may discard.
 
 use super::Library;
+use super::refresh::SILENCE;
 use crate::api::Witness;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -85,6 +86,7 @@ impl Library {
         self.me = me;
         (self.progress.newest, self.progress.stable) = (ledger.newest().clone(), ledger.stable().index);
         let before = (self.progress.read, self.progress.admitted);
+        self.claiming.refresh_at = self.now + SILENCE;
         self.outcomes.read(ledger, me);
         self.withdraw_dead(ledger);
         let member = me.and_then(|me| ledger.roster().get(me));

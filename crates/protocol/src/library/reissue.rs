@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How many changes one poll issues again, give or take a document, and the pause after it.
-const STEP_CHANGES: usize = 10_000;
+pub(super) const STEP_CHANGES: usize = 10_000;
 const PAUSE: Duration = Duration::from_millis(25);
 
 impl Library {
@@ -70,7 +70,7 @@ impl Library {
                 self.claiming.waiting.insert(doc, self.waiting(doc, ledger).map(Arc::new));
             }
             let Some(waiting) = self.claiming.waiting[&doc].clone() else { continue };
-            let current = self.is_whole(doc) && self.level(doc).index >= self.progress.stable && me.is_member();
+            let current = self.is_current(doc) && me.is_member();
             let ready = current && is_fresh(doc);
             let just_claimed = current && self.claiming.rehearsed.contains(&doc);
             if waiting.is_empty() || ((ready || just_claimed) && self.may_issue.includes(&waiting)) {
@@ -86,6 +86,9 @@ impl Library {
                 self.claiming.stale.push(doc);
             }
         }
+        if me.is_member() {
+            self.refresh_old_copies();
+        }
         self.hurry_stranded();
         if self.stranded.is_empty() {
             self.claiming.rest();
@@ -100,6 +103,11 @@ impl Library {
             beneath_shipmate,
         };
         self.claiming.is_due(self.now, case, &mut self.rng).then(|| self.claim(me.id, unclaimed))?
+    }
+
+    /// Whether stranded changes can be placed on the fleet's copy.
+    pub(super) fn is_current(&self, doc: DocId) -> bool {
+        self.is_whole(doc) && self.level(doc).index >= self.progress.stable
     }
 
     /// The stranded ids that are still to be issued. None while a version of one is on its way here.

@@ -5,9 +5,10 @@
 
 use super::Library;
 use super::base::apply;
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::store::{self, Kind};
+use crate::time::Time;
 use driftline_text::{Carrying, Document, Outcome, Span, Version};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ pub struct Stranded {
     pub ids: Version,
     pub changes: usize,
     pub past: Past,
+    pub copied_at: Time,
 }
 
 /// What is known of how they came to be as they are. It is kept on disk with the old copy.
@@ -32,6 +34,8 @@ pub struct Past {
     has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     others: Version,
+    /// The checkpoint that it holds in full.
+    pub level: Index,
 }
 
 impl Stranded {
@@ -51,8 +55,13 @@ struct OldCopy {
 /// How changes came to be stranded.
 pub enum Cause {
     Born,
-    Withdrawn { seen: Version, has_living: bool },
+    Withdrawn {
+        seen: Version,
+        has_living: bool,
+    },
     Rescued,
+    /// No more were stranded, but the fleet's copy has moved on.
+    Refreshed,
 }
 
 /// A change as it was issued again, and what that did to it.
@@ -101,7 +110,7 @@ impl Library {
         let is_patchwork = matches!(cause, Cause::Rescued);
         let (mut seen, mut has_living) = match cause {
             Cause::Withdrawn { seen, has_living } => (seen, has_living),
-            Cause::Born | Cause::Rescued => Default::default(),
+            Cause::Born | Cause::Rescued | Cause::Refreshed => Default::default(),
         };
         let mut moved = Version::default();
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
@@ -122,7 +131,7 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let past = Past { moved, seen, is_patchwork, has_living, others };
+        let past = Past { moved, seen, is_patchwork, has_living, others, level: self.shown(doc).index };
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), past };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
@@ -201,7 +210,7 @@ impl Library {
 
     fn set_stranded(&mut self, doc: DocId, changes: &[Change], old: OldCopy) {
         let ids = changes.iter().map(Change::span).collect();
-        self.stranded.insert(doc, Stranded { ids, changes: changes.len(), past: old.past });
+        self.stranded.insert(doc, Stranded { ids, changes: changes.len(), past: old.past, copied_at: self.now });
         self.stranded_may_move_in(doc);
     }
 }

@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::borrow::Cow;
 
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// A flush is due after between one and two of these. Peers all see the same traffic, and should not pause together.
 const FLUSH_BYTES: u64 = 2 << 20;

@@ -111,7 +111,7 @@ impl Seating<'_> {
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;
         let mut wanted = ledger.choose_voters(|peer| sits(peer) || (candidates.contains(peer) && steady(peer)));
         if wanted.len() < crate::ledger::COUNCIL_SIZE {
-            wanted = ledger.choose_voters(|peer| wanted.contains(&peer) || candidates.contains(peer));
+            wanted = ledger.choose_voters(|peer| sits(peer) || candidates.contains(peer));
         }
         wanted
     }

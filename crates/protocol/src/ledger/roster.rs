@@ -127,5 +127,12 @@ pub(super) fn choose_voters<'a>(
         let Some(best) = rest.max_by_key(merit) else { break };
         chosen.push(best);
     }
-    chosen.iter().map(|voter| voter.id).collect()
+    // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
+    let seats = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats])).unwrap_or(chosen.len());
+    chosen[..seats].iter().map(|voter| voter.id).collect()
+}
+
+fn can_spare_any_site(voters: &[&Member]) -> bool {
+    let seats_at = |site| voters.iter().filter(|voter| voter.profile.site == site).count();
+    voters.iter().all(|voter| 2 * seats_at(voter.profile.site.as_str()) < voters.len())
 }

@@ -35,6 +35,13 @@ fn absent_voters_are_replaced_one_after_another() {
 }
 
 #[test]
+fn two_lone_peers_carry_on_without_a_crowded_site() {
+    let mut fleet = Fleet::led(1, &[1, 1, 5]);
+    (2..7).for_each(|peer| fleet.stop(peer));
+    assert_eq!(fleet.ask(0, trivial()), Ok(()));
+}
+
+#[test]
 fn three_peers_can_remove_a_lost_one_after_a_restart() {
     let mut fleet = Fleet::led(2, &[1, 1, 1]);
     fleet.stop(0);

@@ -25,6 +25,8 @@ pub struct Thresholds {
     pub journal_bytes: u64,
     /// A neighbour that lacks more of a document's settled changes than this gets their net change instead.
     pub replay_changes: usize,
+    /// A replay takes about this much out of a journal at a time.
+    pub replay_bytes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a chore.
@@ -41,6 +43,7 @@ impl Thresholds {
     pub const USUAL: Thresholds = Thresholds {
         journal_bytes: 32 << 10,
         replay_changes: 150,
+        replay_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 250_000,
         piece_bytes: 2_500,
@@ -52,6 +55,7 @@ impl Thresholds {
     pub const TINY: Thresholds = Thresholds {
         journal_bytes: 0,
         replay_changes: 3,
+        replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
         piece_bytes: 40,

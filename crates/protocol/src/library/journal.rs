@@ -34,6 +34,30 @@ impl Journal {
     }
 }
 
+/// Changes on their way to a neighbour. They stay encoded until their turn, which takes a fraction of the room.
+pub struct Replay {
+    records: Vec<u8>,
+    taken: usize,
+    /// How many of them the document's checkpoint covers, so that a net change could stand for them.
+    pub settled: usize,
+    /// Whether the journal had no more.
+    pub is_complete: bool,
+}
+
+impl Replay {
+    pub fn is_done(&self) -> bool {
+        self.taken == self.records.len()
+    }
+
+    /// None once it is done.
+    pub fn take(&mut self) -> Option<Change> {
+        let mut rest = &self.records[self.taken..];
+        let change = read_change(&mut rest).ok();
+        self.taken = self.records.len() - if change.is_some() { rest.len() } else { 0 };
+        change
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     New,
@@ -67,12 +91,24 @@ impl Library {
         !self.entry(doc).journal.tips.iter().all(|&tip| known(tip))
     }
 
-    /// The journal's changes that are not `known`.
-    pub fn news_for(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Vec<Change> {
+    /// The journal's changes that are not `known`, or the first few megabytes of them.
+    pub fn news_for(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Replay {
         // Usually only the last few streams have any, and this spares looking up the rest.
         let unknown_tips = self.entry(doc).journal.tips.iter().filter(|&&tip| !known(tip));
         let streams: FxHashSet<_> = unknown_tips.map(|tip| tip.stream).collect();
-        self.changes(doc, |span| streams.contains(&span.start.stream) && !known(span.start))
+        let (cut, most_bytes) = (self.shown(doc).cut.clone(), self.thresholds.replay_bytes);
+        let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, is_complete: true };
+        self.scan_journal_while(doc, |_, record, span| {
+            if streams.contains(&span.start.stream) && !known(span.start) {
+                replay.is_complete = replay.records.len() < most_bytes;
+                if replay.is_complete {
+                    replay.records.extend_from_slice(record);
+                    replay.settled += usize::from(cut.covers(span));
+                }
+            }
+            replay.is_complete
+        });
+        replay
     }
 
     /// The journal's changes that pass `wanted`.
@@ -88,13 +124,30 @@ impl Library {
 
     /// Visits each change, still encoded.
     pub(super) fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(&[u8], Span)) {
-        let slot = Kind::Journal.slot(doc.0);
-        let bytes = self.store.read(slot).unwrap_or_default();
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let start = rest;
-            let Ok((_, span)) = skim_change(&mut rest) else { return self.store.fail(store::damaged(slot)) };
-            visit(&start[..start.len() - rest.len()], span);
+        self.scan_journal_while(doc, |_, record, span| {
+            visit(record, span);
+            true
+        });
+    }
+
+    /// While no checkpoint comes nothing is folded, so a journal can be days long, and it is read a part at a time.
+    /// `visit` must not write to the store.
+    fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, &[u8], Span) -> bool) {
+        let (slot, mut bytes, mut part) = (Kind::Journal.slot(doc.0), Vec::new(), 0);
+        while self.store.read_part(slot, part, &mut bytes) {
+            let (mut rest, mut after) = (&bytes[..], &bytes[..]);
+            // A change that goes on in the next part looks malformed until then.
+            while let Ok((_, span)) = skim_change(&mut after) {
+                if !visit(self, &rest[..rest.len() - after.len()], span) {
+                    return;
+                }
+                rest = after;
+            }
+            bytes.drain(..bytes.len() - rest.len());
+            part += 1;
+        }
+        if !bytes.is_empty() {
+            self.store.fail(store::damaged(slot))
         }
     }
 
@@ -136,14 +189,10 @@ impl Library {
         if !self.is_listed(doc) {
             return self.store.fail(store::damaged(Kind::Entry.slot(doc.0)));
         }
-        let mut changes = Vec::new();
-        self.scan_journal(doc, |mut record, _| {
-            let bytes = record.len();
-            changes.extend(read_change(&mut record).map(|change| (change, bytes)));
+        self.scan_journal_while(doc, |library, record, _| {
+            read_change(&mut &*record).iter().for_each(|change| library.index_change(doc, change, record.len()));
+            true
         });
-        for (change, bytes) in changes {
-            self.index_change(doc, &change, bytes);
-        }
     }
 
     fn index_change(&mut self, doc: DocId, change: &Change, bytes: usize) {

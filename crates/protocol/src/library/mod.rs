@@ -30,7 +30,7 @@ mod withdraw;
 
 pub use entry::is_valid_name;
 pub use install::Installing;
-pub use journal::Arrival;
+pub use journal::{Arrival, Replay};
 pub use net_change::{Form, NetChange};
 pub use preview::Haste;
 pub use rescue::rescue;

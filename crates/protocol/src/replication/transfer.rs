@@ -2,12 +2,11 @@
 
 use super::feed::{Feed, Turn};
 use super::message::{Lane, Message};
-use crate::change::{Change, DocId};
+use crate::change::DocId;
 use crate::ledger::Checkpoint;
-use crate::library::{Haste, NetChange};
+use crate::library::{Haste, NetChange, Replay};
 use driftline_text::Version;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
@@ -17,7 +16,7 @@ const PREVIEW_PATIENCE: usize = 30;
 
 pub enum Cargo {
     Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool },
-    Changes(VecDeque<Change>),
+    Changes(Replay),
 }
 
 pub struct Transfer {
@@ -102,15 +101,14 @@ impl Feed {
         if unhides {
             library.counts.bump("preview renewed");
         } else if !library.needs_base(doc, level.index) {
-            let changes = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
+            let replay = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
-            let ours = library.shown(doc);
-            let foldable = changes.iter().filter(|change| ours.cut.covers(change.span())).count();
             // A preview, though, would come whole again.
             let patience = if self.theirs.previews.contains_key(&doc) { PREVIEW_PATIENCE } else { 1 };
             let most = library.most_replayed(doc).max(patience * library.thresholds.replay_changes);
-            if foldable <= most || !library.is_whole(doc) {
-                return Some(Transfer { doc, cargo: Cargo::Changes(changes.into()), level: ours.clone() });
+            if replay.settled <= most || !library.is_whole(doc) {
+                let level = if replay.is_complete { library.shown(doc) } else { level }.clone();
+                return Some(Transfer { doc, cargo: Cargo::Changes(replay), level });
             }
         }
         let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
@@ -164,9 +162,9 @@ impl Feed {
                     return Some(doc);
                 }
             }
-            Cargo::Changes(changes) => {
+            Cargo::Changes(replay) => {
                 while turn.outbox.batch_bytes() < piece_bytes
-                    && let Some(change) = changes.pop_front()
+                    && let Some(change) = replay.take()
                 {
                     // The other lane may have been at the same document.
                     if !self.has(change.span()) {
@@ -177,7 +175,7 @@ impl Feed {
                 if turn.outbox.batch_bytes() >= piece_bytes {
                     turn.outbox.send_batch(turn.cx.now, turn.cx.network);
                 }
-                if changes.is_empty() {
+                if replay.is_done() {
                     if let Some(level) = self.owed.get_mut(&doc).filter(|level| level.index < transfer.level.index) {
                         *level = transfer.level;
                     }

@@ -48,6 +48,10 @@ impl Blobs {
         Ok(Some(bytes))
     }
 
+    pub fn extents(&self, key: u64) -> u64 {
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+
     /// All or nothing.
     pub fn write(&mut self, disk: &mut dyn Disk, slots: Vec<(u64, Unflushed)>) -> Result<(), DiskError> {
         let mut blobs = Vec::with_capacity(slots.len());
@@ -83,7 +87,7 @@ fn extents_for(bytes: usize) -> u64 {
     bytes.div_ceil(LARGEST_EXTENT_BYTES).max(1) as u64
 }
 
-fn extent(key: u64, number: u64) -> u64 {
+pub fn extent(key: u64, number: u64) -> u64 {
     number << KEY_BITS | key
 }
 
@@ -101,7 +105,7 @@ fn with_checksum(key: u64, mut bytes: Vec<u8>) -> Blob {
     bytes.into()
 }
 
-fn read_extent(disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
+pub fn read_extent(disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
     let blob = disk.read_blob(key)?;
     let sound = blob.as_deref().and_then(<[u8]>::split_last_chunk).filter(|(bytes, sum)| **sum == checksum(key, bytes));
     let (bytes, _) = sound.ok_or_else(|| DiskError::Damaged(format!("blob {key:#x}")))?;

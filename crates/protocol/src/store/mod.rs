@@ -19,7 +19,7 @@ pub use disk::{Blob, Disk, DiskError};
 pub use memory::MemoryDisk;
 pub use slot::{Kind, Slot};
 
-use blobs::{Blobs, Unflushed};
+use blobs::{Blobs, Unflushed, extent, read_extent};
 use driftline_rules::Rule;
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
@@ -128,6 +128,26 @@ impl Store {
             DiskError::Damaged(_) => damaged(slot),
             failure => self.failure.get_or_insert(failure).clone(),
         })
+    }
+
+    /// Adds one part of a slot to `out`, so that a long one need never be in memory whole. False if it has no such part.
+    /// Parts count from zero, end anywhere, and change with any write or commit.
+    pub fn read_part(&mut self, slot: Slot, part: u64, out: &mut Vec<u8>) -> bool {
+        let key = slot.key();
+        let (extents, last) = match self.unflushed.get(&key) {
+            Some(Unflushed::Replaced(bytes)) => (0, Some(bytes)),
+            Some(Unflushed::Deleted) => (0, None),
+            Some(Unflushed::Appended(more)) => (self.blobs.extents(key), Some(more)),
+            None => (self.blobs.extents(key), None),
+        };
+        if part >= extents {
+            return last.filter(|_| part == extents).map(|bytes| out.extend_from_slice(bytes)).is_some();
+        }
+        match read_extent(&mut *self.disk, extent(key, part), out) {
+            Ok(()) => true,
+            Err(DiskError::Damaged(_)) => self.fail(damaged(slot)),
+            Err(failure) => self.fail(failure),
+        }
     }
 
     pub fn load<T: DeserializeOwned>(&mut self, slot: Slot) -> Option<T> {

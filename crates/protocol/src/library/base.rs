@@ -91,7 +91,8 @@ impl Library {
             return Some(base);
         }
         let markers = base.markers();
-        if purge.index > Index(0) {
+        // The base has had every stable edit since its last purge, so sweeping it to the same checkpoint finds nothing.
+        if old.purged < purge.index {
             base.purge(&purge.cut);
         }
         if base.markers() < markers {

@@ -6,7 +6,7 @@
 use crate::api::Revision;
 use crate::change::DocId;
 use crate::identity::PeerId;
-use crate::store::{Kind, Store};
+use crate::store::{self, Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -19,8 +19,8 @@ const BUNDLE_SECONDS: u64 = 2 * 3600;
 const BUNDLE_RECEIPTS: usize = 100_000;
 
 #[derive(Serialize, Deserialize)]
-pub struct Receipt {
-    pub id: String,
+pub struct Receipt<Text = String> {
+    pub id: Text,
     pub doc: DocId,
     pub ids: Span,
     pub revision: Revision,
@@ -65,9 +65,22 @@ impl Receipts {
 
     pub fn find(&self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
         let hint = hint(doc, id);
-        let likely = self.bundles.iter().filter(|bundle| bundle.hints.contains(&hint));
-        let mut filed = likely.flat_map(|bundle| store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number)));
-        filed.find(|receipt| receipt.doc == doc && receipt.id == id)
+        let mut likely = self.bundles.iter().filter(|bundle| bundle.hints.contains(&hint));
+        // Among a busy day's millions, a hint misleads every minute or so. So nothing is built until it matches.
+        likely.find_map(|bundle| {
+            let slot = Kind::Receipts.slot(bundle.number);
+            let mut rest = &store.read(slot)?[..];
+            while !rest.is_empty() {
+                let Ok((receipt, after)) = postcard::take_from_bytes::<Receipt<&[u8]>>(rest) else {
+                    return store.fail(store::damaged(slot));
+                };
+                if receipt.doc == doc && receipt.id == id.as_bytes() {
+                    return postcard::from_bytes(rest).ok();
+                }
+                rest = after;
+            }
+            None
+        })
     }
 
     /// The receipts for these ids.

@@ -2,11 +2,17 @@
 //!
 //! While a member is away nothing can be purged, and in three days a busy document gathers tens of megabytes of
 //! markers. The base keeps them all. Its view does without, and is built again whole if a change names one of them.
+//!
+//! Such a view is small, and takes a pass through every marker to make. So it is kept when nobody is using it, for as
+//! long as it need not be built again.
 
 use super::Library;
 use crate::api::Rejection;
 use crate::change::{Change, DocId};
 use driftline_text::Splice;
+
+/// A view that is only kept in case sheds again this much sooner, to take less room.
+const IDLE_THRIFT: u64 = 8;
 
 /// What a view has done about its markers since it was last whole.
 #[derive(Default)]
@@ -29,7 +35,8 @@ impl Library {
         let Some(view) = &self.entry(doc).view else { return };
         let before = view.document.markers();
         let interim = || self.shows_old_copy(doc) || self.preview(doc).is_some();
-        if before <= view.shed.left + self.thresholds.many_markers || interim() {
+        let thrift = if self.has_shed(doc) && self.entry(doc).watchers == 0 { IDLE_THRIFT } else { 1 };
+        if before <= view.shed.left + self.thresholds.many_markers / thrift || interim() {
             return;
         }
         let thin = view.document.thinned(&Default::default(), &self.level(doc).cut);
@@ -46,9 +53,14 @@ impl Library {
     /// Applies a change that is in the journal already.
     pub(super) fn show_on_shed_view(&mut self, doc: DocId, change: &Change) -> Vec<Splice> {
         let mut splices = Vec::new();
+        let is_idle = self.is_view_idle(doc);
         let Some(view) = self.entry_mut(doc).view.as_mut().filter(|view| !view.shed.stuck) else { return splices };
         for edit in &change.edits {
             if !view.document.has_names_of(edit) {
+                if is_idle {
+                    self.drop_view(doc);
+                    break;
+                }
                 match self.make_view_whole(doc) {
                     Ok(rest) => splices.extend(rest),
                     Err(_) => self.entry_mut(doc).view.iter_mut().for_each(|view| view.shed.stuck = true),

@@ -17,7 +17,7 @@ const REPLAY_COST: u64 = 16;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
-/// How long a view may go unpurged, and how long one is kept after its last use.
+/// How long a view may go unpurged, and how long after its last use it is idle.
 const VIEW_WAIT: Duration = Duration::from_secs(120);
 
 /// One step's work, and the pause after it, in which edits get their turn.
@@ -103,15 +103,21 @@ impl Library {
         !entry.is_tidy() && (outgrown || quiet || (purges && overdue))
     }
 
+    pub(super) fn is_view_idle(&self, doc: DocId) -> bool {
+        let entry = self.entry(doc);
+        entry.watchers == 0 && entry.view.as_ref().is_some_and(|view| self.now - view.used >= VIEW_WAIT)
+    }
+
     fn look_at_view(&mut self, doc: DocId, quiet: bool) {
-        self.shed_view(doc);
         let (now, level, interim) =
             (self.now, self.purge_level(doc).index, self.shows_old_copy(doc) || self.preview(doc).is_some());
-        let entry = &mut self.entries[doc.0 as usize];
-        let Some(view) = &mut entry.view else { return };
-        if entry.watchers == 0 && now - view.used >= VIEW_WAIT {
+        let is_current = self.entry(doc).view.as_ref().is_some_and(|view| view.purged.0 >= level);
+        if self.is_view_idle(doc) && !(self.has_shed(doc) && is_current) {
             return self.drop_view(doc);
         }
+        self.shed_view(doc);
+        let entry = &mut self.entries[doc.0 as usize];
+        let Some(view) = &mut entry.view else { return };
         if entry.watchers == 0 {
             view.weight = view.heap_bytes();
         }

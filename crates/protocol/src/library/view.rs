@@ -13,6 +13,8 @@ use std::collections::VecDeque;
 
 /// How many splices back a client's `base` may lie: most of a minute on the busiest documents.
 const HISTORY_SPLICES: usize = 2048;
+/// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
+const SHED_BUDGETS: usize = 2;
 
 /// A [`Splice`] without its text.
 #[derive(Clone, Copy)]
@@ -168,6 +170,9 @@ impl Library {
         // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
         let displaces = base.is_none() || self.preview(doc).is_some();
         let (mut splices, from) = (Vec::new(), self.entry(doc).revision);
+        if self.has_shed(doc) && self.is_view_idle(doc) {
+            self.drop_view(doc);
+        }
         // The markers may differ though the text, and so the revision, does not.
         self.entry_mut(doc).measured = None;
         if let Some(mut view) = self.entry_mut(doc).view.take() {
@@ -206,13 +211,18 @@ impl Library {
 
     /// Puts away the views that nobody watches, those longest unused first, until the rest fit the budget.
     pub(super) fn make_room_for(&mut self, bytes: usize) {
-        let idle = self.viewed.iter().map(|&doc| (doc, self.entry(doc))).filter(|(_, entry)| entry.watchers == 0);
-        let mut idle: Vec<_> =
-            idle.filter_map(|(doc, entry)| entry.view.as_ref().map(|view| (view.used, doc, view.weight))).collect();
-        idle.sort_unstable();
-        let mut total = bytes + idle.iter().map(|&(.., bytes)| bytes).sum::<usize>();
-        for (_, doc, bytes) in idle {
-            if total <= self.memory_budget_bytes {
+        self.put_away(false, self.memory_budget_bytes.saturating_sub(bytes));
+        self.put_away(true, self.memory_budget_bytes * SHED_BUDGETS);
+    }
+
+    fn put_away(&mut self, shed: bool, room_bytes: usize) {
+        let unwatched = self.viewed.iter().filter(|&&doc| self.entry(doc).watchers == 0 && self.has_shed(doc) == shed);
+        let weigh = |&doc| self.entry(doc).view.as_ref().map(|view| (view.used, doc, view.weight));
+        let mut unwatched: Vec<_> = unwatched.filter_map(weigh).collect();
+        unwatched.sort_unstable();
+        let mut total = unwatched.iter().map(|&(.., bytes)| bytes).sum::<usize>();
+        for (_, doc, bytes) in unwatched {
+            if total <= room_bytes {
                 break;
             }
             total -= bytes;

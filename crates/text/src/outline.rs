@@ -63,8 +63,13 @@ impl Document {
         self.outline_of(pieces)
     }
 
-    pub(crate) fn into_outline(self) -> Outline {
-        self.outline()
+    /// The same, without ever holding both in full.
+    pub(crate) fn into_outline(mut self) -> Outline {
+        let (echoed, mut outline) = (self.echoed(), self.outline_of(Pieces::default()));
+        for run in self.sequence.drain_runs() {
+            self.for_each_piece_of(&run, &echoed, |piece| outline.pieces.push(piece));
+        }
+        outline
     }
 
     /// `pieces` must have the same live text.

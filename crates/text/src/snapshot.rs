@@ -27,7 +27,21 @@ impl Document {
 
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
     pub fn snapshot_fast(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.heap_bytes());
+        let mut bytes = self.image_head(self.heap_bytes());
+        self.sequence.write_image(&mut bytes);
+        seal(bytes)
+    }
+
+    /// Like [`Document::snapshot_fast`], and never takes much more memory than the document did.
+    pub fn into_snapshot_fast(self) -> Vec<u8> {
+        let mut bytes = self.image_head(0);
+        self.sequence.drain_image(&mut bytes);
+        seal(bytes)
+    }
+
+    /// All of an image but its sequence.
+    fn image_head(&self, capacity: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(capacity);
         bytes.extend([IMAGE, self.is_thin().into()]);
         [self.clock, self.floor, self.purged.0.into(), self.echoes.len() as u64]
             .into_iter()
@@ -37,8 +51,7 @@ impl Document {
             put_varint(&mut bytes, target.len);
             put_id(&mut bytes, *delete);
         }
-        self.sequence.write_image(&mut bytes);
-        seal(bytes)
+        bytes
     }
 
     /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
@@ -72,6 +85,7 @@ impl Document {
 }
 
 fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.reserve_exact(4);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes.shrink_to_fit();
     bytes

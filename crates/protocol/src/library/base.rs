@@ -77,8 +77,8 @@ impl Library {
         base
     }
 
-    /// Moves into the base what the held cut covers, purges it, and returns it.
-    pub(super) fn fold(&mut self, doc: DocId) -> Option<Document> {
+    /// Moves into the base what the held cut covers, and purges it. None if it is damaged.
+    pub(super) fn fold(&mut self, doc: DocId) -> Option<()> {
         let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.entry(doc).base);
         let mut base = self.load_base(doc)?;
         let mut changed = old.changed;
@@ -88,7 +88,7 @@ impl Library {
         });
         let purges = old.purged < purge.index && old.purged < changed;
         if changed == old.changed && !purges {
-            return Some(base);
+            return Some(());
         }
         let markers = base.markers();
         // The base has had every stable edit since its last purge, so sweeping it to the same checkpoint finds nothing.
@@ -98,11 +98,12 @@ impl Library {
         if base.markers() < markers {
             self.witness(|library| Witness::Discarded { doc: library.name(doc).clone(), checkpoint: purge.index });
         }
-        let snapshot = self.adopt(doc, &base, BaseFacts { at: at.index, changed, purged: purge.index, ..old }, journal);
+        let facts = BaseFacts { at: at.index, changed, purged: purge.index, ..old };
+        let snapshot = self.adopt(doc, Cow::Owned(base), facts, journal);
         self.store.rearrange(Kind::Base.slot(doc.0), snapshot);
         self.store.rearrange(Kind::Journal.slot(doc.0), bytes);
         self.store.rearrange(Kind::Entry.slot(doc.0), self.entry_record(doc));
-        Some(base)
+        Some(())
     }
 
     /// Puts a base or a preview that has just come before the user.
@@ -118,19 +119,23 @@ impl Library {
     pub fn found_document(&mut self, name: &str, base: &Document, at: Index) {
         let doc = self.intern(name);
         let facts = BaseFacts { at, changed: at, purged: at, ..BaseFacts::default() };
-        let snapshot = self.adopt(doc, base, facts, Journal::default());
+        let snapshot = self.adopt(doc, Cow::Borrowed(base), facts, Journal::default());
         self.store.rearrange(Kind::Base.slot(doc.0), snapshot);
         self.ensure_exists(doc);
     }
 
     /// Brings the entry in line with a new base, and returns its snapshot.
-    pub(super) fn adopt(&mut self, doc: DocId, base: &Document, facts: BaseFacts, journal: Journal) -> Vec<u8> {
-        let (snapshot, now) = (base.snapshot_fast(), self.now);
+    pub(super) fn adopt(&mut self, doc: DocId, base: Cow<Document>, facts: BaseFacts, journal: Journal) -> Vec<u8> {
+        let (live_bytes, markers, now) = (base.live_bytes() as u64, base.markers(), self.now);
+        let snapshot = match base {
+            Cow::Owned(base) if markers > self.thresholds.many_markers => base.into_snapshot_fast(),
+            base => base.snapshot_fast(),
+        };
         let entry = self.entry_mut(doc);
         if facts.purged > entry.base.purged {
             entry.untidy_since = now;
         }
-        let (bytes, live_bytes, markers) = (snapshot.len() as u64, base.live_bytes() as u64, base.markers());
+        let bytes = snapshot.len() as u64;
         (entry.base, entry.journal) = (BaseFacts { bytes, live_bytes, markers, ..facts }, journal);
         snapshot
     }

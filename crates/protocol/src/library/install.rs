@@ -7,6 +7,7 @@ use crate::chore::Pending;
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
 use driftline_text::Document;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// A net change was made for a base that this peer does not have, or no longer has.
@@ -103,7 +104,7 @@ impl Library {
         self.progress.keep_cut(&mut self.store, purged);
         let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
         let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
-        let snapshot = self.adopt(doc, &base, facts, journal);
+        let snapshot = self.adopt(doc, Cow::Borrowed(&base), facts, journal);
         let wall = self.wall;
         let entry = self.entry_mut(doc);
         (entry.exists, entry.damaged, entry.changed) = (true, false, wall);

@@ -156,7 +156,7 @@ impl Library {
     /// The document at its level. That is a fold, unless writing a large base again would gain little.
     fn settled_copy(&mut self, doc: DocId) -> Option<Document> {
         if !self.is_large(doc) || self.entry(doc).base.purged < self.purge_level(doc).index {
-            return self.fold(doc);
+            return self.fold(doc).and_then(|()| self.load_base(doc));
         }
         self.copy_at(doc, &self.level(doc).clone())
     }

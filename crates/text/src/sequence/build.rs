@@ -42,13 +42,9 @@ impl Sequence {
 
     /// Builds it again from its runs and text, trusting nothing else.
     pub fn rebuild(mut self, clock: u64) -> Result<Sequence, Error> {
-        let mut streams = std::mem::take(&mut self.streams);
-        for stream in streams.slots_mut() {
-            (stream.markers, stream.index) = Default::default();
-        }
-        let (order, text): (Vec<usize>, _) = (self.order().collect(), self.text());
-        let runs = order.into_iter().flat_map(|leaf| std::mem::take(&mut self.leaves[leaf]).runs().into_owned());
-        Sequence::build(streams, runs.map(Some), &text, clock)
+        let (text, runs) = (self.text(), self.drain_runs());
+        self.streams.slots_mut().iter_mut().for_each(|stream| stream.markers = 0);
+        Sequence::build(self.streams, runs.map(Some), &text, clock)
     }
 
     pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {

@@ -91,6 +91,13 @@ impl Sequence {
         self.order().for_each(|leaf| self.leaves[leaf].runs().iter().for_each(&mut visit));
     }
 
+    /// Hands over every run, from left to right, and frees each leaf as it goes. Only the streams' ids are left.
+    pub fn drain_runs(&mut self) -> impl Iterator<Item = Run> + use<> {
+        self.streams.slots_mut().iter_mut().for_each(|stream| stream.index = Default::default());
+        let (order, mut leaves) = (self.order().collect::<Vec<_>>(), std::mem::take(&mut self.leaves));
+        order.into_iter().flat_map(move |leaf| std::mem::take(&mut leaves[leaf]).runs().into_owned())
+    }
+
     pub fn text(&self) -> String {
         let mut text = String::with_capacity(self.live_bytes);
         text.extend(self.order().map(|leaf| self.leaves[leaf].text.as_str()));

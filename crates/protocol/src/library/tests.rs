@@ -328,3 +328,43 @@ fn a_listing_counts_the_markers_of_a_new_base_whose_text_is_the_same() {
     shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: base.snapshot_fast().into() }).unwrap();
     assert_eq!(shelf.library.listing(LOG).markers, 2);
 }
+
+#[test]
+fn a_long_journal_is_replayed_in_portions_and_in_order() {
+    let mut shelf = Shelf::new();
+    let saved: Vec<Span> = (0..200).map(|number| shelf.append(&format!("floe {number}"))).collect();
+    shelf.library.store.commit().unwrap();
+    shelf.library.thresholds.replay_bytes = 100;
+
+    let (mut sent, mut is_complete) = (Vec::<Span>::new(), false);
+    while !is_complete {
+        let mut replay = shelf.library.news_for(LOG, |id| sent.iter().any(|span| span.end() > id));
+        let portion: Vec<Span> = std::iter::from_fn(|| replay.take()).map(|change| change.span()).collect();
+        assert!((1..10).contains(&portion.len()) && replay.is_done());
+        sent.extend(portion);
+        is_complete = replay.is_complete;
+    }
+    assert_eq!(sent, saved);
+}
+
+#[test]
+fn a_view_that_shed_its_markers_is_kept_until_it_would_have_to_be_built_again() {
+    let mut shelf = Shelf::new();
+    let mut base = text_by(PeerId(0), "ice floe");
+    base.delete(Id { stream: PeerId(0).stream(0), counter: 8 }, 3, 5).unwrap();
+    shelf.library.found_document("log", &base, shelf.ledger.index());
+    let cut = Arc::new(Version::from_iter([Span::new(PeerId(0).stream(0), 0..9)]));
+    (shelf.library.progress.held.cut, shelf.library.thresholds.many_markers) = (cut, 2);
+    shelf.library.text(LOG, true).unwrap();
+    shelf.library.shed_views();
+
+    shelf.library.now = shelf.library.now + Duration::from_secs(3600);
+    shelf.library.tidy(false);
+    let id = Id { stream: OTHER.stream(0), counter: 0 };
+    shelf.receive(id, Some(0), "!");
+    assert!(shelf.library.has_shed(LOG));
+
+    shelf.receive(id.plus(1), Some(5), "?");
+    assert!(shelf.library.entry(LOG).view.is_none());
+    assert!(matches!(shelf.library.text(LOG, true), Ok(Reply::Text { text, markers: 5, .. }) if text == "i!ce?"));
+}

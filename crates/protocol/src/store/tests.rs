@@ -10,7 +10,14 @@ fn open(disk: &MemoryDisk) -> Result<Store, DiskError> {
 
 fn contents(store: &mut Store) -> Contents {
     let numbers = store.numbers(Kind::Journal).into_iter();
-    numbers.map(|number| (number, store.read(Kind::Journal.slot(number)).unwrap())).collect()
+    numbers.map(|number| (number, read_both_ways(store, Kind::Journal.slot(number)))).collect()
+}
+
+fn read_both_ways(store: &mut Store, slot: Slot) -> Vec<u8> {
+    let mut in_parts = Vec::new();
+    (0..).find(|&part| !store.read_part(slot, part, &mut in_parts));
+    assert_eq!(store.read(slot).as_ref(), Some(&in_parts));
+    in_parts
 }
 
 fn write_at_random(store: &mut Store, model: &mut Contents, rng: &mut SmallRng) {

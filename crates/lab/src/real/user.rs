@@ -11,6 +11,7 @@ use driftline::problem::Code;
 use driftline_protocol::api::Rejection;
 use driftline_protocol::time::Time;
 use driftline_text::Splice;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -54,6 +55,8 @@ pub struct User<'a> {
     typing: Vec<Typing>,
     /// By the edit's id.
     unanswered: BTreeMap<String, Unanswered>,
+    /// How many of those each document has. An overloaded peer leaves too many to go through at every message.
+    answers_due: FxHashMap<Arc<str>, usize>,
     pub outbox: Vec<FromClient>,
 }
 
@@ -69,6 +72,7 @@ impl<'a> User<'a> {
             windows: load.opens.at(peer, from).map(open).collect(),
             typing: Vec::new(),
             unanswered: BTreeMap::new(),
+            answers_due: FxHashMap::default(),
             outbox: Vec::new(),
         }
     }
@@ -89,6 +93,7 @@ impl<'a> User<'a> {
     /// The disk that would have known a retry from a new edit is gone.
     pub fn give_up_edits(&mut self) {
         self.unanswered.clear();
+        self.answers_due.clear();
     }
 
     /// Asks for the texts that it lacks, as while the peer is joining. Or for them `all`, to check its mirrors.
@@ -160,17 +165,17 @@ impl<'a> User<'a> {
                 wish = Wish::Append { id: edit_id(number), text };
             }
         }
+        *self.answers_due.entry(doc.clone()).or_default() += 1;
         let message = FromClient { doc: Some(doc), wish };
         self.outbox.push(message.clone());
         self.unanswered.insert(edit_id(number), Unanswered { number, doc: typing.run.doc, message });
     }
 
     fn close_unused(&mut self) {
+        let typed_in: FxHashSet<_> = self.typing.iter().map(|typing| &typing.name).collect();
         let is_unused = |name: &Arc<str>, window: &mut Window| {
-            !window.is_open
-                && window.texts_due == 0
-                && self.typing.iter().all(|typing| typing.name != *name)
-                && self.unanswered.values().all(|edit| edit.message.doc.as_ref() != Some(name))
+            let is_answered = || self.answers_due.get(name).is_none_or(|&due| due == 0);
+            !window.is_open && window.texts_due == 0 && !typed_in.contains(name) && is_answered()
         };
         let closed = self.windows.extract_if(.., is_unused);
         self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), wish: Wish::Unwatch }));
@@ -226,7 +231,9 @@ impl<'a> User<'a> {
     }
 
     pub fn take_answered(&mut self, id: &str) -> Option<Unanswered> {
-        self.unanswered.remove(id)
+        let edit = self.unanswered.remove(id)?;
+        *self.answers_due.get_mut(edit.message.doc.as_ref()?)? -= 1;
+        Some(edit)
     }
 
     /// Returns false if the error has no excuse.
@@ -241,7 +248,7 @@ impl<'a> User<'a> {
             _ => return false,
         };
         if let Some(id) = id {
-            self.unanswered.remove(id).inspect(|edit| clerk.rejected(now, edit.number, why));
+            self.take_answered(id).inspect(|edit| clerk.rejected(now, edit.number, why));
         } else if let Some(window) = self.windows.get_mut(doc) {
             window.texts_due = window.texts_due.saturating_sub(1);
             let waiting = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_none());

@@ -178,7 +178,7 @@ mod tests {
         for _ in 0..200 {
             let (mut ranges, mut list) = (Ranges::default(), List::new());
             for _ in 0..150 {
-                let (start, longest) = (rng.random_range(0..300), if rng.random_bool(0.03) { 80 } else { 2048 });
+                let (start, longest) = (rng.random_range(0..300), if rng.random_bool(0.03) { 80 } else { 3 });
                 let new = start..start + rng.random_range(1..=longest);
                 ranges.insert(new.clone());
                 insert(&mut list, new);

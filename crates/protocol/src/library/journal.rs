@@ -114,16 +114,21 @@ impl Library {
     /// The journal's changes that pass `wanted`.
     pub fn changes(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool) -> Vec<Change> {
         let mut changes = Vec::new();
-        self.scan_journal(doc, |mut record, span| {
-            if wanted(span) {
-                changes.extend(read_change(&mut record));
-            }
-        });
+        self.for_each_change(doc, wanted, |change| changes.push(change));
         changes
     }
 
+    /// The same, one at a time. Decoded, a change takes five times the room.
+    pub(super) fn for_each_change(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
+        self.scan_journal(doc, |mut record, span| {
+            if wanted(span) {
+                read_change(&mut record).into_iter().for_each(&mut visit);
+            }
+        });
+    }
+
     /// Visits each change, still encoded.
-    pub(super) fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(&[u8], Span)) {
+    fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(&[u8], Span)) {
         self.scan_journal_while(doc, |_, record, span| {
             visit(record, span);
             true
@@ -158,12 +163,16 @@ impl Library {
         cut: &Version,
         mut take: impl FnMut(Change),
     ) -> (Vec<u8>, Journal) {
-        let (mut bytes, mut journal) = (Vec::new(), Journal::default());
+        let (mut bytes, mut journal, most) = (Vec::new(), Journal::default(), self.entry(doc).journal.bytes as usize);
         self.scan_journal(doc, |record, span| {
             let Ok(change) = read_change(&mut &*record) else { return };
             if cut.covers(span) {
                 take(change);
             } else {
+                if bytes.capacity() - bytes.len() < record.len() {
+                    // It doubles, but not past the whole journal.
+                    bytes.reserve_exact(bytes.len().min(most.saturating_sub(bytes.len())));
+                }
                 bytes.extend_from_slice(record);
                 journal.note(&change, span, record.len());
             }

@@ -7,7 +7,6 @@ use super::base::apply;
 use super::{Haste, Library, News};
 use crate::change::{DocId, Index};
 use crate::chore::Pending;
-use crate::codec::read_change;
 use crate::ledger::Checkpoint;
 use crate::time::Time;
 use driftline_text::{Document, Version};
@@ -167,11 +166,7 @@ impl Library {
             return Some(Document::new());
         }
         let mut copy = self.load_base(doc)?;
-        self.scan_journal(doc, |mut record, span| {
-            if at.cut.covers(span) {
-                read_change(&mut record).iter().for_each(|change| apply(&mut copy, change));
-            }
-        });
+        self.for_each_change(doc, |span| at.cut.covers(span), |change| apply(&mut copy, &change));
         Some(copy)
     }
 }

@@ -71,9 +71,11 @@ impl Library {
             return None;
         }
         let mut anchors = Version::default();
-        for edit in self.changes(doc, |span| !at.cut.covers(span)).iter().flat_map(|change| &change.edits) {
-            anchors.extend(edit.names().filter(|_| matches!(edit, Edit::Insert { .. })));
-        }
+        let note_anchors = |change: Change| {
+            let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
+            inserts.for_each(|insert| anchors.extend(insert.names()));
+        };
+        self.for_each_change(doc, |span| !at.cut.covers(span), note_anchors);
         // The neighbour's user may have typed next to anything that it saw.
         let mut kept = have.clone();
         kept.merge(&since.cut);
@@ -122,9 +124,16 @@ impl Library {
 
     /// A hidden change cannot be stranded, so one that no other peer has would be lost if it died.
     fn would_hide_own_change(&mut self, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
-        let changes = self.changes(doc, |span| !at.cut.covers(span));
-        changes.iter().any(|change| self.is_ours(change.span()))
-            && apply_all_to_preview(&mut preview.clone(), &changes).spans().any(|span| self.is_ours(span))
+        self.entry(doc).journal.tips.iter().any(|&tip| self.is_ours(tip.into()) && !at.cut.contains(tip))
+            && self.apply_journal_to_preview(doc, &mut preview.clone(), at).spans().any(|span| self.is_ours(span))
+    }
+
+    /// Returns the ids of the changes that stay hidden.
+    pub(super) fn apply_journal_to_preview(&mut self, doc: DocId, preview: &mut Document, at: &Checkpoint) -> Version {
+        let mut hidden = Version::default();
+        let apply = |change| apply_to_preview(preview, &change, &mut hidden, &mut Vec::new());
+        self.for_each_change(doc, |span| !at.cut.covers(span), apply);
+        hidden
     }
 
     /// One hidden change soon hides all that follow, so a newer preview is worth asking for.
@@ -168,13 +177,6 @@ impl Library {
         self.hold(checkpoint);
         Ok(())
     }
-}
-
-/// Returns the ids of those that stay hidden.
-pub fn apply_all_to_preview(preview: &mut Document, changes: &[Change]) -> Version {
-    let mut hidden = Version::default();
-    changes.iter().for_each(|change| apply_to_preview(preview, change, &mut hidden, &mut Vec::new()));
-    hidden
 }
 
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.

@@ -2,7 +2,7 @@
 
 use super::Library;
 use super::base::apply;
-use super::preview::{apply_all_to_preview, apply_to_preview};
+use super::preview::apply_to_preview;
 use super::shed::Shed;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
@@ -119,13 +119,11 @@ impl Library {
 
     fn with_journal(&mut self, doc: DocId, mut document: Document) -> Document {
         if let Some(at) = self.preview(doc).cloned() {
-            let hidden = apply_all_to_preview(&mut document, &self.changes(doc, |span| !at.cut.covers(span)));
+            let hidden = self.apply_journal_to_preview(doc, &mut document, &at);
             self.previews.entry(doc).and_modify(|preview| preview.hidden = hidden);
             return document;
         }
-        self.scan_journal(doc, |mut record, _| {
-            crate::codec::read_change(&mut record).iter().for_each(|change| apply(&mut document, change));
-        });
+        self.for_each_change(doc, |_| true, |change| apply(&mut document, &change));
         let purge = self.purge_level(doc);
         if self.entry(doc).base.purged < purge.index && !self.entry(doc).is_tidy() {
             document.purge(&purge.cut);

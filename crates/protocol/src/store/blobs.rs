@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 /// An extent this large is left alone.
 const FULL_EXTENT_BYTES: usize = if cfg!(test) { 50 } else { 8 << 10 };
 /// A slot of many megabytes is cut up, so that it is never copied whole. The checksum still fits a power of two.
-const LARGEST_EXTENT_BYTES: usize = if cfg!(test) { 120 } else { (1 << 20) - 256 };
+pub const LARGEST_EXTENT_BYTES: usize = if cfg!(test) { 120 } else { (1 << 20) - 256 };
 /// A slot's key takes this many bits, and the extent's number goes above them.
 const KEY_BITS: u32 = 40;
 

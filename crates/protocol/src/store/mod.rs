@@ -19,7 +19,7 @@ pub use disk::{Blob, Disk, DiskError};
 pub use memory::MemoryDisk;
 pub use slot::{Kind, Slot};
 
-use blobs::{Blobs, Unflushed, extent, read_extent};
+use blobs::{Blobs, LARGEST_EXTENT_BYTES, Unflushed, extent, read_extent};
 use driftline_rules::Rule;
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
@@ -141,7 +141,8 @@ impl Store {
             None => (self.blobs.extents(key), None),
         };
         if part >= extents {
-            return last.filter(|_| part == extents).map(|bytes| out.extend_from_slice(bytes)).is_some();
+            let bytes = last.and_then(|bytes| bytes.chunks(LARGEST_EXTENT_BYTES).nth((part - extents) as usize));
+            return bytes.map(|bytes| out.extend_from_slice(bytes)).is_some();
         }
         match read_extent(&mut *self.disk, extent(key, part), out) {
             Ok(()) => true,

@@ -79,7 +79,7 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
     if has_settled { afterwards::check(fleet, seed) } else { Ok(()) }
 }
 
-/// The seed chooses the first story, so that any 24 seeds in a row tell them all. One run in four has no mishaps.
+/// The seed chooses the first story, so that any 25 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
     let [mut teller, mut meddler] = [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng) });
     let began = Instant::now();

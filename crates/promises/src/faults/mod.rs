@@ -22,7 +22,7 @@ use std::thread::sleep;
 
 pub type Fault = fn(&mut Nemesis) -> Result<()>;
 
-pub const STORIES: [Fault; 24] = [
+pub const STORIES: [Fault; 25] = [
     removals::plain,
     disks::old,
     removals::crash_at_each_step,
@@ -47,6 +47,7 @@ pub const STORIES: [Fault; 24] = [
     disks::whole_council,
     silence::by_policy,
     lost_council::restored,
+    removals::council_gone_during_rejoin,
 ];
 
 pub const MISHAPS: [Fault; 7] = [

@@ -163,6 +163,29 @@ pub fn second_during_rejoin(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// It has been admitted again, and is cut off with one member before it can claim. That member's edits must reach it.
+pub fn council_gone_during_rejoin(nemesis: &mut Nemesis) -> Result<()> {
+    let Some(group) = nemesis.send_away() else { return Ok(()) };
+    let (fleet, peer, mate) = (nemesis.fleet, nemesis.choose(&group), nemesis.operator_outside(&group));
+    if !nemesis.wait_for(|| peer.status().is_some_and(|status| status.state == "rejoining")) {
+        return Ok(());
+    }
+    let side = [mate.number, peer.number];
+    let _apart = fleet.set_apart(&side);
+    nemesis.linger(30.0..60.0);
+    let are_members = [mate, peer].into_iter().all(|asked| {
+        let roster: Value = asked.api.get("/v1/fleet").unwrap_or_default();
+        let members = roster["members"].as_array().into_iter().flatten().filter(|it| it["standing"] == "member");
+        members.filter_map(|it| number_of(&it["name"])).filter(|member| side.contains(member)).count() == side.len()
+    });
+    if are_members && peer.status().is_some_and(|status| status.stranded > 0) {
+        nemesis.count("council-gone-during-rejoin", &side);
+        nemesis.demand_delivery(&side);
+        nemesis.linger(20.0..80.0);
+    }
+    Ok(())
+}
+
 pub fn donor_dies(nemesis: &mut Nemesis) -> Result<()> {
     let Some(group) = nemesis.send_away() else { return Ok(()) };
     let peer = nemesis.choose(&group);

@@ -186,7 +186,7 @@ impl Followers {
     }
 
     fn tell_states(&mut self, peer: &Inspector) {
-        let confirmed = peer.health().confirmed;
+        let confirmed = peer.is_confirmed();
         for Follower { outbox, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
                 let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.map(|ids| peer.reach(ids)));

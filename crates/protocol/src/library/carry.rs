@@ -64,7 +64,12 @@ fn carry_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option
             // This may be deleted text coming back, because its delete was withdrawn.
             pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
         }
-        pieces.0.insert(start, Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false });
+        // A piece for each keystroke would make a client that has fallen behind cost the square of its lag.
+        let typed = Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false };
+        match pieces.0[..start].last_mut() {
+            Some(before) if before.seen_by == typed.seen_by => before.len += typed.len,
+            _ => pieces.0.insert(start, typed),
+        }
     }
     let mut carried = Vec::new();
     for Splice { position, deleted, inserted } in patches {
@@ -130,6 +135,12 @@ mod tests {
     #[test]
     fn an_insert_stays_by_its_left_neighbour() {
         assert_eq!(merged("ac", &[(0, 0, "__"), (3, 0, "X")], &[(1, 0, "b")]).unwrap(), "__abXc");
+    }
+
+    #[test]
+    fn a_run_of_unseen_typing_may_be_corrected_and_typed_into() {
+        let unseen = [(1, 0, "X"), (2, 0, "Y"), (3, 0, "Z"), (3, 1, ""), (3, 0, "W"), (2, 0, "-")];
+        assert_eq!(merged("abc", &unseen, &[(1, 1, "_")]).unwrap(), "a_X-YWc");
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use crate::api::Revision;
 use crate::change::DocId;
 use crate::identity::PeerId;
-use crate::store::{self, Kind, Store};
+use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -17,8 +17,10 @@ use std::hash::BuildHasher;
 const KEEP_SECONDS: u64 = 24 * 3600;
 const BUNDLE_SECONDS: u64 = 2 * 3600;
 const BUNDLE_RECEIPTS: usize = 100_000;
+/// How many are kept at hand on either side of one that was found.
+const NEARBY_RECEIPTS: usize = 1024;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Receipt<Text = String> {
     pub id: Text,
     pub doc: DocId,
@@ -37,6 +39,8 @@ struct Bundle {
 
 pub struct Receipts {
     bundles: VecDeque<Bundle>,
+    /// A client that reconnects retries all that it was not answered, and a bundle is too large to read for each.
+    at_hand: Vec<Receipt>,
     /// When this start was, and how long the peer had run before.
     started: (Time, u64),
 }
@@ -48,7 +52,7 @@ fn hint(doc: DocId, id: &str) -> u32 {
 
 impl Receipts {
     pub fn load(store: &mut Store, now: Time) -> Receipts {
-        let mut receipts = Receipts { bundles: VecDeque::new(), started: (now, 0) };
+        let mut receipts = Receipts { bundles: VecDeque::new(), at_hand: Vec::new(), started: (now, 0) };
         for number in store.numbers(Kind::Receipts) {
             for receipt in store.load_all::<Receipt>(Kind::Receipts.slot(number)) {
                 receipts.started.1 = receipt.running_seconds;
@@ -63,23 +67,15 @@ impl Receipts {
         self.bundles.back()?.ids.streams().first().copied().map(PeerId::author_of)
     }
 
-    pub fn find(&self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
-        let hint = hint(doc, id);
-        let mut likely = self.bundles.iter().filter(|bundle| bundle.hints.contains(&hint));
-        // Among a busy day's millions, a hint misleads every minute or so. So nothing is built until it matches.
-        likely.find_map(|bundle| {
-            let slot = Kind::Receipts.slot(bundle.number);
-            let mut rest = &store.read(slot)?[..];
-            while !rest.is_empty() {
-                let Ok((receipt, after)) = postcard::take_from_bytes::<Receipt<&[u8]>>(rest) else {
-                    return store.fail(store::damaged(slot));
-                };
-                if receipt.doc == doc && receipt.id == id.as_bytes() {
-                    return postcard::from_bytes(rest).ok();
-                }
-                rest = after;
+    pub fn find(&mut self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
+        let (hint, is_it) = (hint(doc, id), |receipt: &Receipt| receipt.doc == doc && receipt.id == id);
+        self.bundles.iter().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
+            if !self.at_hand.iter().any(is_it) {
+                let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
+                let from = filed.iter().position(is_it)?.saturating_sub(NEARBY_RECEIPTS);
+                self.at_hand = filed[from..filed.len().min(from + 2 * NEARBY_RECEIPTS)].to_vec();
             }
-            None
+            self.at_hand.iter().find(|receipt| is_it(receipt)).cloned()
         })
     }
 
@@ -104,6 +100,7 @@ impl Receipts {
     /// Drops those that are a day old and whose edits lie in `cut`, where they can never need a report.
     pub fn expire(&mut self, store: &mut Store, now: Time, cut: &Version) {
         let now = self.running_seconds(now);
+        self.at_hand = Vec::new();
         self.bundles.retain(|bundle| {
             let expired = bundle.last_seconds + KEEP_SECONDS < now && cut.includes(&bundle.ids);
             if expired {
@@ -126,5 +123,28 @@ impl Receipts {
         bundle.hints.insert(hint(receipt.doc, &receipt.id));
         bundle.ids.insert(receipt.ids);
         bundle.last_seconds = receipt.running_seconds;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::MemoryDisk;
+
+    #[test]
+    fn retries_in_a_row_read_their_bundle_once() {
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default()), 0).unwrap(), Time::default());
+        let (mut receipts, doc) = (Receipts::load(store, now), DocId(0));
+        for number in 0..5000 {
+            let ids = Span::new(PeerId(0).stream(0), number..number + 1);
+            receipts.file(store, now, number.to_string(), doc, ids, Revision(number));
+        }
+        assert_eq!(receipts.find(store, doc, "10").unwrap().revision, Revision(10));
+        assert_eq!(receipts.find(store, doc, "3000").unwrap().revision, Revision(3000));
+        store.delete(Kind::Receipts.slot(0));
+        for number in 3001..4000 {
+            assert_eq!(receipts.find(store, doc, &number.to_string()).unwrap().revision, Revision(number));
+        }
+        assert!(receipts.find(store, DocId(1), "3001").is_none());
     }
 }

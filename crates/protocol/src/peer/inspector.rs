@@ -59,6 +59,11 @@ impl Inspector<'_> {
         }
     }
 
+    pub fn is_confirmed(&self) -> bool {
+        self.0.is_confirmed()
+    }
+
+    /// It weighs every view, so it is not for every turn.
     pub fn health(&self) -> Health {
         let (peer, library) = (&*self.0, &self.0.library);
         let freshness = freshness(&peer.links, &peer.network);

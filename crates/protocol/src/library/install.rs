@@ -104,6 +104,9 @@ impl Library {
         self.progress.keep_cut(&mut self.store, purged);
         let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
         let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
+        if base.markers() > self.thresholds.many_markers {
+            self.shed_views();
+        }
         let snapshot = self.adopt(doc, Cow::Borrowed(&base), facts, journal);
         let wall = self.wall;
         let entry = self.entry_mut(doc);

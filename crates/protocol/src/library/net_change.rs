@@ -149,7 +149,7 @@ impl Library {
         if base.at > Index(0) && (base.at, base.purged) == (self.level(doc).index, self.purge_level(doc).index) {
             return self.read_base(doc, |bytes| Some(bytes.into_owned()));
         }
-        Some(self.settled_copy(doc)?.snapshot_fast())
+        Some(self.settled_copy(doc)?.into_snapshot_fast())
     }
 
     /// The document at its level. That is a fold, unless writing a large base again would gain little.

@@ -115,16 +115,23 @@ impl Document {
 }
 
 fn echoed(echoes: &[Echo]) -> Echoed {
-    let edges = |echo: &Echo| [(echo.target.start, false, echo.delete), (echo.target.end(), true, echo.delete)];
-    let mut edges: Vec<_> = echoes.iter().flat_map(edges).collect();
-    edges.sort_unstable();
+    // Three days leave hundreds of thousands, so only the numbers of their starts and ends are sorted.
+    let edge = |number: u32| {
+        let (Echo { target, delete }, stops) = (echoes[number as usize / 2], number % 2 == 1);
+        (if stops { target.end() } else { target.start }, stops, delete)
+    };
+    let mut edges: Vec<u32> = (0..2 * echoes.len() as u32).collect();
+    edges.sort_unstable_by_key(|&number| edge(number));
     let (mut spans, mut sounding) = (Vec::new(), SmallVec::<[Id; 1]>::new());
-    for &[(start, stops, delete), (end, ..)] in edges.array_windows() {
+    for [(start, stops, delete), (end, ..)] in edges.array_windows().map(|pair| pair.map(edge)) {
         match sounding.iter().position(|&other| other == delete) {
             Some(at) if stops => drop(sounding.swap_remove(at)),
             _ => sounding.push(delete),
         }
         if start < end && !sounding.is_empty() {
+            if spans.len() == spans.capacity() {
+                spans.reserve_exact(1 + echoes.len() / 8);
+            }
             spans.push((Span::new(start.stream, start.counter..end.counter), sounding.clone()));
         }
     }

@@ -55,7 +55,10 @@ impl Library {
             None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
         };
         let decoded = match markers > self.thresholds.many_markers {
-            true => Pending::queue(&mut self.chores, markers, decode),
+            true => {
+                self.shed_views();
+                Pending::queue(&mut self.chores, markers, decode)
+            }
             false => Pending::done(decode()),
         };
         Ok(Some(Installing { doc, since: since.index, at, purged: purged_there, preview, decoded }))

@@ -130,16 +130,18 @@ fn a_peer_that_restarts_in_mid_rejoin_does_not_vouch_for_its_old_copy() {
     fleet.heal();
     fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(State::Rejoining));
 
-    // With no council to grant its claim, it catches up and keeps showing the old copy.
+    // With no council to grant its claim, it catches up and shows the old copy, which in time is refreshed.
     [camp, hut, ship].into_iter().for_each(|peer| fleet.crash(peer, Crash::Kill));
     fleet.insert_after(base, "wind ", "55 ");
     fleet.start(ship);
-    fleet.settle();
+    fleet.run_for(Duration::from_secs(40));
     let shown = |fleet: &mut Fleet| {
         let reading = fleet.read(ship, Fleet::LOG).unwrap();
         (reading.text, reading.confirmed, fleet.inspect(ship, |peer| peer.is_fresh(Fleet::LOG)).unwrap())
     };
     assert_eq!(shown(&mut fleet), ("wind kn, ice".into(), false, false));
+    fleet.settle();
+    assert_eq!(shown(&mut fleet), ("wind 55 kn, ice".into(), false, false));
 
     [camp, hut].into_iter().for_each(|voter| fleet.start(voter));
     fleet.settle();

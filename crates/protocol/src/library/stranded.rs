@@ -121,12 +121,11 @@ impl Library {
             has_living |= earlier.has_living;
             let changes = self.stranded_changes(doc);
             let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
-            let (held, waiting) = changes.into_iter().partition(|change| is_back(change.span()));
-            let (reanchored, reordered) = self.reanchor(doc, &mut copy, waiting);
-            for Reanchored { change, outcome } in reanchored {
-                moved.extend((outcome == Outcome::Moved).then(|| change.span()));
-                dead.push(change);
-            }
+            let (held, waiting): (_, Vec<_>) = changes.into_iter().partition(|change| is_back(change.span()));
+            let (reanchored, reordered) = self.reanchor(doc, &mut copy, &waiting);
+            moved.extend(reanchored.iter().filter(|it| it.outcome == Outcome::Moved).map(|it| it.change.span()));
+            // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
+            dead.extend(waiting);
             self.report_carried(doc, held, &copy, &reordered);
         }
         let mut others = self.have.clone();
@@ -183,7 +182,7 @@ impl Library {
         &mut self,
         doc: DocId,
         copy: &mut Document,
-        changes: Vec<Change>,
+        changes: &[Change],
     ) -> (Vec<Reanchored>, Version) {
         let (old, level) = (self.old_copy(doc), self.level(doc).clone());
         let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();

@@ -151,8 +151,9 @@ impl Link {
         if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
             return;
         }
-        let (batched, limit) = (self.outbox.batch_bytes(), self.outbox.capacity(cx.library.thresholds.batch_bytes));
-        let has_room = batched < limit || (batched < 2 * limit && self.wanted.contains(&doc));
+        let (batched, full) = (self.outbox.batch_bytes(), self.outbox.full_batch(cx.library.thresholds.batch_bytes));
+        let limit = || self.outbox.capacity(cx.library.thresholds.batch_bytes, cx.network);
+        let has_room = batched < full || batched < limit() || (batched < limit() + full && self.wanted.contains(&doc));
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
         if !flows || !feed.announced {
@@ -163,7 +164,7 @@ impl Link {
         if self.upward || self.wanted.contains(&doc) {
             self.outbox.hurry();
         }
-        if self.outbox.batch_bytes() >= limit && cx.network.room(self.id()) > 0 {
+        if self.outbox.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
     }

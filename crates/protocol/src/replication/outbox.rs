@@ -21,6 +21,9 @@ const FAST_LINK_PACE: Duration = Duration::from_millis(100);
 const HURRIED_PACE: Duration = Duration::from_millis(40);
 /// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
 const FAST_LINK_BATCHES: usize = 32;
+/// The rate that carries a thin link's full batch in a second.
+const KBIT_PER_BATCH: u32 = 48;
+const MOST_THIN_BATCHES: u32 = 8;
 const FAST_LINK_KBIT: u32 = 5_000;
 
 pub struct Outbox {
@@ -60,9 +63,18 @@ impl Outbox {
         if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
     }
 
-    /// How much may gather before documents become owed, given that limit for a thin link.
-    pub fn capacity(&self, thin_bytes: usize) -> usize {
+    /// The size at which a batch leaves without waiting for its time, given that for a thin link.
+    pub fn full_batch(&self, thin_bytes: usize) -> usize {
         if self.thin { thin_bytes } else { thin_bytes * FAST_LINK_BATCHES }
+    }
+
+    /// How much may gather before documents become owed: about a second's worth.
+    ///
+    /// A relay that was held up gets seconds of changes at once. To owe them to every child, and read them back from the
+    /// journals for each, would hold it up for longer.
+    pub fn capacity(&self, thin_bytes: usize, network: &Network) -> usize {
+        let batches = (network.rate_kbit(self.link) / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
+        if self.thin { thin_bytes * batches as usize } else { self.full_batch(thin_bytes) }
     }
 
     pub fn hurry(&mut self) {

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
 const DOCS_PER_TURN: usize = 32;
-/// How many times longer a replay may be, if it spares sending a second preview.
-const PREVIEW_PATIENCE: usize = 30;
+/// How many times longer a replay may be, if a base would show nobody anything sooner.
+const PATIENCE: usize = 30;
 
 pub enum Cargo {
     Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool },
@@ -102,9 +102,10 @@ impl Feed {
             library.counts.bump("preview renewed");
         } else if !library.needs_base(doc, level.index) {
             let replay = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
-            // A net change is smaller than a long replay, and leaves no holes in the neighbour's version.
-            // A preview, though, would come whole again.
-            let patience = if self.theirs.previews.contains_key(&doc) { PREVIEW_PATIENCE } else { 1 };
+            // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
+            // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
+            let is_awaited = turn.outbox.thin && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
+            let patience = if is_awaited { 1 } else { PATIENCE };
             let most = library.most_replayed(doc).max(patience * library.thresholds.replay_changes);
             if replay.settled <= most || !library.is_whole(doc) {
                 let level = if replay.is_complete { library.shown(doc) } else { level }.clone();

@@ -21,9 +21,11 @@ pub struct Config {
 /// Sizes at which a peer changes tack. They decide only what things cost, never what is right.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
+    /// How much the store gathers before a flush, at least.
+    pub flush_bytes: u64,
     /// A journal is folded once it outgrows both this and a share of its base.
     pub journal_bytes: u64,
-    /// A neighbour that lacks more of a document's settled changes than this gets their net change instead.
+    /// A neighbour that waits on a thin link for more of a document's settled changes than this gets a base instead.
     pub replay_changes: usize,
     /// A replay takes about this much out of a journal at a time.
     pub replay_bytes: usize,
@@ -33,7 +35,7 @@ pub struct Thresholds {
     pub many_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
-    /// How much may gather for a congested thin link before documents become owed. Wanted ones may gather twice this.
+    /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub hurried_docs: usize,
@@ -41,7 +43,8 @@ pub struct Thresholds {
 
 impl Thresholds {
     pub const USUAL: Thresholds = Thresholds {
-        journal_bytes: 32 << 10,
+        flush_bytes: 2 << 20,
+        journal_bytes: 64 << 10,
         replay_changes: 150,
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
@@ -53,6 +56,7 @@ impl Thresholds {
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
     pub const TINY: Thresholds = Thresholds {
+        flush_bytes: 400,
         journal_bytes: 0,
         replay_changes: 3,
         replay_bytes: 150,

@@ -1,32 +1,42 @@
 //! Blobs in a redb file.
 //!
-//! redb rounds a large value up to a power of two, so a blob is cut into pieces that each fill one page, and a tail that
-//! shares a page with other tails.
+//! redb rounds a large value up to a power of two, so a blob is cut into pieces that each fill one, and a tail that
+//! shares a page with other tails. The pieces are as large as can be, since each is one write to the disk.
 //!
 //! The protocol's checksums find a blob that has changed, but not one that has vanished. So the keys are kept in memory,
 //! and checked at each start against a sum that is written with them.
+//!
+//! redb trusts its own pages. A commit on top of a damaged one can spoil others, or abort the process. So each start
+//! checks them all, and copies the blobs out of a file that fails.
 
-use super::failure;
+use super::{failure, rename};
 use driftline_protocol::store::{Blob, DiskError};
-use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::thread::{self, JoinHandle};
 
 const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pieces");
 /// Every blob has one, though it may be empty.
 const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
 const KEY_SUM: TableDefinition<(), u64> = TableDefinition::new("key sum");
-const PIECE_BYTES: usize = 4096 - 32;
+const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
 const CACHE_BYTES: usize = 512 << 10;
+const BLOBS_PER_COPY: usize = 64;
 const LEAST_SLACK_TO_COMPACT_BYTES: u64 = 1 << 20;
 
 pub struct Blobs {
     /// None once it has panicked.
-    database: Option<Database>,
+    database: Option<Arc<Database>>,
+    writing: Option<Writing>,
+    /// It passed its check. Otherwise redb only reads it.
+    is_sound: bool,
     keys: FxHashSet<u64>,
     key_sum: u64,
     path: PathBuf,
@@ -35,17 +45,33 @@ pub struct Blobs {
     slack_bytes: u64,
 }
 
+type Batch = BTreeMap<u64, Option<Blob>>;
+
+/// A commit that another thread is making.
+struct Writing {
+    /// For reads meanwhile. The thread lets go of it once redb has it, and not if that fails.
+    batch: Weak<Batch>,
+    written_bytes: usize,
+    /// Gives the size of the blobs that were replaced.
+    thread: JoinHandle<Result<usize, (DiskError, Arc<Batch>)>>,
+}
+
 impl Blobs {
     pub fn create(path: &Path) -> Result<(), DiskError> {
-        Blobs::with(path, |builder| builder.create(path))?.write(&[])
+        Blobs::with(path, |builder| builder.create(path))?.write(Vec::new())
     }
 
     pub fn open(path: &Path) -> Result<Blobs, DiskError> {
-        Blobs::with(path, |builder| builder.open(path))?.read_keys()
+        let mut blobs = Blobs::with(path, |builder| builder.open(path))?.check()?;
+        if !blobs.is_sound {
+            blobs.copy_over_itself()?;
+            blobs = Blobs::with(path, |builder| builder.open(path))?.check()?;
+        }
+        Ok(blobs)
     }
 
     pub fn open_on(path: &Path, backend: impl StorageBackend) -> Result<Blobs, DiskError> {
-        Blobs::with(path, |builder| builder.create_with_backend(backend))?.read_keys()
+        Blobs::with(path, |builder| builder.create_with_backend(backend))?.check()
     }
 
     fn with(
@@ -55,7 +81,9 @@ impl Blobs {
         let opened = catch_unwind(AssertUnwindSafe(|| open(Database::builder().set_cache_size(CACHE_BYTES))));
         let database = opened.map_err(|_| damaged())?.map_err(|error| translate(error.into()))?;
         Ok(Blobs {
-            database: Some(database),
+            database: Some(Arc::new(database)),
+            writing: None,
+            is_sound: true,
             keys: FxHashSet::default(),
             key_sum: 0,
             path: path.into(),
@@ -64,7 +92,24 @@ impl Blobs {
         })
     }
 
-    fn read_keys(mut self) -> Result<Blobs, DiskError> {
+    /// The damaged bytes are copied too. The protocol's checksums will say whose they are.
+    fn copy_over_itself(mut self) -> Result<(), DiskError> {
+        let draft = self.path.with_extension("new");
+        let _ = std::fs::remove_file(&draft);
+        let (mut copy, mut keys) = (Blobs::with(&draft, |builder| builder.create(&draft))?, self.keys());
+        keys.sort_unstable();
+        copy.write(Vec::new())?;
+        for keys in keys.chunks(BLOBS_PER_COPY) {
+            copy.write(keys.iter().map(|&key| Ok((key, self.read(key)?))).collect::<Result<Vec<_>, _>>()?)?;
+        }
+        rename(&draft, &self.path).map_err(failure)
+    }
+
+    fn check(mut self) -> Result<Blobs, DiskError> {
+        match self.guarded(|database| Ok(alone(database).check_integrity()?)) {
+            Err(DiskError::Damaged(_)) => self.is_sound = false,
+            checked => drop(checked?),
+        }
         let (keys, key_sum) = self.guarded(|database| {
             let reading = database.begin_read()?;
             let keys: Result<FxHashSet<_>, redb::Error> =
@@ -84,6 +129,9 @@ impl Blobs {
         if !self.keys.contains(&key) {
             return Ok(None);
         }
+        if let Some(blob) = self.writing.as_ref().and_then(|writing| writing.batch.upgrade()?.get(&key).cloned()) {
+            return Ok(blob);
+        }
         self.guarded(|database| {
             let reading = database.begin_read()?;
             let tails = reading.open_table(TAILS)?;
@@ -101,28 +149,39 @@ impl Blobs {
         self.keys.iter().copied().collect()
     }
 
-    pub fn write(&mut self, blobs: &[(u64, Option<Blob>)]) -> Result<(), DiskError> {
-        for (key, blob) in blobs {
+    pub fn write(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+        self.begin_write(blobs).and_then(|()| self.sync())
+    }
+
+    /// A commit of megabytes can take seconds on a busy disk, in which a peer that waited would be taken for dead.
+    pub fn begin_write(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
+        self.sync()?;
+        for (key, blob) in &blobs {
             let came_or_went = if blob.is_some() { self.keys.insert(*key) } else { self.keys.remove(key) };
             if came_or_went {
                 self.key_sum ^= hash(*key);
             }
         }
-        let key_sum = self.key_sum;
-        let freed = self.guarded(|database| {
-            // Without a reader, redb frees the old pages at once, in a further commit that it does not write out. Until
-            // the next commit every read of a page then searches its write buffer, which doubles what a read costs.
-            let _reader = database.begin_read()?;
-            let mut writing = database.begin_write()?;
-            // This also commits in two phases. With one, redb takes damage for a torn commit and silently rolls it back.
-            writing.set_quick_repair(true);
-            let freed = replace(&writing, blobs)?;
-            writing.open_table(KEY_SUM)?.insert((), key_sum)?;
-            writing.commit()?;
-            Ok(freed)
-        })?;
-        let written: usize = blobs.iter().flat_map(|(_, blob)| blob).map(|blob| blob.len()).sum();
-        self.slack_bytes = (self.slack_bytes + freed as u64).saturating_sub(written as u64);
+        let (database, key_sum) = (self.database.clone().ok_or_else(damaged)?, self.key_sum);
+        let owned = Arc::new(Batch::from_iter(blobs));
+        let (batch, written_bytes) = (Arc::downgrade(&owned), owned.values().flatten().map(|blob| blob.len()).sum());
+        let work = move || match catch_unwind(AssertUnwindSafe(|| commit(&database, &owned, key_sum))) {
+            Ok(committed) => committed.map_err(|error| (translate(error), owned)),
+            Err(_) => Err((damaged(), owned)),
+        };
+        self.writing =
+            Some(Writing { batch, written_bytes, thread: thread::Builder::new().spawn(work).map_err(failure)? });
+        Ok(())
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.as_ref().is_some_and(|writing| !writing.thread.is_finished())
+    }
+
+    pub fn sync(&mut self) -> Result<(), DiskError> {
+        let Some(Writing { written_bytes, thread, .. }) = self.writing.take() else { return Ok(()) };
+        let freed = thread.join().map_err(|_| damaged())?.map_err(|(error, _)| error)?;
+        self.slack_bytes = (self.slack_bytes + freed as u64).saturating_sub(written_bytes as u64);
         if self.slack_bytes > LEAST_SLACK_TO_COMPACT_BYTES.max(self.used_bytes / 3) {
             self.compact()?;
         }
@@ -131,12 +190,13 @@ impl Blobs {
     }
 
     pub fn compact(&mut self) -> Result<(), DiskError> {
+        self.sync()?;
         self.slack_bytes = 0;
-        self.guarded(|database| Ok(database.compact(CompactionMode::Balanced).map(drop)?))
+        self.guarded(|database| Ok(alone(database).compact(CompactionMode::Balanced).map(drop)?))
     }
 
-    /// redb trusts its own pages, and may panic on a damaged one.
-    fn guarded<T>(&mut self, work: impl FnOnce(&mut Database) -> Result<T, redb::Error>) -> Result<T, DiskError> {
+    /// redb may panic on a damaged page.
+    fn guarded<T>(&mut self, work: impl FnOnce(&mut Arc<Database>) -> Result<T, redb::Error>) -> Result<T, DiskError> {
         let mut database = self.database.take().ok_or_else(damaged)?;
         let finished = catch_unwind(AssertUnwindSafe(move || (work(&mut database), database)));
         let (result, database) = finished.map_err(|_| damaged())?;
@@ -147,32 +207,48 @@ impl Blobs {
 
 impl Drop for Blobs {
     fn drop(&mut self) {
+        // The file must be free for whoever opens it next.
+        let _ = self.writing.take().map(|writing| writing.thread.join());
         let database = self.database.take();
         let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
     }
 }
 
+fn alone(database: &mut Arc<Database>) -> &mut Database {
+    Arc::get_mut(database).expect("no write is under way")
+}
+
+fn commit(database: &Database, batch: &Batch, key_sum: u64) -> Result<usize, redb::Error> {
+    // Without a reader, redb frees the old pages at once, in a further commit that it does not write out. Until the next
+    // commit every read of a page then searches its write buffer, which doubles what a read costs.
+    let _reader = database.begin_read()?;
+    let mut writing = database.begin_write()?;
+    // This also commits in two phases. With one, redb takes damage for a torn commit and silently rolls it back.
+    writing.set_quick_repair(true);
+    let freed = replace(&writing, batch)?;
+    writing.open_table(KEY_SUM)?.insert((), key_sum)?;
+    writing.commit()?;
+    Ok(freed)
+}
+
 /// Returns the size of the blobs that were there before.
-fn replace(writing: &redb::WriteTransaction, blobs: &[(u64, Option<Blob>)]) -> Result<usize, redb::Error> {
+fn replace(writing: &redb::WriteTransaction, blobs: &Batch) -> Result<usize, redb::Error> {
     let (mut pieces, mut tails) = (writing.open_table(PIECES)?, writing.open_table(TAILS)?);
+    let length = |old: Option<AccessGuard<&[u8]>>| old.map_or(0, |old| old.value().len());
     let mut freed = 0;
     for (key, blob) in blobs {
-        let new_pieces = blob.as_deref().unwrap_or_default().chunks_exact(PIECE_BYTES);
-        let old_tail = if blob.is_some() { tails.insert(key, new_pieces.remainder())? } else { tails.remove(key)? };
-        freed += old_tail.map_or(0, |tail| tail.value().len());
-        let mut number = 0;
-        for piece in new_pieces {
+        let (mut rest, mut number) = (blob.as_deref().unwrap_or_default(), 0);
+        while let Some(piece) = PIECE_BYTES.iter().find_map(|&bytes| rest.split_off(..bytes)) {
             // A journal only grows, so most of its pieces are there already.
             let same = pieces.get((*key, number))?.is_some_and(|old| old.value() == piece);
-            if same || pieces.insert((*key, number), piece)?.is_some() {
-                freed += PIECE_BYTES;
-            }
+            freed += if same { piece.len() } else { length(pieces.insert((*key, number), piece)?) };
             number += 1;
         }
-        while pieces.remove((*key, number))?.is_some() {
-            freed += PIECE_BYTES;
+        while let old @ Some(_) = pieces.remove((*key, number))? {
+            freed += length(old);
             number += 1;
         }
+        freed += length(if blob.is_some() { tails.insert(key, rest)? } else { tails.remove(key)? });
     }
     Ok(freed)
 }

@@ -1,4 +1,7 @@
 //! The file that every commit is appended to. A write that failed is never read back.
+//!
+//! It grows by a stretch of zeros at a time. That spares a sync the writing of the file's new length and blocks.
+//! After a crash the zeros are one more torn tail.
 
 use super::failure;
 use driftline_protocol::store::DiskError;
@@ -7,9 +10,14 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+const PAGE_BYTES: usize = 4096;
+const STRETCH_BYTES: u64 = 256 << 10;
+
 pub struct Log {
     file: File,
     len: u64,
+    /// The file's own length.
+    room: u64,
     synced: u64,
 }
 
@@ -17,7 +25,7 @@ impl Log {
     pub fn open(path: &Path) -> Result<Log, DiskError> {
         let file = File::options().read(true).write(true).open(path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();
-        Ok(Log { file, len, synced: len })
+        Ok(Log { file, len, room: len, synced: len })
     }
 
     pub fn len(&self) -> u64 {
@@ -31,8 +39,13 @@ impl Log {
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        let end = self.len + bytes.len() as u64;
         self.file.write_all_at(bytes, self.len).map_err(|error| self.take_back(error))?;
-        self.len += bytes.len() as u64;
+        if end > self.room {
+            self.room = end.next_multiple_of(STRETCH_BYTES);
+            self.zero(end).map_err(|error| self.take_back(error))?;
+        }
+        self.len = end;
         Ok(())
     }
 
@@ -44,14 +57,24 @@ impl Log {
 
     pub fn truncate(&mut self, len: u64) -> Result<(), DiskError> {
         self.file.set_len(len).map_err(failure)?;
-        (self.len, self.synced) = (len, self.synced.min(len));
+        (self.len, self.room, self.synced) = (len, len, self.synced.min(len));
         self.sync()
+    }
+
+    /// A page at a time, or the kernel would keep the stretch as one large page, which every append dirties.
+    fn zero(&self, mut from: u64) -> io::Result<()> {
+        while from < self.room {
+            let zeros = &[0; PAGE_BYTES][from as usize % PAGE_BYTES..];
+            self.file.write_all_at(zeros, from)?;
+            from += zeros.len() as u64;
+        }
+        Ok(())
     }
 
     /// After a failed sync the kernel still shows the bytes that it could not write, and the next sync succeeds.
     fn take_back(&mut self, error: io::Error) -> DiskError {
         let _ = self.file.set_len(self.synced);
-        self.len = self.synced;
+        (self.len, self.room) = (self.synced, self.synced);
         failure(error)
     }
 }

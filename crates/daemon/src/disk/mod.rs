@@ -1,4 +1,4 @@
-//! The protocol's [`Disk`] on real files: a log, and a table of blobs, side by side in one folder.
+//! The protocol's [`Disk`] on real files: two logs, and a table of blobs, side by side in one folder.
 
 mod blobs;
 mod log;
@@ -14,7 +14,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-const LOG: &str = "log";
+const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
 /// What was rescued from a damaged disk waits under this extension until that has been set aside.
 const RESCUED: &str = "rescued";
@@ -23,7 +23,8 @@ pub(crate) const FORMAT_FILE: &str = "format";
 const FORMAT: u32 = 1;
 
 pub struct FileDisk {
-    log: Log,
+    logs: [Log; 2],
+    chosen: usize,
     blobs: Blobs,
 }
 
@@ -35,7 +36,8 @@ impl FileDisk {
             if rescued.exists() { rename(&rescued, data).map_err(failure) } else { create(data) }?;
         }
         check(data)?;
-        Ok(FileDisk { log: Log::open(&data.join(LOG))?, blobs: Blobs::open(&data.join(BLOBS))? })
+        let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
+        Ok(FileDisk { logs: [first?, second?], chosen: 0, blobs: Blobs::open(&data.join(BLOBS))? })
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -51,14 +53,19 @@ fn create(data: &Path) -> Result<(), DiskError> {
     fs::create_dir(&draft).map_err(failure)?;
     Blobs::create(&draft.join(BLOBS))?;
     let finish = || {
-        File::create(draft.join(LOG))?.sync_all()?;
+        LOGS.iter().try_for_each(|name| File::create(draft.join(name))?.sync_all())?;
         let mut format = File::create(draft.join(FORMAT_FILE))?;
-        writeln!(format, "{FORMAT} {FORMAT}")?;
+        format.write_all(format_line(FORMAT).as_bytes())?;
         format.sync_all()?;
         File::open(&draft)?.sync_all()?;
         rename(&draft, data)
     };
     finish().map_err(failure)
+}
+
+/// With a checksum, so that flipped bits do not pass for another version.
+fn format_line(number: u32) -> String {
+    format!("{number} {:08x}\n", crc32fast::hash(&number.to_le_bytes()))
 }
 
 fn check(data: &Path) -> Result<(), DiskError> {
@@ -67,14 +74,14 @@ fn check(data: &Path) -> Result<(), DiskError> {
         ErrorKind::NotFound => damaged(FORMAT_FILE),
         _ => failure(error),
     })?;
-    // The number is there twice, so that a flipped bit does not pass for another version.
     let format = String::from_utf8_lossy(&format);
-    match format.trim().split_once(' ').filter(|(first, second)| first == second).map(|(first, _)| first.parse()) {
-        Some(Ok(FORMAT)) => {}
-        Some(Ok(found)) => return Err(DiskError::Format { found, expected: FORMAT }),
+    let number = format.split_once(' ').and_then(|(number, _)| number.parse().ok());
+    match number.filter(|&number| format == format_line(number)) {
+        Some(FORMAT) => {}
+        Some(found) => return Err(DiskError::Format { found, expected: FORMAT }),
         _ => return Err(damaged(FORMAT_FILE)),
     }
-    [LOG, BLOBS].into_iter().find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
+    LOGS.into_iter().chain([BLOBS]).find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
 }
 
 /// Readies the disk that takes a damaged one's place, and says how many edits it could carry over.
@@ -114,20 +121,28 @@ pub(crate) fn failure(error: io::Error) -> DiskError {
 }
 
 impl Disk for FileDisk {
+    fn choose_log(&mut self, which: usize) {
+        self.chosen = which;
+    }
+
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        self.log.read()
+        self.logs[self.chosen].read()
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.log.append(bytes)
+        self.logs[self.chosen].append(bytes)
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        self.log.sync()
+        if !self.blobs.is_writing() {
+            // Free of charge, and a failure shows this soon.
+            self.blobs.sync()?;
+        }
+        self.logs[self.chosen].sync()
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        self.log.truncate(len)
+        self.logs[self.chosen].truncate(len)
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
@@ -139,11 +154,19 @@ impl Disk for FileDisk {
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        self.blobs.write(&blobs)
+        self.blobs.begin_write(blobs)
+    }
+
+    fn is_writing_blobs(&self) -> bool {
+        self.blobs.is_writing()
+    }
+
+    fn sync_blobs(&mut self) -> Result<(), DiskError> {
+        self.blobs.sync()
     }
 
     fn used_bytes(&self) -> u64 {
-        self.log.len() + self.blobs.used_bytes()
+        self.logs.iter().map(Log::len).sum::<u64>() + self.blobs.used_bytes()
     }
 }
 

@@ -4,7 +4,7 @@
 //! and let no packet in or out.
 
 use super::blobs::Blobs;
-use super::{BLOBS, LOG, check, failure};
+use super::{BLOBS, LOGS, check, failure};
 use driftline_protocol::store::{Blob, Disk, DiskError};
 use redb::{BackendError, StorageBackend};
 use std::fs::{self, File};
@@ -13,7 +13,8 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
 pub struct ScratchDisk {
-    log: Vec<u8>,
+    logs: [Vec<u8>; 2],
+    chosen: usize,
     blobs: Blobs,
 }
 
@@ -29,17 +30,22 @@ impl ScratchDisk {
         let file = File::open(&path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();
         let overlay = Overlay { file, changes: Mutex::new(Changes { len, file_len: len, writes: Vec::new() }) };
-        Ok(ScratchDisk { log: fs::read(data.join(LOG)).map_err(failure)?, blobs: Blobs::open_on(&path, overlay)? })
+        let [first, second] = LOGS.map(|name| fs::read(data.join(name)).map_err(failure));
+        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, blobs: Blobs::open_on(&path, overlay)? })
     }
 }
 
 impl Disk for ScratchDisk {
+    fn choose_log(&mut self, which: usize) {
+        self.chosen = which;
+    }
+
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.log.clone())
+        Ok(self.logs[self.chosen].clone())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.log.extend_from_slice(bytes);
+        self.logs[self.chosen].extend_from_slice(bytes);
         Ok(())
     }
 
@@ -48,7 +54,7 @@ impl Disk for ScratchDisk {
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        self.log.truncate(len as usize);
+        self.logs[self.chosen].truncate(len as usize);
         Ok(())
     }
 
@@ -61,11 +67,19 @@ impl Disk for ScratchDisk {
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        self.blobs.write(&blobs)
+        self.blobs.write(blobs)
+    }
+
+    fn is_writing_blobs(&self) -> bool {
+        false
+    }
+
+    fn sync_blobs(&mut self) -> Result<(), DiskError> {
+        Ok(())
     }
 
     fn used_bytes(&self) -> u64 {
-        self.log.len() as u64 + self.blobs.used_bytes()
+        self.logs.iter().map(|log| log.len() as u64).sum::<u64>() + self.blobs.used_bytes()
     }
 }
 

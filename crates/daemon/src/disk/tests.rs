@@ -10,7 +10,7 @@ fn write_at_random(disk: &mut dyn Disk, model: &mut Model, rng: &mut SmallRng) {
     let mut batch = BTreeMap::new();
     for _ in 0..10 {
         let key = rng.random_range(0..40);
-        let len = [0, 1, 4063, 4064, 4065, 8128, rng.random_range(0..30_000)][rng.random_range(0..7)];
+        let len = [0, 1, 4063, 4064, 4065, 8128, 16352, rng.random_range(0..90_000)][rng.random_range(0..8)];
         let mut bytes = model.get(&key).filter(|_| rng.random()).map_or(Vec::new(), |old| old.to_vec());
         bytes.resize_with(len, || rng.random());
         batch.insert(key, rng.random_bool(0.8).then(|| Blob::from(bytes)));
@@ -54,8 +54,10 @@ fn blobs_take_little_more_than_their_size_and_give_it_back() {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = FileDisk::open(&folder.path().join("data")).unwrap();
     disk.write_blobs((0..500).map(|key| (key, Some(vec![7; 20_000].into()))).collect()).unwrap();
+    disk.sync_blobs().unwrap();
     assert!(disk.used_bytes() < 13_000_000, "{}", disk.used_bytes());
     disk.write_blobs((0..450).map(|key| (key, None)).collect()).unwrap();
+    disk.sync_blobs().unwrap();
     assert!(disk.used_bytes() < 2_000_000, "{}", disk.used_bytes());
 }
 
@@ -81,26 +83,49 @@ fn no_blob_vanishes_unnoticed_from_a_damaged_file() {
 }
 
 #[test]
-fn a_flipped_bit_in_the_format_file_does_not_pass_for_another_version() {
+fn flipped_bits_in_the_format_file_do_not_pass_for_another_version() {
     let folder = tempfile::tempdir().unwrap();
     let data = folder.path().join("data");
     drop(FileDisk::open(&data).unwrap());
     let whole = fs::read(data.join(FORMAT_FILE)).unwrap();
-    for bit in 0..whole.len() * 8 {
+    for bits in (0..whole.len() * 8).flat_map(|first| (0..=first).map(move |second| [first, second])) {
         let mut flipped = whole.clone();
-        flipped[bit / 8] ^= 1 << (bit % 8);
+        bits[..if bits[0] == bits[1] { 1 } else { 2 }].iter().for_each(|bit| flipped[bit / 8] ^= 1 << (bit % 8));
         fs::write(data.join(FORMAT_FILE), flipped).unwrap();
-        assert!(matches!(check(&data), Ok(()) | Err(DiskError::Damaged(_))), "bit {bit}");
+        assert!(matches!(check(&data), Err(DiskError::Damaged(_))), "bits {bits:?}");
     }
 }
 
 #[test]
 fn a_missing_file_is_damage_and_not_an_empty_disk() {
-    for file in [LOG, BLOBS, FORMAT_FILE] {
+    for file in LOGS.into_iter().chain([BLOBS, FORMAT_FILE]) {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path().join("data");
         drop(FileDisk::open(&data).unwrap());
         fs::remove_file(data.join(file)).unwrap();
         assert!(matches!(FileDisk::open(&data), Err(DiskError::Damaged(what)) if what.contains(file)));
     }
+}
+
+#[test]
+fn a_damaged_file_is_never_written_to_and_mostly_costs_one_blob() {
+    let rng = &mut SmallRng::seed_from_u64(3);
+    let (_folder, data, model) = filled(rng);
+    let (whole, mut mended) = (fs::read(data.join(BLOBS)).unwrap(), 0);
+    for page in (0..whole.len()).step_by(4096).filter(|page| whole[*page] != 0).skip(1).step_by(3) {
+        let mut flipped = whole.clone();
+        flipped[page + rng.random_range(0..400)] ^= 1 << rng.random_range(0..8);
+        fs::write(data.join(BLOBS), flipped).unwrap();
+        let mut disk = match FileDisk::open(&data) {
+            Err(DiskError::Damaged(_)) => continue,
+            opened => opened.unwrap(),
+        };
+        let mut found = contents(&mut disk).unwrap();
+        assert!(found.keys().eq(model.keys()), "page {page}");
+        mended += usize::from(found.iter().filter(|(key, blob)| model[key] != **blob).count() == 1);
+        write_at_random(&mut disk, &mut found, rng);
+        drop(disk);
+        assert_eq!(contents(&mut FileDisk::open(&data).unwrap()).unwrap(), found, "page {page}");
+    }
+    assert!(mended > 10, "{mended}");
 }

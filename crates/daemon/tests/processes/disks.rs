@@ -23,9 +23,10 @@ async fn another_format_is_named_and_left_alone() {
     let [mut ada, _bo] = fleet(["ada", "bo"], "one").await;
     ada.stop();
     let format = ada.folder.data().join("format");
-    fs::write(&format, "7 7\n").unwrap();
+    let ours = fs::read(&format).unwrap();
+    fs::write(&format, "7 bc93e7a5\n").unwrap();
     ada.refuses("run", "has format 7, and this build reads format 1");
-    fs::write(&format, "1 1\n").unwrap();
+    fs::write(&format, ours).unwrap();
     ada.start().await;
     assert_eq!(ada.read("log").await.unwrap().text, "one");
 }

@@ -33,7 +33,7 @@ impl Backup {
     }
 
     fn ledger_of_lone(&self, peer: usize) -> Option<Ledger> {
-        let ledger = Council::read(&mut Store::open(Box::new(self.disk.fork()), 0).ok()?)?;
+        let ledger = Council::read(&mut Store::open(Box::new(self.disk.fork())).ok()?)?;
         let &[voter] = ledger.voters() else { return None };
         (Charter::peer_of(&ledger.roster().get(voter)?.profile.key) == peer).then_some(ledger)
     }

@@ -17,6 +17,10 @@ fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) ->
 }
 
 impl Disk for Apart {
+    fn choose_log(&mut self, which: usize) {
+        self.0.choose_log(which);
+    }
+
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
         read(|| self.0.read_log(), Vec::clone)
     }
@@ -26,11 +30,11 @@ impl Disk for Apart {
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        self.0.sync_log()
+        uncharged(|| self.0.sync_log())
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        self.0.truncate_log(len)
+        uncharged(|| self.0.truncate_log(len))
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
@@ -44,6 +48,14 @@ impl Disk for Apart {
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
         let shelved = |(key, blob): &(u64, Option<Blob>)| (*key, blob.as_deref().map(|bytes| self.1.keep(bytes)));
         uncharged(|| self.0.write_blobs(blobs.iter().map(shelved).collect()))
+    }
+
+    fn is_writing_blobs(&self) -> bool {
+        self.0.is_writing_blobs()
+    }
+
+    fn sync_blobs(&mut self) -> Result<(), DiskError> {
+        uncharged(|| self.0.sync_blobs())
     }
 
     fn used_bytes(&self) -> u64 {

@@ -219,7 +219,15 @@ impl Host {
 
     /// Lets the peer commit and speak. If its disk fails, it stops.
     pub fn poll(&mut self, now: Time, listener: &mut impl Listener) {
+        // An errand looks at the peer, and a crash in that look would take the witnesses of a request with it.
+        if self.has_unpolled_input && self.errands.iter().any(|errand| errand.request.is_none() && errand.due <= now) {
+            self.poll_peer(now, listener);
+        }
         self.run_errands(now);
+        self.poll_peer(now, listener);
+    }
+
+    fn poll_peer(&mut self, now: Time, listener: &mut impl Listener) {
         let (local, wall) = (self.local(now), self.wall(now));
         let Some(peer) = &mut self.peer else { return };
         if let Some((_, chore)) = self.chore.take_if(|(done, _)| *done <= local) {

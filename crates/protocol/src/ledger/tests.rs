@@ -193,7 +193,7 @@ fn history(rng: &mut SmallRng) -> Vec<Ledger> {
 fn updates_and_the_disk_give_back_the_very_same_ledger() {
     let rng = &mut SmallRng::seed_from_u64(2);
     let history = history(rng);
-    let mut store = Store::open(Box::new(MemoryDisk::new()), 0).unwrap();
+    let mut store = Store::open(Box::new(MemoryDisk::new())).unwrap();
     let mut journal = Journal::default();
     for (at, ledger) in history.iter().enumerate() {
         let mut older = history[rng.random_range(0..=at)].clone();

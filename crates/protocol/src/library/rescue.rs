@@ -19,7 +19,7 @@ pub fn rescue(damaged: Box<dyn Disk>, empty: Box<dyn Disk>, config: &Config) -> 
     for doc in old.docs().collect::<Vec<_>>() {
         old.strand_own_changes(doc);
     }
-    let mut new = Store::open(empty, 0)?;
+    let mut new = Store::open(empty)?;
     let mut rescued = 0;
     for doc in old.docs().collect::<Vec<_>>() {
         let slots = [Kind::OldCopy, Kind::Stranded].map(|kind| kind.slot(doc.0));

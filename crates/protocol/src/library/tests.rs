@@ -31,7 +31,7 @@ fn text_by(author: PeerId, text: &str) -> Document {
 impl Shelf {
     /// A member whose one document reads "ice".
     fn on(disk: MemoryDisk) -> Shelf {
-        let (store, ledger) = (Store::open(Box::new(disk.clone()), 0).unwrap(), found(3));
+        let (store, ledger) = (Store::open(Box::new(disk.clone())).unwrap(), found(3));
         let mut library = Library::open(store, &config(), 0, Time::default(), Wall::default());
         library.read_ledger(&ledger, Some(ME));
         library.found_document("log", &text_by(PeerId(0), "ice"), ledger.index());
@@ -245,6 +245,22 @@ fn an_edit_that_the_fleet_showed_stays_behind_what_was_typed_before_it() {
     shelf.library.may_issue.insert(ours);
     assert_eq!(shelf.claim(true), None);
     assert_eq!(shelf.library.peek(LOG).unwrap(), "ice-free floe");
+}
+
+#[test]
+fn an_edit_is_judged_by_its_first_anchor_though_its_old_copy_was_refreshed() {
+    let mut shelf = Shelf::new();
+    let ours = shelf.append(" floe");
+    shelf.kill(ours);
+    let theirs = shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, Some(2), "-free");
+    assert!(shelf.claim(true).is_some() && shelf.claim(true).is_none());
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "ice-free floe");
+    let edits = [Edit::Delete { id: theirs.end(), targets: [theirs].into() }].into();
+    assert_eq!(shelf.library.receive(LOG, &Change { basis: shelf.ledger.index(), edits }), Arrival::New);
+    shelf.library.may_issue.insert(ours);
+    assert_eq!(shelf.claim(true), None);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "ice floe");
+    assert_eq!(shelf.outcomes(), [(ours, Outcome::Exact)]);
 }
 
 #[test]

@@ -9,16 +9,21 @@ use crate::api::Witness;
 use crate::change::DocId;
 use crate::time::Time;
 use driftline_text::PurgeCursor;
+use rand::Rng;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Replaying a byte of journal takes some fifty times as long as loading a byte of base. Folding at a fraction of that
 /// keeps a document quick to open, without writing a large base too often.
-const REPLAY_COST: u64 = 16;
+const REPLAY_COST: u64 = 8;
 /// How long markers may wait on disk for company: many of them, and a few.
 const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
 const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
 /// How long a view may go unpurged, and how long after its last use it is idle.
 const VIEW_WAIT: Duration = Duration::from_secs(120);
+
+/// How long after a checkpoint it is put to use.
+const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(28);
 
 /// One step's work, and the pause after it, in which edits get their turn.
 const STEP_BYTES: u64 = 128 << 10;
@@ -32,7 +37,7 @@ pub struct Tidying {
     step_at: Time,
     to_fold: Vec<DocId>,
     to_purge: Vec<DocId>,
-    /// The markers that were folded away are in the log until the next flush.
+    /// The markers that were folded away are in the log and the layers until the next flush.
     flush_after: bool,
     typing_until: Time,
 }
@@ -57,8 +62,10 @@ impl Tidying {
         self.typing_until = now + TYPING_PAUSE;
     }
 
-    pub fn look_again(&mut self, now: Time) {
-        self.look_at = self.look_at.min(now + PAUSE);
+    /// Not at once: a neighbour that is a little behind would need a whole base for whatever was folded, and every peer
+    /// would be busy at the same moment.
+    pub fn look_again(&mut self, now: Time, rng: &mut impl Rng) {
+        self.look_at = self.look_at.min(now + rng.random_range(CHECKPOINT_WAIT));
     }
 
     pub fn look_later(&mut self, now: Time) {
@@ -145,7 +152,7 @@ impl Library {
                 spent += self.fold_for_tidiness(doc);
             } else {
                 if std::mem::take(&mut self.tidying.flush_after) {
-                    self.store.want_flush();
+                    self.store.want_thorough_flush();
                 }
                 self.tidying.step_at = Time::NEVER;
                 return;

@@ -46,7 +46,7 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
 
     let config = Config::new(members[0].0.clone());
     let ledger = Ledger::found(fleet, members, policy, cut, wall);
-    let mut store = Store::open(disk, 0)?;
+    let mut store = Store::open(disk)?;
     Council::install(&mut store, &ledger, birthmark);
     let mut library = Library::open(store, &config, fleet, Time::default(), wall);
     library.read_ledger(&ledger, None);

@@ -67,7 +67,8 @@ impl Peer {
     /// Recovers from `disk`, or begins to join if it is empty. `seed` must be fresh at each start.
     pub fn open(config: Config, disk: Box<dyn Disk>, seed: u64, now: Time, wall: Wall) -> Result<Peer, DiskError> {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut store = Store::open(disk, rng.random())?;
+        let mut store = Store::open(disk)?;
+        store.flush_after(config.thresholds.flush_bytes, rng.random());
         let council = Council::open(&mut store, &config, rng.random(), now);
         let mut peer = Peer {
             library: Library::open(store, &config, rng.random(), now, wall),

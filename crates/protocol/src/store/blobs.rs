@@ -52,8 +52,12 @@ impl Blobs {
         self.0.get(&key).copied().unwrap_or(0)
     }
 
-    /// All or nothing.
-    pub fn write(&mut self, disk: &mut dyn Disk, slots: Vec<(u64, Unflushed)>) -> Result<(), DiskError> {
+    /// The blobs to write and to delete. They count as written from now on.
+    pub fn cut_up(
+        &mut self,
+        disk: &mut dyn Disk,
+        slots: Vec<(u64, Unflushed)>,
+    ) -> Result<Vec<(u64, Option<Blob>)>, DiskError> {
         let mut blobs = Vec::with_capacity(slots.len());
         for (key, slot) in slots {
             let before = self.0.remove(&key).unwrap_or(0);
@@ -79,7 +83,7 @@ impl Blobs {
             blobs.push((extent(key, first), Some(with_checksum(extent(key, first), bytes))));
             self.0.insert(key, after);
         }
-        disk.write_blobs(blobs)
+        Ok(blobs)
     }
 }
 

@@ -1,4 +1,4 @@
-//! All that the protocol asks of a disk: one log to append to, and a table of blobs that changes atomically.
+//! All that the protocol asks of a disk: two logs, which are appended to by turns, and a table of blobs that changes atomically.
 
 use std::sync::Arc;
 
@@ -17,8 +17,11 @@ pub enum DiskError {
     Format { found: u32, expected: u32 },
 }
 
-/// Calls return when they are done. Checksums are the caller's business.
+/// Checksums are the caller's business.
 pub trait Disk: Send {
+    /// Makes this log, 0 or 1, the one that the next four calls mean.
+    fn choose_log(&mut self, which: usize);
+
     /// Everything in the log, which may end in a torn write.
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError>;
 
@@ -35,9 +38,16 @@ pub trait Disk: Send {
     /// The keys of all blobs, in any order.
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError>;
 
-    /// Writes each blob, or deletes it if there is none: durably, and all or nothing.
+    /// Begins to write each blob, or to delete it if there is none: all or nothing, and after any that were begun before.
+    /// Reads see them at once. A failure may show in any later call.
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError>;
 
-    /// The space that the log and the blobs take.
+    /// Whether it would take long to wait for them.
+    fn is_writing_blobs(&self) -> bool;
+
+    /// Waits until they are durable.
+    fn sync_blobs(&mut self) -> Result<(), DiskError>;
+
+    /// The space that the logs and the blobs take.
     fn used_bytes(&self) -> u64;
 }

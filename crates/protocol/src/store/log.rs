@@ -5,8 +5,11 @@
 //! followed by a **seal**: the same frame again, which both vouches for it and can stand in for it.
 
 use super::DiskError;
+use driftline_text::coding::{put_varint, take_varint};
 
 const HEADER_BYTES: usize = 24;
+/// A write begins with one byte: the slot's kind, above these bits.
+const WRITE_BITS: u32 = 2;
 /// The top bit of the synced length.
 const SEAL: u64 = 1 << 63;
 
@@ -30,9 +33,9 @@ impl Frame {
     }
 
     pub fn push(&mut self, write: Write, key: u64, bytes: &[u8]) {
-        self.0.push(write as u8);
-        self.0.extend_from_slice(&key.to_le_bytes()[..5]);
-        self.0.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+        self.0.push(((key >> u32::BITS) as u8) << WRITE_BITS | write as u8);
+        put_varint(&mut self.0, u64::from(key as u32));
+        put_varint(&mut self.0, bytes.len() as u64);
         self.0.extend_from_slice(bytes);
     }
 
@@ -95,9 +98,10 @@ fn frame(bytes: &[u8], generation: u32) -> Option<(u64, &[u8])> {
 }
 
 fn next_write<'a>(body: &mut &'a [u8]) -> Option<(Write, u64, &'a [u8])> {
-    let header = body.split_off(..10)?;
-    let write = *[Write::Put, Write::Append, Write::Delete].get(usize::from(header[0]))?;
-    Some((write, number(&header[1..6]), body.split_off(..number(&header[6..]) as usize)?))
+    let head = *body.split_off_first()?;
+    let write = *[Write::Put, Write::Append, Write::Delete].get(usize::from(head % (1 << WRITE_BITS)))?;
+    let (key, len) = (u64::from(head >> WRITE_BITS) << u32::BITS | take_varint(body)?, take_varint(body)?);
+    Some((write, key, body.split_off(..len as usize)?))
 }
 
 fn number(little_endian: &[u8]) -> u64 {

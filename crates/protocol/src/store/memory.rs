@@ -5,19 +5,60 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+/// Blobs become durable by themselves after this many syncs of a log.
+const SYNCS_BEHIND: u32 = 8;
+
 /// A handle: clones are the same disk, so a test keeps one while a peer has another.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<Platter>>);
 
 #[derive(Clone, Default)]
 struct Platter {
-    log: Vec<u8>,
-    synced: usize,
+    logs: [Log; 2],
+    chosen: usize,
     blobs: BTreeMap<u64, Blob>,
     blob_bytes: u64,
+    /// What the blobs were before a write that is not durable yet, and for how many more syncs of a log that will be so.
+    undo: (Vec<(u64, Option<Blob>)>, u32),
     syncs: u64,
     writes_until_crash: Option<u64>,
     full: bool,
+}
+
+#[derive(Clone, Default)]
+struct Log {
+    bytes: Vec<u8>,
+    synced: usize,
+}
+
+impl Platter {
+    fn log(&mut self) -> &mut Log {
+        &mut self.logs[self.chosen]
+    }
+
+    /// Returns what was there before.
+    fn replace(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Vec<(u64, Option<Blob>)> {
+        let replace = |(key, blob): (u64, Option<Blob>)| {
+            self.blob_bytes += blob.as_ref().map_or(0, |blob| blob.len() as u64);
+            let old = match blob {
+                Some(blob) => self.blobs.insert(key, blob),
+                None => self.blobs.remove(&key),
+            };
+            self.blob_bytes -= old.as_ref().map_or(0, |blob| blob.len() as u64);
+            (key, old)
+        };
+        blobs.into_iter().map(replace).collect()
+    }
+
+    fn lose_blobs(&mut self) {
+        let (undo, _) = std::mem::take(&mut self.undo);
+        self.replace(undo);
+    }
+
+    fn lose_power(&mut self) {
+        self.logs.iter_mut().for_each(|log| log.bytes.truncate(log.synced));
+        self.lose_blobs();
+    }
 }
 
 impl MemoryDisk {
@@ -28,26 +69,29 @@ impl MemoryDisk {
     /// Another disk, holding what this one has synced.
     pub fn fork(&self) -> MemoryDisk {
         let mut copy = Platter { writes_until_crash: None, full: false, ..self.platter().clone() };
-        copy.log.truncate(copy.synced);
+        copy.lose_power();
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 
     /// Unsynced writes vanish.
     pub fn lose_power(&self) {
-        let platter = &mut *self.platter();
-        platter.log.truncate(platter.synced);
+        self.platter().lose_power();
     }
 
     /// Unsynced writes survive in part: cut short, and perhaps with a hole.
     pub fn tear(&self, rng: &mut impl Rng) {
         let platter = &mut *self.platter();
-        let end = rng.random_range(platter.synced..=platter.log.len());
-        platter.log.truncate(end);
-        if rng.random() {
-            let hole = rng.random_range(platter.synced..=end);
-            platter.log[hole..rng.random_range(hole..=end)].fill(0);
+        if !platter.undo.0.is_empty() && rng.random() {
+            platter.lose_blobs();
         }
-        platter.synced = end;
+        let Log { bytes, synced } = platter.log();
+        let end = rng.random_range(*synced..=bytes.len());
+        bytes.truncate(end);
+        if rng.random() {
+            let hole = rng.random_range(*synced..=end);
+            bytes[hole..rng.random_range(hole..=end)].fill(0);
+        }
+        *synced = end;
     }
 
     /// Lets this many writes and syncs succeed, then fails them all. `None` mends the disk.
@@ -88,26 +132,36 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn choose_log(&mut self, which: usize) {
+        self.platter().chosen = which;
+    }
+
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.platter().log.clone())
+        Ok(self.platter().log().bytes.clone())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.for_writing(true)?.log.extend_from_slice(bytes);
+        self.for_writing(true)?.log().bytes.extend_from_slice(bytes);
         Ok(())
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
         let mut platter = self.for_writing(false)?;
-        platter.synced = platter.log.len();
+        platter.log().synced = platter.log().bytes.len();
         platter.syncs += 1;
+        match platter.undo.1.checked_sub(1) {
+            Some(left) => platter.undo.1 = left,
+            None => platter.undo = Default::default(),
+        }
         Ok(())
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
         let mut platter = self.for_writing(false)?;
-        platter.log.truncate(len as usize);
-        platter.synced = platter.log.len();
+        let log = platter.log();
+        log.bytes.truncate(len as usize);
+        log.bytes.shrink_to_fit();
+        log.synced = log.bytes.len();
         Ok(())
     }
 
@@ -115,26 +169,32 @@ impl Disk for MemoryDisk {
         Ok(self.platter().blobs.get(&key).cloned())
     }
 
+    /// Only a start asks, and what a start finds of the blobs is durable.
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
-        Ok(self.platter().blobs.keys().copied().collect())
+        let mut platter = self.platter();
+        platter.undo = Default::default();
+        Ok(platter.blobs.keys().copied().collect())
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
         let mut platter = self.for_writing(true)?;
-        for (key, blob) in blobs {
-            platter.blob_bytes += blob.as_ref().map_or(0, |blob| blob.len() as u64);
-            let old = match blob {
-                Some(blob) => platter.blobs.insert(key, blob),
-                None => platter.blobs.remove(&key),
-            };
-            platter.blob_bytes -= old.map_or(0, |blob| blob.len() as u64);
-        }
-        platter.syncs += 1;
+        platter.undo = (platter.replace(blobs), SYNCS_BEHIND);
+        Ok(())
+    }
+
+    /// It takes no time, so a simulated peer never has reason to put off a flush.
+    fn is_writing_blobs(&self) -> bool {
+        false
+    }
+
+    fn sync_blobs(&mut self) -> Result<(), DiskError> {
+        let mut platter = self.for_writing(false)?;
+        platter.syncs += u64::from(!std::mem::take(&mut platter.undo).0.is_empty());
         Ok(())
     }
 
     fn used_bytes(&self) -> u64 {
         let platter = self.platter();
-        platter.log.len() as u64 + platter.blob_bytes
+        platter.logs.iter().map(|log| log.bytes.len() as u64).sum::<u64>() + platter.blob_bytes
     }
 }

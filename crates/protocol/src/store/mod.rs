@@ -2,13 +2,14 @@
 //! all.
 //!
 //! A commit is one append to the log and one sync. Written slots wait in memory until a few megabytes have gathered;
-//! then a flush moves them to the disk's blobs and empties the log, so that neither grows without bound.
+//! then a flush moves them to the disk's blobs, small appends by way of [`layers`], and empties the log, so that neither grows without bound. Nobody waits for that: later commits go to a second log meanwhile.
 //!
 //! Calls do not return errors. The first failure is kept and fails the next commit, and since nothing leaves a peer
 //! before a commit, whatever was computed from a failed read is never seen.
 
 mod blobs;
 mod disk;
+mod layers;
 mod log;
 mod memory;
 mod slot;
@@ -19,29 +20,34 @@ pub use disk::{Blob, Disk, DiskError};
 pub use memory::MemoryDisk;
 pub use slot::{Kind, Slot};
 
+use crate::config::Thresholds;
 use blobs::{Blobs, LARGEST_EXTENT_BYTES, Unflushed, extent, read_extent};
 use driftline_rules::Rule;
+use layers::{Layers, Writes};
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
-const FORMAT: u32 = 8;
-
-/// A flush is due after between one and two of these. Peers all see the same traffic, and should not pause together.
-const FLUSH_BYTES: u64 = 2 << 20;
+const FORMAT: u32 = 9;
+const HEAD: Slot = Kind::Head.slot(0);
 
 #[derive(Serialize, Deserialize)]
 struct Head {
     format: u32,
     /// Rises with each flush. A crash can leave frames of the last one in the log, and they must not count twice.
     generation: u32,
+    /// Which log has this generation's frames. The other has the next one's, if a crash cut its flush short.
+    log: usize,
 }
 
 pub struct Store {
     disk: Box<dyn Disk>,
     blobs: Blobs,
+    layers: Layers,
     generation: u32,
+    log: usize,
     frame: Frame,
     log_bytes: u64,
     synced_bytes: u64,
@@ -49,6 +55,7 @@ pub struct Store {
     unflushed_bytes: u64,
     flush_at_bytes: u64,
     flush_wanted: bool,
+    settle_wanted: bool,
     seal_wanted: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
@@ -57,8 +64,8 @@ pub struct Store {
 
 impl Store {
     /// Recovers whatever was committed, and drops a torn tail.
-    pub fn open(disk: Box<dyn Disk>, seed: u64) -> Result<Store, DiskError> {
-        let (mut store, torn) = Store::recover(disk, seed)?;
+    pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
+        let (mut store, torn) = Store::recover(disk)?;
         store.check()?;
         if torn {
             store.disk.truncate_log(store.log_bytes)?;
@@ -71,35 +78,57 @@ impl Store {
 
     /// For reading whatever can still be read. It must not be committed.
     pub fn open_damaged(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        Store::recover(disk, 0).map(|(store, _)| store)
+        Store::recover(disk).map(|(store, _)| store)
     }
 
     /// Also says whether the log has a torn tail.
-    fn recover(mut disk: Box<dyn Disk>, seed: u64) -> Result<(Store, bool), DiskError> {
+    fn recover(mut disk: Box<dyn Disk>) -> Result<(Store, bool), DiskError> {
         let mut store = Store {
             blobs: Blobs::open(&mut *disk)?,
+            layers: Layers::default(),
             disk,
             generation: 1,
+            log: 0,
             frame: Frame::new(),
             log_bytes: 0,
             synced_bytes: 0,
             unflushed: FxHashMap::default(),
             unflushed_bytes: 0,
-            flush_at_bytes: FLUSH_BYTES + seed % FLUSH_BYTES,
+            flush_at_bytes: Thresholds::USUAL.flush_bytes,
             flush_wanted: false,
+            settle_wanted: false,
             seal_wanted: false,
             is_typed_on: false,
             failure: None,
         };
-        match store.load::<Head>(Kind::Head.slot(0)) {
-            Some(Head { format: FORMAT, generation }) => store.generation = generation,
-            Some(Head { format, .. }) => return Err(DiskError::Format { found: format, expected: FORMAT }),
+        if let Some(found) = store.load::<u32>(HEAD).filter(|&format| format != FORMAT) {
+            return Err(DiskError::Format { found, expected: FORMAT });
+        }
+        match store.load::<Head>(HEAD) {
+            Some(Head { generation, log, .. }) => (store.generation, store.log) = (generation, log % 2),
             None => store.flush_wanted = true,
         }
-        let log = store.disk.read_log()?;
-        let replayed = log::replay(&log, store.generation, |write, key, bytes| store.remember(write, key, bytes));
-        (store.log_bytes, store.failure) = (replayed.len, store.failure.take().or(replayed.damage));
-        Ok((store, replayed.len < log.len() as u64))
+        store.layers = Layers::open(&mut *store.disk, &store.blobs).unwrap_or_else(|failure| store.fail(failure));
+        let (log, mut torn) = (store.log, false);
+        for (log, generation) in [(log, store.generation), (1 - log, store.generation + 1)] {
+            store.disk.choose_log(log);
+            let bytes = store.disk.read_log()?;
+            let replayed = log::replay(&bytes, generation, |write, key, bytes| store.remember(write, key, bytes));
+            store.failure = store.failure.take().or(replayed.damage);
+            if log == store.log || replayed.len > 0 {
+                // The blobs must overtake both logs before either can be used again.
+                store.flush_wanted |= log != store.log;
+                (store.log, store.generation, store.log_bytes) = (log, generation, replayed.len);
+                torn = replayed.len < bytes.len() as u64;
+            }
+        }
+        store.disk.choose_log(store.log);
+        Ok((store, torn))
+    }
+
+    /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
+    pub fn flush_after(&mut self, bytes: u64, seed: u64) {
+        self.flush_at_bytes = bytes + seed % bytes;
     }
 
     pub fn get(&mut self, slot: Slot) -> Option<Blob> {
@@ -117,12 +146,15 @@ impl Store {
         let read = match self.unflushed.get(&key) {
             Some(Unflushed::Replaced(bytes)) => return Ok(Some(bytes.into())),
             Some(Unflushed::Deleted) => Ok(None),
-            Some(Unflushed::Appended(more)) => self.blobs.read(&mut *self.disk, key).map(|bytes| {
+            unflushed => self.blobs.read(&mut *self.disk, key).and_then(|bytes| {
+                let exists = bytes.is_some() || self.layers.has(key) || unflushed.is_some();
                 let mut bytes = bytes.unwrap_or_default();
-                bytes.extend_from_slice(more);
-                Some(bytes)
+                self.layers.read(&mut *self.disk, key, &mut bytes)?;
+                if let Some(Unflushed::Appended(more)) = unflushed {
+                    bytes.extend_from_slice(more);
+                }
+                Ok(exists.then_some(bytes))
             }),
-            None => self.blobs.read(&mut *self.disk, key),
         };
         read.map(|bytes| bytes.map(Cow::Owned)).map_err(|failure| match failure {
             DiskError::Damaged(_) => damaged(slot),
@@ -134,17 +166,22 @@ impl Store {
     /// Parts count from zero, end anywhere, and change with any write or commit.
     pub fn read_part(&mut self, slot: Slot, part: u64, out: &mut Vec<u8>) -> bool {
         let key = slot.key();
-        let (extents, last) = match self.unflushed.get(&key) {
-            Some(Unflushed::Replaced(bytes)) => (0, Some(bytes)),
-            Some(Unflushed::Deleted) => (0, None),
-            Some(Unflushed::Appended(more)) => (self.blobs.extents(key), Some(more)),
-            None => (self.blobs.extents(key), None),
+        // Its extents, then its pieces of the layers as one part, then what is in memory.
+        let (on_disk, last) = match self.unflushed.get(&key) {
+            Some(Unflushed::Replaced(bytes)) => (0, &bytes[..]),
+            Some(Unflushed::Deleted) => return false,
+            Some(Unflushed::Appended(more)) => (self.blobs.extents(key) + 1, &more[..]),
+            None => (self.blobs.extents(key) + 1, &[][..]),
         };
-        if part >= extents {
-            let bytes = last.and_then(|bytes| bytes.chunks(LARGEST_EXTENT_BYTES).nth((part - extents) as usize));
-            return bytes.map(|bytes| out.extend_from_slice(bytes)).is_some();
-        }
-        match read_extent(&mut *self.disk, extent(key, part), out) {
+        let read = match (part + 1).cmp(&on_disk) {
+            Ordering::Less => read_extent(&mut *self.disk, extent(key, part), out),
+            Ordering::Equal => self.layers.read(&mut *self.disk, key, out),
+            Ordering::Greater => {
+                let bytes = last.chunks(LARGEST_EXTENT_BYTES).nth((part - on_disk) as usize);
+                return bytes.map(|bytes| out.extend_from_slice(bytes)).is_some();
+            }
+        };
+        match read {
             Ok(()) => true,
             Err(DiskError::Damaged(_)) => self.fail(damaged(slot)),
             Err(failure) => self.fail(failure),
@@ -169,7 +206,8 @@ impl Store {
 
     /// The slots of one kind that exist, in order.
     pub fn numbers(&mut self, kind: Kind) -> Vec<u32> {
-        let mut keys: Vec<_> = self.blobs.keys().chain(self.unflushed.keys().copied()).collect();
+        let mut keys: Vec<_> =
+            self.blobs.keys().chain(self.layers.keys()).chain(self.unflushed.keys().copied()).collect();
         keys.retain(|&key| kind.slot(key as u32).key() == key);
         keys.retain(|key| !matches!(self.unflushed.get(key), Some(Unflushed::Deleted)));
         keys.sort_unstable();
@@ -181,9 +219,13 @@ impl Store {
         self.write(Write::Put, slot, bytes);
     }
 
-    /// Like `put`, without its two copies if the next commit would be a flush anyway.
+    /// Like `put`, without its two copies if it is enough to fill a flush.
     pub fn put_large(&mut self, slot: Slot, bytes: Vec<u8>) {
-        if bytes.len() as u64 > self.flush_at_bytes { self.rearrange(slot, bytes) } else { self.put(slot, &bytes) }
+        if bytes.len() as u64 <= self.flush_at_bytes {
+            return self.put(slot, &bytes);
+        }
+        self.rearrange(slot, bytes);
+        self.want_flush();
     }
 
     pub fn append(&mut self, slot: Slot, bytes: &[u8]) {
@@ -209,9 +251,14 @@ impl Store {
         self.unflushed.insert(slot.key(), Unflushed::Replaced(bytes));
     }
 
-    /// Makes the next commit a flush.
+    /// Makes the next commit a flush, and has it wait for that.
     pub fn want_flush(&mut self) {
         self.flush_wanted |= !self.unflushed.is_empty();
+    }
+
+    /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
+    pub fn want_thorough_flush(&mut self) {
+        (self.flush_wanted, self.settle_wanted) = (true, true);
     }
 
     /// Has the next commit written twice, because it holds something that no other peer has yet.
@@ -228,14 +275,7 @@ impl Store {
     /// Returns once every write so far is durable.
     pub fn commit(&mut self) -> Result<(), DiskError> {
         self.check()?;
-        let flush_at_bytes = self.flush_at_bytes << u8::from(self.is_typed_on);
-        let result = if self.flush_wanted || self.unflushed_bytes.max(self.log_bytes) > flush_at_bytes {
-            self.flush()
-        } else if self.frame.is_empty() {
-            Ok(())
-        } else {
-            self.sync_frame()
-        };
+        let result = if self.flush_wanted { self.flush_and_wait() } else { self.log_and_flush_if_due() };
         result.inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
@@ -287,17 +327,50 @@ impl Store {
         Ok(())
     }
 
-    fn flush(&mut self) -> Result<(), DiskError> {
-        self.generation += 1;
-        self.rearrange(Kind::Head.slot(0), encode(&Head { format: FORMAT, generation: self.generation }));
-        let mut unflushed: Vec<_> = std::mem::take(&mut self.unflushed).into_iter().collect();
-        unflushed.sort_unstable_by_key(|&(key, _)| key);
-        self.blobs.write(&mut *self.disk, unflushed)?;
-        self.disk.truncate_log(0)?;
+    /// The blobs hold this commit, so it needs no frame.
+    fn flush_and_wait(&mut self) -> Result<(), DiskError> {
+        self.write_blobs()?;
+        self.disk.sync_blobs()?;
+        self.empty_log(1 - self.log)?;
+        self.empty_log(1 - self.log)?;
         self.frame.clear();
-        (self.log_bytes, self.synced_bytes, self.unflushed_bytes) = (0, 0, 0);
-        (self.flush_wanted, self.seal_wanted) = (false, false);
+        (self.flush_wanted, self.settle_wanted, self.seal_wanted) = (false, false, false);
         Ok(())
+    }
+
+    /// Leaves the blobs to be written in the disk's own time. Until then, the log that they replace is kept.
+    fn log_and_flush_if_due(&mut self) -> Result<(), DiskError> {
+        if !self.frame.is_empty() {
+            self.sync_frame()?;
+        }
+        // A disk that is still at the last flush is better served by fewer and larger ones.
+        let patience = if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
+        if self.unflushed_bytes.max(self.log_bytes) <= self.flush_at_bytes * patience {
+            return Ok(());
+        }
+        // An empty frame vouches for the last one, which the other log's frames cannot do.
+        self.sync_frame()?;
+        self.disk.sync_blobs()?;
+        self.empty_log(1 - self.log)?;
+        self.write_blobs()
+    }
+
+    /// And makes it the one in use.
+    fn empty_log(&mut self, log: usize) -> Result<(), DiskError> {
+        (self.log, self.log_bytes, self.synced_bytes) = (log, 0, 0);
+        self.disk.choose_log(log);
+        self.disk.truncate_log(0)
+    }
+
+    fn write_blobs(&mut self) -> Result<(), DiskError> {
+        self.generation += 1;
+        let head = Head { format: FORMAT, generation: self.generation, log: self.log };
+        self.rearrange(HEAD, encode(&head));
+        let unflushed = std::mem::take(&mut self.unflushed).into_iter().collect();
+        self.unflushed_bytes = 0;
+        let Writes { slots, mut sheets } = self.layers.lay(&mut *self.disk, unflushed, self.settle_wanted)?;
+        sheets.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
+        self.disk.write_blobs(sheets)
     }
 }
 

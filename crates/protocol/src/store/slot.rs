@@ -19,6 +19,9 @@ pub enum Kind {
     Receipts,
     Reports,
     Preview,
+    /// Small appends to other slots, and the list of where each one is.
+    Layer,
+    Pieces,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 type Contents = BTreeMap<u32, Vec<u8>>;
 
 fn open(disk: &MemoryDisk) -> Result<Store, DiskError> {
-    Store::open(Box::new(disk.clone()), 0)
+    Store::open(Box::new(disk.clone()))
 }
 
 fn contents(store: &mut Store) -> Contents {
@@ -24,6 +24,7 @@ fn write_at_random(store: &mut Store, model: &mut Contents, rng: &mut SmallRng) 
     let slot = Kind::Journal.slot(rng.random_range(0..4));
     let bytes: Vec<u8> = (0..rng.random_range(0..40)).map(|_| rng.random()).collect();
     match rng.random_range(0..10) {
+        0 if bytes.len() < 4 => store.want_thorough_flush(),
         0 => store.want_flush(),
         1 => store.want_seal(),
         2 => {
@@ -44,9 +45,10 @@ fn write_at_random(store: &mut Store, model: &mut Contents, rng: &mut SmallRng) 
 fn survives_power_cuts(cuts: u32) -> bool {
     let (rng, disk, mut confirmed) = (&mut SmallRng::seed_from_u64(7), MemoryDisk::new(), Contents::new());
     let mut attempted = confirmed.clone();
-    for _ in 0..cuts {
+    for cut in 0..cuts {
         disk.crash_after(None);
         let mut store = open(&disk).unwrap();
+        store.flush_after(if cut % 2 == 0 { 100 } else { 1 << 20 }, cut.into());
         let found = contents(&mut store);
         if found != confirmed && found != attempted {
             return false;
@@ -115,4 +117,40 @@ fn a_damaged_blob_is_named_and_fails_the_commit() {
     disk.flip_bit(slot.key(), &mut SmallRng::seed_from_u64(1));
     assert_eq!(store.read(slot), None);
     assert_eq!(store.commit(), Err(DiskError::Damaged("journal 3".into())));
+}
+
+/// Ten journals, each with a piece in the newest layer or just settled.
+fn layered(disk: &MemoryDisk, flushes: usize) -> Store {
+    let mut store = open(disk).unwrap();
+    for _ in 0..flushes {
+        (0..10).for_each(|number| store.append(Kind::Journal.slot(number), b"ice"));
+        store.want_flush();
+        store.commit().unwrap();
+    }
+    store
+}
+
+#[test]
+fn layers_do_not_pile_up_and_a_thorough_flush_leaves_none() {
+    let mut disk = MemoryDisk::new();
+    let mut store = layered(&disk, 50);
+    let mut sheets = || disk.blob_keys().unwrap().iter().filter(|&key| (key >> 32) as u8 == Kind::Layer as u8).count();
+    assert!((1..=6).contains(&sheets()));
+    store.delete(Kind::Journal.slot(0));
+    store.want_thorough_flush();
+    store.commit().unwrap();
+    assert_eq!(sheets(), 0);
+    assert_eq!(contents(&mut store), (1..10).map(|number| (number, b"ice".repeat(50))).collect());
+}
+
+#[test]
+fn a_flipped_bit_costs_one_slot_in_a_layer_and_none_in_the_list_of_pieces() {
+    for (slot, sound) in [(Kind::Layer.slot(1), 9), (Kind::Pieces.slot(0), 10), (Kind::Pieces.slot(1), 10)] {
+        let disk = MemoryDisk::new();
+        drop(layered(&disk, 1));
+        disk.flip_bit(slot.key(), &mut SmallRng::seed_from_u64(1));
+        let mut store = open(&disk).unwrap();
+        let read = (0..10).filter_map(|number| store.read(Kind::Journal.slot(number)));
+        assert_eq!(Vec::from_iter(read), vec![b"ice"; sound]);
+    }
 }

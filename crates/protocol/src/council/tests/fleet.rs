@@ -44,7 +44,7 @@ impl Fleet {
         let members: Vec<_> = sites.enumerate().map(|(number, site)| (profile(number, site), true)).collect();
         let ledger = Ledger::found(7, members.clone(), Policy::default(), Version::default(), Wall::default());
         let disk = MemoryDisk::new();
-        let mut store = Store::open(Box::new(disk.clone()), seed).unwrap();
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
         Council::install(&mut store, &ledger, 0);
         store.commit().unwrap();
         let mut fleet = Fleet {
@@ -102,7 +102,7 @@ impl Fleet {
     pub fn start(&mut self, peer: usize) {
         self.stop(peer);
         let (seed, Peer { profile, contacts, disk, running, .. }) = (self.rng.random(), &mut self.peers[peer]);
-        let mut store = Store::open(Box::new(disk.clone()), seed).unwrap();
+        let mut store = Store::open(Box::new(disk.clone())).unwrap();
         let config = Config { contacts: contacts.clone(), ..Config::new(profile.clone()) };
         let council = Council::open(&mut store, &config, seed, self.now);
         let next_id = Id { stream: id(peer).stream(seed), counter: 0 };

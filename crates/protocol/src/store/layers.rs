@@ -1,0 +1,129 @@
+//! Small appends, kept side by side.
+//!
+//! Between two flushes a thousand journals each grow by a few hundred bytes. To add those to their blobs would rewrite a
+//! page or two apiece, all over the disk. So a flush writes them end to end, as one **layer**, and a slot is its blobs
+//! followed by its **pieces** of the last few layers. Each flush **settles** a share of the slots, by moving their pieces
+//! to their blobs. So every layer empties in time, and is dropped whole.
+
+use super::blobs::{Blobs, Unflushed, extent};
+use super::{Blob, Disk, DiskError, Kind, encode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Every slot is settled once in so many flushes.
+const LAYERS: u64 = if cfg!(test) { 3 } else { 8 };
+/// A layer is cut into blobs of this size, since a blob is read whole. It leaves room for a disk's own header.
+const SHEET_BYTES: usize = if cfg!(test) { 16 } else { (16 << 10) - 32 };
+/// The list of pieces is kept twice, because so many slots depend on it.
+const COPIES: [u32; 2] = [0, 1];
+
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    layer: u32,
+    start: u32,
+    len: u32,
+    /// Its own, so that a flipped bit costs one slot and not all that share the sheet.
+    checksum: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Layers {
+    newest: u32,
+    /// How many sheets each layer has.
+    sheets: BTreeMap<u32, u64>,
+    /// By slot, oldest first.
+    pieces: BTreeMap<u64, Vec<Piece>>,
+}
+
+/// What one flush writes: slots, for [`Blobs`], and sheets.
+pub struct Writes {
+    pub slots: Vec<(u64, Unflushed)>,
+    pub sheets: Vec<(u64, Option<Blob>)>,
+}
+
+impl Layers {
+    pub fn open(disk: &mut dyn Disk, blobs: &Blobs) -> Result<Layers, DiskError> {
+        let [first, second] = COPIES.map(|copy| match blobs.read(disk, Kind::Pieces.slot(copy).key())? {
+            Some(bytes) => postcard::from_bytes(&bytes).map_err(|_| DiskError::Damaged("the list of pieces".into())),
+            None => Ok(Layers::default()),
+        });
+        first.or(second)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = u64> + '_ {
+        self.pieces.keys().copied()
+    }
+
+    pub fn has(&self, key: u64) -> bool {
+        self.pieces.contains_key(&key)
+    }
+
+    /// Adds all of a slot's pieces to `out`.
+    pub fn read(&self, disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
+        for piece in self.pieces.get(&key).into_iter().flatten() {
+            let damaged = || DiskError::Damaged(format!("layer {}", piece.layer));
+            let (before, mut at, end) = (out.len(), piece.start as usize, (piece.start + piece.len) as usize);
+            while at < end {
+                let sheet = disk.read_blob(sheet_key(piece.layer, (at / SHEET_BYTES) as u64))?.ok_or_else(damaged)?;
+                let len = (end - at).min(SHEET_BYTES - at % SHEET_BYTES);
+                out.extend_from_slice(sheet.get(at % SHEET_BYTES..at % SHEET_BYTES + len).ok_or_else(damaged)?);
+                at += len;
+            }
+            if crc32fast::hash(&out[before..]) != piece.checksum {
+                return Err(damaged());
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a layer of the small appends among `unflushed`. With `settle_all`, no layer is left at all.
+    pub fn lay(
+        &mut self,
+        disk: &mut dyn Disk,
+        mut unflushed: BTreeMap<u64, Unflushed>,
+        settle_all: bool,
+    ) -> Result<Writes, DiskError> {
+        self.newest += 1;
+        let newest = self.newest;
+        let is_due = |key: u64| settle_all || key % LAYERS == u64::from(newest) % LAYERS;
+        for key in self.keys().filter(|&key| is_due(key)) {
+            unflushed.entry(key).or_insert(Unflushed::Appended(Vec::new()));
+        }
+        let (mut slots, mut layer) = (Vec::new(), Vec::new());
+        for (key, mut slot) in unflushed {
+            if let Unflushed::Appended(more) = &mut slot {
+                if !is_due(key) && more.len() < SHEET_BYTES {
+                    let (start, len, checksum) = (layer.len() as u32, more.len() as u32, crc32fast::hash(more));
+                    self.pieces.entry(key).or_default().push(Piece { layer: newest, start, len, checksum });
+                    layer.append(more);
+                    continue;
+                }
+                let mut earlier = Vec::new();
+                self.read(disk, key, &mut earlier)?;
+                more.splice(..0, earlier);
+            }
+            self.pieces.remove(&key);
+            slots.push((key, slot));
+        }
+        let sheets = self.cut(&layer);
+        let list = encode(self);
+        slots.extend(COPIES.map(|copy| (Kind::Pieces.slot(copy).key(), Unflushed::Replaced(list.clone()))));
+        Ok(Writes { slots, sheets })
+    }
+
+    /// The sheets of the newest layer, and the deletion of those whose layer is empty.
+    fn cut(&mut self, layer: &[u8]) -> Vec<(u64, Option<Blob>)> {
+        let oldest = self.pieces.values().map(|pieces| pieces[0].layer).min().unwrap_or(self.newest);
+        let kept = self.sheets.split_off(&oldest);
+        let empty = std::mem::replace(&mut self.sheets, kept).into_iter();
+        let gone = empty.flat_map(|(layer, sheets)| (0..sheets).map(move |sheet| (sheet_key(layer, sheet), None)));
+        let new =
+            (0..).zip(layer.chunks(SHEET_BYTES)).map(|(at, bytes)| (sheet_key(self.newest, at), Some(bytes.into())));
+        self.sheets.insert(self.newest, layer.len().div_ceil(SHEET_BYTES) as u64);
+        gone.chain(new).collect()
+    }
+}
+
+fn sheet_key(layer: u32, sheet: u64) -> u64 {
+    extent(Kind::Layer.slot(layer).key(), sheet)
+}

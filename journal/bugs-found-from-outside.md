@@ -19,7 +19,10 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Demands that report now, but did not reach the case in 25,000 seeds with the fix out: it must revoke between two returns. |
 | 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | `8bc46f8` | A test on real processes. | Cannot: the contacts are the daemon's. |
 | 12 | A member's edits left two other members' texts for two seconds on their clocks, and came back with no report (seeds 6109 and 7057). | They stood just before an edit that died. Those two gave them up, while their author kept them. | `1b2f38c`, after [a first try](placing-a-reissued-edit.md) in `b6d84d5` | Two tests of the library. | Looks for it now. With the fix out, a first draft of that check failed 12 seeds of 20,000, at least one of them falsely. |
-| 13 | `moved`, for an append that had kept its neighbour and its order (seed 8008). The text was right. | Not known. Its author had been removed for the second time in that run. | Open | | |
+| 13 | `moved`, for an append that had kept its neighbour and its order (seed 8008). | A shipmate had carried its anchor past a character that the author had deleted. Whatever followed that anchor was called moved, though the character was gone by then. | `7939331` | A test of the text. | FUZZ13 |
+| 14 | A readmitted peer, cut off from the council, showed no edit of the members beside it for half an hour (seed 9510). | An old copy was shown until the claim, and a claim needs the council. Now it is refreshed meanwhile. | `3ba0208` | A story in the simulator, and one from outside. | FUZZ14 |
+| 15 | A peer stopped for good, blaming its version (seed 10593). | Bug 4's fix wrote the number twice, and the same bit was flipped in both. Now it has a checksum. | FIX15 | A test that flips every pair of bits. | As 4. |
+| 16 | `moved`, for four inserts at the start of a document (seed 14074). | The fix of 14 anchored them at someone else's text, which was then deleted. Stranded changes now keep their first anchors. | FIX16 | A test of the library. | Cannot: it accepts any neighbour that a peer showed, as it must for an edit that is issued twice. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
@@ -30,8 +33,12 @@ calls a document `fresh`, or itself `confirmed` for the first time, shows every 
 The fuzzer cannot find 8, nor the half of 7 that needs a rescue. Setting a damaged disk aside is the daemon's work, which
 the simulated host does not do, and the replica is never compared with an old copy, since that is no version of the
 fleet's text. Damaging every byte covers that one function more surely than chance would. The other half of 7 is a
-`moved` too many. The protocol allows those, because a losing carrier's claim still counts, and the fuzzer cannot tell the
-two kinds apart.
+`moved` too many. Since 13 the fuzzer asks each `moved` for a reason: a neighbour that is gone, or two texts that disagree on
+its order. Its first drafts failed 262, 24, 9 and 5 seeds falsely, mostly because they had not seen the text that the edit was made in.
+
+One more came from widening a test of the daemon's disk. A flipped bit in redb's own list of freed pages made it panic twice
+in the next commit, which aborts the process, at every start. The file is now checked when it is opened, and the blobs are copied
+out of one that fails.
 
 ## In the check
 

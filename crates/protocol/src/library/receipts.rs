@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn retries_in_a_row_read_their_bundle_once() {
-        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default()), 0).unwrap(), Time::default());
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
         let (mut receipts, doc) = (Receipts::load(store, now), DocId(0));
         for number in 0..5000 {
             let ids = Span::new(PeerId(0).stream(0), number..number + 1);

@@ -3,16 +3,17 @@
 use crate::atlas::Atlas;
 use crate::local::push_span;
 use crate::survivors::Survivors;
-use crate::{Document, Edit, Error, Span, Version};
+use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 /// What became of a stranded edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Exact,
     /// An insert whose anchor is no longer live, so it went after the nearest character to the left that is. Or it
-    /// followed its anchor to the other side of some live text.
+    /// is now on the other side of its right neighbour.
     Moved,
     /// A delete that found nothing left to remove.
     AlreadyGone,
@@ -27,6 +28,10 @@ pub struct Carrying {
     pub carried: Version,
     /// The stranded inserts that others may have seen, and typed just before.
     pub seen: Version,
+    /// What stood to the right of an insert before the old copy took in text that its author never saw beside it.
+    pub neighbours: BTreeMap<Id, Option<Id>>,
+    /// This only makes a newer old copy, and nobody sees the edits arrive. It adds to `neighbours`, and judges by none.
+    pub is_private: bool,
 }
 
 impl Document {
@@ -42,7 +47,7 @@ impl Document {
         &mut self,
         old: &Document,
         stranded: &[Edit],
-        Carrying { settled, carried, seen }: &Carrying,
+        Carrying { settled, carried, seen, neighbours, is_private }: &mut Carrying,
     ) -> Result<Vec<(Edit, Outcome)>, Error> {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
@@ -61,8 +66,14 @@ impl Document {
                     let anchor = follows.or(survivors.left_of(rank, seen.contains(*id)));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
-                    // What the anchor had passed may have been deleted since.
-                    let exact = has_anchor || follows.is_some() && survivors.agree_on(*id, rank, &new);
+                    let right = neighbours.get(id).copied().unwrap_or_else(|| survivors.right_of(rank));
+                    if *is_private {
+                        neighbours.insert(*id, right);
+                    }
+                    let has_passed = |right: Id| {
+                        new.position_of(right) < new.position_of(*id) && !new.stretches_of(right.into()).is_empty()
+                    };
+                    let exact = (has_anchor || follows.is_some()) && (*is_private || !right.is_some_and(has_passed));
                     survivors.add(edit.span(), follows.is_some());
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }

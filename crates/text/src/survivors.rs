@@ -2,7 +2,7 @@
 
 use crate::atlas::Atlas;
 use crate::pieces::Pieces;
-use crate::{Document, Id, Span, Version};
+use crate::{Id, Span, Version};
 use std::collections::BTreeMap;
 
 pub struct Survivors {
@@ -92,13 +92,10 @@ impl Survivors {
         stranger.map(|(_, &last)| last).or(left)
     }
 
-    /// Whether the nearest survivors on each side of `id`, which is not yet among them, are on that side in `new` too.
-    pub fn agree_on(&self, id: Id, rank: u64, new: &Document) -> bool {
-        let place = new.position_of(id);
-        [&self.in_order, &self.displaced].iter().all(|set| {
-            set.below(rank).is_none_or(|left| new.position_of(left) < place)
-                && set.above(rank).is_none_or(|right| new.position_of(right) > place)
-        })
+    /// The nearest on the right of an insert of that rank, in the old copy.
+    pub fn right_of(&self, rank: u64) -> Option<Id> {
+        let nearest = [&self.in_order, &self.displaced].into_iter().filter_map(|set| set.0.range(rank..).next());
+        nearest.min_by_key(|&(rank, _)| rank).map(|(_, span)| span.start)
     }
 }
 
@@ -114,11 +111,6 @@ impl Ranked {
     /// The last character whose rank is below `end`.
     fn below(&self, end: u64) -> Option<Id> {
         self.0.range(..end).next_back().map(|(rank, span)| span.start.plus(span.len.min(end - rank) - 1))
-    }
-
-    /// The first character after `rank`, which it does not contain.
-    fn above(&self, rank: u64) -> Option<Id> {
-        self.0.range(rank..).next().map(|(_, span)| span.start)
     }
 
     fn remove(&mut self, start: u64, end: u64) {

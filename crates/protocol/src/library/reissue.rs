@@ -137,7 +137,7 @@ impl Library {
             let Some(mut copy) = self.fleet_copy(doc) else { continue };
             let mut changes = self.stranded_changes(doc);
             changes.retain(|change| waiting.touches(change.span()));
-            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, &changes).0 {
+            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, &changes, &mut self.carrying(doc)).0 {
                 let span = change.span();
                 if self.may_issue.covers(span) {
                     continue;
@@ -160,7 +160,7 @@ impl Library {
         let Some(mut copy) = self.fleet_copy(doc) else { return };
         let stranded = self.stranded_changes(doc);
         let changes = Vec::from_iter(stranded.iter().filter(|change| waiting.touches(change.span())).cloned());
-        let (reanchored, reordered) = self.reanchor(doc, &mut copy, &changes);
+        let (reanchored, reordered) = self.reanchor(doc, &mut copy, &changes, &mut self.carrying(doc));
         for Reanchored { change, outcome } in reanchored {
             let (span, claim) = (change.span(), self.progress.read);
             let ours = self.is_ours(span);

@@ -9,8 +9,9 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::store::{self, Kind};
 use crate::time::Time;
-use driftline_text::{Carrying, Document, Outcome, Span, Version};
+use driftline_text::{Carrying, Document, Id, Outcome, Span, Version};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// What stays in memory about one document's stranded changes.
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub struct Past {
     pub moved: Version,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
     seen: Version,
+    /// Each insert's right neighbour from before that.
+    neighbours: BTreeMap<Id, Option<Id>>,
     /// The old copy was pieced together from a damaged disk. It serves to place the changes, and is never shown.
     pub is_patchwork: bool,
     /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
@@ -112,7 +115,7 @@ impl Library {
             Cause::Withdrawn { seen, has_living } => (seen, has_living),
             Cause::Born | Cause::Rescued | Cause::Refreshed => Default::default(),
         };
-        let mut moved = Version::default();
+        let (mut moved, mut neighbours) = (Version::default(), BTreeMap::new());
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
@@ -122,7 +125,9 @@ impl Library {
             let changes = self.stranded_changes(doc);
             let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
             let (held, waiting): (_, Vec<_>) = changes.into_iter().partition(|change| is_back(change.span()));
-            let (reanchored, reordered) = self.reanchor(doc, &mut copy, &waiting);
+            let mut carrying = Carrying { is_private: true, ..self.carrying(doc) };
+            let (reanchored, reordered) = self.reanchor(doc, &mut copy, &waiting, &mut carrying);
+            neighbours = carrying.neighbours;
             moved.extend(reanchored.iter().filter(|it| it.outcome == Outcome::Moved).map(|it| it.change.span()));
             // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
             dead.extend(waiting);
@@ -130,7 +135,7 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let past = Past { moved, seen, is_patchwork, has_living, others, level: self.shown(doc).index };
+        let past = Past { moved, neighbours, seen, is_patchwork, has_living, others, level: self.shown(doc).index };
         let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), past };
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
@@ -175,6 +180,17 @@ impl Library {
         self.claiming.hurried = hurried;
     }
 
+    pub(super) fn carrying(&self, doc: DocId) -> Carrying {
+        let (Stranded { ids, past, .. }, settled) = (&self.stranded[&doc], Version::clone(&self.level(doc).cut));
+        Carrying {
+            settled,
+            carried: ids.clone(),
+            seen: past.seen.clone(),
+            neighbours: past.neighbours.clone(),
+            is_private: false,
+        }
+    }
+
     /// Issues `changes` again on `copy`, each where it stood in the old copy.
     ///
     /// Also returns what now stands in another order than it did there, which only another carrier can have caused.
@@ -183,12 +199,11 @@ impl Library {
         doc: DocId,
         copy: &mut Document,
         changes: &[Change],
+        carrying: &mut Carrying,
     ) -> (Vec<Reanchored>, Version) {
         let (old, level) = (self.old_copy(doc), self.level(doc).clone());
         let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
-        let Stranded { ids, past, .. } = &self.stranded[&doc];
-        let carrying = Carrying { settled: Version::clone(&level.cut), carried: ids.clone(), seen: past.seen.clone() };
-        let Ok(reissued) = copy.reanchor(&old, &edits, &carrying) else {
+        let Ok(reissued) = copy.reanchor(&old, &edits, carrying) else {
             return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
         };
         let reordered = copy.reordered(&old);

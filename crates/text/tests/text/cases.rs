@@ -137,7 +137,7 @@ fn a_stranded_passage_reads_the_same_after_its_anchor_has_gone() {
 
     let before = new.clone();
     let reissued =
-        new.reanchor(&old, &stranded.map(Result::unwrap), &Carrying { settled, ..Carrying::default() }).unwrap();
+        new.reanchor(&old, &stranded.map(Result::unwrap), &mut Carrying { settled, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "wind gusting, rising");
     let outcomes: Vec<Outcome> = reissued.iter().map(|(_, outcome)| *outcome).collect();
     assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact, Outcome::AlreadyGone]);
@@ -202,27 +202,39 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
     new.insert(passage.id(), 5, "calm").unwrap();
     let carried = Version::from_iter([passage.span()]);
     assert!(new.reordered(&old).includes(&carried));
-    let reissued = new.reanchor(&old, &[heading, sequel], &Carrying { carried, ..Carrying::default() }).unwrap();
+    let reissued = new.reanchor(&old, &[heading, sequel], &mut Carrying { carried, ..Carrying::default() }).unwrap();
     assert_eq!(new.text(), "# wind calm sea40 kn");
     assert_eq!(Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome)), [Outcome::Exact, Outcome::Moved]);
 }
 
 #[test]
-fn an_insert_has_not_moved_if_all_that_its_anchor_passed_was_deleted_before_it() {
+fn an_insert_has_not_moved_if_its_anchor_has_passed_only_text_that_is_deleted() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind 40").unwrap();
     let mut old = new.clone();
     let passage = old.insert(id(2, 0), 7, "calm").unwrap();
-    let early = old.insert(id(3, 0), 11, " sea").unwrap();
-    let delete = old.delete(id(3, 4), 5, 2).unwrap();
-    let late = old.insert(id(3, 5), 13, ", fog").unwrap();
+    let stranded = [old.delete(id(3, 0), 5, 2).unwrap(), old.insert(id(3, 1), 9, " sea").unwrap()];
 
     new.insert(passage.id(), 5, "calm").unwrap();
-    let carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
-    let reissued = new.reanchor(&old, &[early, delete, late], &carrying).unwrap();
-    assert_eq!((new.text(), old.text()), ("wind calm sea, fog".into(), "wind calm sea, fog".into()));
-    let outcomes = Vec::from_iter(reissued.iter().map(|(_, outcome)| *outcome));
-    assert_eq!(outcomes, [Outcome::Moved, Outcome::Exact, Outcome::Exact]);
+    let mut carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
+    let reissued = new.reanchor(&old, &stranded, &mut carrying).unwrap();
+    assert_eq!((new.text(), reissued[1].1), ("wind calm sea".into(), Outcome::Exact));
+}
+
+#[test]
+fn an_insert_that_is_deleted_later_has_moved_if_it_shows_beyond_its_first_right_neighbour() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind 40").unwrap();
+    let mut old = new.clone();
+    let passage = old.insert(id(2, 0), 7, " kn").unwrap();
+    let stranded = [old.insert(id(3, 0), 7, "?").unwrap(), old.delete(id(3, 1), 7, 1).unwrap()];
+
+    new.insert(passage.id(), 0, " kn").unwrap();
+    let mut carrying = Carrying { carried: version(&[&passage]), is_private: true, ..Carrying::default() };
+    let mut refreshed = new.clone();
+    assert_eq!(refreshed.reanchor(&old, &stranded, &mut carrying).unwrap()[0].1, Outcome::Exact);
+    carrying.is_private = false;
+    assert_eq!(new.reanchor(&refreshed, &stranded, &mut carrying).unwrap()[0].1, Outcome::Moved);
 }
 
 #[test]
@@ -235,7 +247,7 @@ fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
 
     for (seen, text) in [(Version::default(), "wind 40 NW kn"), (version(&[&stranded[0]]), "wind NW 40 kn")] {
         let mut new = new.clone();
-        let reissued = new.reanchor(&old, &stranded, &Carrying { seen, ..Carrying::default() }).unwrap();
+        let reissued = new.reanchor(&old, &stranded, &mut Carrying { seen, ..Carrying::default() }).unwrap();
         assert_eq!((new.text().as_str(), reissued[0].1), (text, Outcome::Exact));
     }
 }

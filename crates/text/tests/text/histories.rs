@@ -69,11 +69,11 @@ fn stranded_edits_are_reissued_as_the_model_does() {
         fleet.run(400);
         let new = &mut fleet.replicas[0];
         let settled = fleet.checkpoints[new.purged].cut.clone();
-        let carrying = Carrying { settled: settled.clone(), ..Carrying::default() };
+        let mut carrying = Carrying { settled: settled.clone(), ..Carrying::default() };
         // In two goes, so that the second finds some of its old neighbours re-issued already.
         for stranded in old.log[shared..].chunks(25) {
             for (original, result) in
-                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &carrying).unwrap())
+                stranded.iter().zip(new.document.reanchor(&old.document, stranded, &mut carrying).unwrap())
             {
                 check_reissue(&old.naive, &mut new.naive, &settled, original, result);
             }

@@ -47,7 +47,7 @@ the base, and a gateway would do it once for each of its peers.
 
 A neighbour that lacks more than 150 settled changes of a document gets a net change even if the journal would do. Long
 replays left a hole in its version for each burst of typing, and with few authors, moving memory, which we put down to keeping those sorted, was a quarter of
-the profile while a site caught up.
+the profile while a site caught up. (That [fed a collapse](one-disk-for-600.md), and now holds only for open documents on thin links.)
 
 ## After days, not minutes
 

@@ -45,3 +45,20 @@ up an edit that its author kept. It left their text for two seconds, with no rep
 hold both give it up was not enough either (`b6d84d5`, seed 7057), since its author may never have had the dead text. Holders
 cannot be made to agree, short of a change that names its right neighbour. So a peer that gives up a living edit goes on showing
 the old copy, as an author does. That holds up the document there for some seconds, and nothing vanishes.
+
+## While the council is away
+
+An old copy hid the fleet's edits until its claim was granted, which without a council is never (seed 9510 from outside). We could have
+written that down as a limit, but the promise is that delivery waits for nobody. Merging two old copies was there already, for a second
+withdrawal, so a **refresh** is that merge with nothing new in it.
+
+That ran a rare path every three seconds, and 9 of the first 150 runs from outside had a wrong report. The texts were all right.
+
+| What was reported | Why | Now |
+|---|---|---|
+| `moved`, for an insert that kept its place (5) | A merge stored the change with its new anchor, and that was deleted later. | Stranded changes keep their first anchors. The old copy alone says where they stand. |
+| The same, after a shipmate's text (3) | The refresh had put that text on one side of the fleet's, and its carrier on the other. The insert "passed" text that nobody saw beside it. | An insert is held only to the right neighbour that it had before the first merge. |
+| `exact`, beyond its right neighbour (1) | It was deleted later, so comparing the two copies missed it. But its changes arrive one by one, and it showed. | That neighbour is checked as each insert is issued. |
+
+**Wrong guess:** that 10,000 fuzz seeds, a sixth of them with a refresh, had cleared it. The fuzzer sees a peer's text after each poll, and
+a client sees it after each change.

@@ -42,7 +42,8 @@ remaining minute says little about laptops that each have their own processor. `
 ## Wrong guesses
 
 - That growing the log made each sync slow. Writing into space that was zeroed beforehand gave 1.2 ms against 1.6 ms at
-  the median, and 37 against 49 ms at the 99th percentile, on ext4 without a journal. We left the log as it is.
+  the median, and 37 against 49 ms at the 99th percentile, on ext4 without a journal. We left the log as it was,
+  [until 600 shared the disk](one-disk-for-600.md#the-log).
 - That a median save of 138 ms was a timer somewhere. Traced, a save took 1 to 3 ms. Over half of the edits are made in
   or after the surge, when every process was queueing for a core.
 

@@ -1,17 +1,16 @@
 //! Everything that a peer keeps, as slots of bytes. All writes between two commits survive a crash together or not at
-//! all.
-//!
-//! A commit is one append to the log and one sync. Written slots wait in memory until a few megabytes have gathered;
-//! then a flush moves them to the disk's blobs, small appends by way of [`layers`], and empties the log, so that neither grows without bound. Nobody waits for that: later commits go to a second log meanwhile.
+//! all. Written slots wait in memory, and in a log, until a flush moves them to the disk's blobs.
 //!
 //! Calls do not return errors. The first failure is kept and fails the next commit, and since nothing leaves a peer
 //! before a commit, whatever was computed from a failed read is never seen.
 
 mod blobs;
+mod commit;
 mod disk;
 mod layers;
 mod log;
 mod memory;
+mod recovery;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -20,27 +19,13 @@ pub use disk::{Blob, Disk, DiskError};
 pub use memory::MemoryDisk;
 pub use slot::{Kind, Slot};
 
-use crate::config::Thresholds;
 use blobs::{Blobs, LARGEST_EXTENT_BYTES, Unflushed, extent, read_extent};
-use driftline_rules::Rule;
-use layers::{Layers, Writes};
+use layers::Layers;
 use log::{Frame, Write};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use std::borrow::Cow;
 use std::cmp::Ordering;
-
-const FORMAT: u32 = 9;
-const HEAD: Slot = Kind::Head.slot(0);
-
-#[derive(Serialize, Deserialize)]
-struct Head {
-    format: u32,
-    /// Rises with each flush. A crash can leave frames of the last one in the log, and they must not count twice.
-    generation: u32,
-    /// Which log has this generation's frames. The other has the next one's, if a crash cut its flush short.
-    log: usize,
-}
 
 pub struct Store {
     disk: Box<dyn Disk>,
@@ -63,74 +48,6 @@ pub struct Store {
 }
 
 impl Store {
-    /// Recovers whatever was committed, and drops a torn tail.
-    pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let (mut store, torn) = Store::recover(disk)?;
-        store.check()?;
-        if torn {
-            store.disk.truncate_log(store.log_bytes)?;
-        }
-        // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
-        store.disk.sync_log()?;
-        store.synced_bytes = store.log_bytes;
-        Ok(store)
-    }
-
-    /// For reading whatever can still be read. It must not be committed.
-    pub fn open_damaged(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        Store::recover(disk).map(|(store, _)| store)
-    }
-
-    /// Also says whether the log has a torn tail.
-    fn recover(mut disk: Box<dyn Disk>) -> Result<(Store, bool), DiskError> {
-        let mut store = Store {
-            blobs: Blobs::open(&mut *disk)?,
-            layers: Layers::default(),
-            disk,
-            generation: 1,
-            log: 0,
-            frame: Frame::new(),
-            log_bytes: 0,
-            synced_bytes: 0,
-            unflushed: FxHashMap::default(),
-            unflushed_bytes: 0,
-            flush_at_bytes: Thresholds::USUAL.flush_bytes,
-            flush_wanted: false,
-            settle_wanted: false,
-            seal_wanted: false,
-            is_typed_on: false,
-            failure: None,
-        };
-        if let Some(found) = store.load::<u32>(HEAD).filter(|&format| format != FORMAT) {
-            return Err(DiskError::Format { found, expected: FORMAT });
-        }
-        match store.load::<Head>(HEAD) {
-            Some(Head { generation, log, .. }) => (store.generation, store.log) = (generation, log % 2),
-            None => store.flush_wanted = true,
-        }
-        store.layers = Layers::open(&mut *store.disk, &store.blobs).unwrap_or_else(|failure| store.fail(failure));
-        let (log, mut torn) = (store.log, false);
-        for (log, generation) in [(log, store.generation), (1 - log, store.generation + 1)] {
-            store.disk.choose_log(log);
-            let bytes = store.disk.read_log()?;
-            let replayed = log::replay(&bytes, generation, |write, key, bytes| store.remember(write, key, bytes));
-            store.failure = store.failure.take().or(replayed.damage);
-            if log == store.log || replayed.len > 0 {
-                // The blobs must overtake both logs before either can be used again.
-                store.flush_wanted |= log != store.log;
-                (store.log, store.generation, store.log_bytes) = (log, generation, replayed.len);
-                torn = replayed.len < bytes.len() as u64;
-            }
-        }
-        store.disk.choose_log(store.log);
-        Ok((store, torn))
-    }
-
-    /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
-    pub fn flush_after(&mut self, bytes: u64, seed: u64) {
-        self.flush_at_bytes = bytes + seed % bytes;
-    }
-
     pub fn get(&mut self, slot: Slot) -> Option<Blob> {
         self.read(slot).map(Blob::from)
     }
@@ -251,32 +168,10 @@ impl Store {
         self.unflushed.insert(slot.key(), Unflushed::Replaced(bytes));
     }
 
-    /// Makes the next commit a flush, and has it wait for that.
-    pub fn want_flush(&mut self) {
-        self.flush_wanted |= !self.unflushed.is_empty();
-    }
-
-    /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
-    pub fn want_thorough_flush(&mut self) {
-        (self.flush_wanted, self.settle_wanted) = (true, true);
-    }
-
-    /// Has the next commit written twice, because it holds something that no other peer has yet.
-    pub fn want_seal(&mut self) {
-        self.seal_wanted = true;
-    }
-
     /// Fails the next commit, and gives the caller something to carry on with until then.
     pub fn fail<T: Default>(&mut self, failure: DiskError) -> T {
         self.failure.get_or_insert(failure);
         T::default()
-    }
-
-    /// Returns once every write so far is durable.
-    pub fn commit(&mut self) -> Result<(), DiskError> {
-        self.check()?;
-        let result = if self.flush_wanted { self.flush_and_wait() } else { self.log_and_flush_if_due() };
-        result.inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -305,72 +200,6 @@ impl Store {
             (Write::Append | Write::Put, slot) => *slot = Unflushed::Replaced(bytes.to_vec()),
             (Write::Delete, slot) => *slot = Unflushed::Deleted,
         }
-    }
-
-    fn sync_frame(&mut self) -> Result<(), DiskError> {
-        self.append_frame(false)?;
-        if Rule::SyncFirst.holds() {
-            self.disk.sync_log()?;
-            self.synced_bytes = self.log_bytes;
-        }
-        if std::mem::take(&mut self.seal_wanted) {
-            self.append_frame(true)?;
-        }
-        self.frame.clear();
-        Ok(())
-    }
-
-    fn append_frame(&mut self, is_seal: bool) -> Result<(), DiskError> {
-        let bytes = self.frame.finish(self.generation, self.synced_bytes, is_seal);
-        self.disk.append_log(bytes)?;
-        self.log_bytes += bytes.len() as u64;
-        Ok(())
-    }
-
-    /// The blobs hold this commit, so it needs no frame.
-    fn flush_and_wait(&mut self) -> Result<(), DiskError> {
-        self.write_blobs()?;
-        self.disk.sync_blobs()?;
-        self.empty_log(1 - self.log)?;
-        self.empty_log(1 - self.log)?;
-        self.frame.clear();
-        (self.flush_wanted, self.settle_wanted, self.seal_wanted) = (false, false, false);
-        Ok(())
-    }
-
-    /// Leaves the blobs to be written in the disk's own time. Until then, the log that they replace is kept.
-    fn log_and_flush_if_due(&mut self) -> Result<(), DiskError> {
-        if !self.frame.is_empty() {
-            self.sync_frame()?;
-        }
-        // A disk that is still at the last flush is better served by fewer and larger ones.
-        let patience = if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
-        if self.unflushed_bytes.max(self.log_bytes) <= self.flush_at_bytes * patience {
-            return Ok(());
-        }
-        // An empty frame vouches for the last one, which the other log's frames cannot do.
-        self.sync_frame()?;
-        self.disk.sync_blobs()?;
-        self.empty_log(1 - self.log)?;
-        self.write_blobs()
-    }
-
-    /// And makes it the one in use.
-    fn empty_log(&mut self, log: usize) -> Result<(), DiskError> {
-        (self.log, self.log_bytes, self.synced_bytes) = (log, 0, 0);
-        self.disk.choose_log(log);
-        self.disk.truncate_log(0)
-    }
-
-    fn write_blobs(&mut self) -> Result<(), DiskError> {
-        self.generation += 1;
-        let head = Head { format: FORMAT, generation: self.generation, log: self.log };
-        self.rearrange(HEAD, encode(&head));
-        let unflushed = std::mem::take(&mut self.unflushed).into_iter().collect();
-        self.unflushed_bytes = 0;
-        let Writes { slots, mut sheets } = self.layers.lay(&mut *self.disk, unflushed, self.settle_wanted)?;
-        sheets.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
-        self.disk.write_blobs(sheets)
     }
 }
 

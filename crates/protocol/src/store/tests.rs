@@ -1,4 +1,5 @@
 use super::*;
+use driftline_rules::Rule;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::BTreeMap;
 

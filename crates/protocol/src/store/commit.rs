@@ -1,0 +1,106 @@
+//! Commits and flushes.
+//!
+//! A commit is one append to the log and one sync. Once a few megabytes have gathered, a flush moves them to the blobs,
+//! so that neither the log nor the memory grows without bound. Usually nobody waits for that: later commits go to the
+//! other log meanwhile.
+
+use super::layers::Writes;
+use super::recovery::{FORMAT, HEAD, Head};
+use super::{DiskError, Store, encode};
+use driftline_rules::Rule;
+
+impl Store {
+    /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
+    pub fn flush_after(&mut self, bytes: u64, seed: u64) {
+        self.flush_at_bytes = bytes + seed % bytes;
+    }
+
+    /// Makes the next commit a flush, and has it wait for that.
+    pub fn want_flush(&mut self) {
+        self.flush_wanted |= !self.unflushed.is_empty();
+    }
+
+    /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
+    pub fn want_thorough_flush(&mut self) {
+        (self.flush_wanted, self.settle_wanted) = (true, true);
+    }
+
+    /// Has the next commit written twice, because it holds something that no other peer has yet.
+    pub fn want_seal(&mut self) {
+        self.seal_wanted = true;
+    }
+
+    /// Returns once every write so far is durable.
+    pub fn commit(&mut self) -> Result<(), DiskError> {
+        self.check()?;
+        let result = if self.flush_wanted { self.flush_and_wait() } else { self.log_and_flush_if_due() };
+        result.inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    fn sync_frame(&mut self) -> Result<(), DiskError> {
+        self.append_frame(false)?;
+        if Rule::SyncFirst.holds() {
+            self.disk.sync_log()?;
+            self.synced_bytes = self.log_bytes;
+        }
+        if std::mem::take(&mut self.seal_wanted) {
+            self.append_frame(true)?;
+        }
+        self.frame.clear();
+        Ok(())
+    }
+
+    fn append_frame(&mut self, is_seal: bool) -> Result<(), DiskError> {
+        let bytes = self.frame.finish(self.generation, self.synced_bytes, is_seal);
+        self.disk.append_log(bytes)?;
+        self.log_bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// The blobs hold this commit, so it needs no frame.
+    fn flush_and_wait(&mut self) -> Result<(), DiskError> {
+        self.write_blobs()?;
+        self.disk.sync_blobs()?;
+        for log in [1 - self.log, self.log] {
+            self.empty_log(log)?;
+        }
+        self.frame.clear();
+        (self.flush_wanted, self.settle_wanted, self.seal_wanted) = (false, false, false);
+        Ok(())
+    }
+
+    /// Leaves the blobs to be written in the disk's own time. Until then, the log that they replace is kept.
+    fn log_and_flush_if_due(&mut self) -> Result<(), DiskError> {
+        if !self.frame.is_empty() {
+            self.sync_frame()?;
+        }
+        // A disk that is still at the last flush is better served by fewer and larger ones.
+        let patience = if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
+        if self.unflushed_bytes.max(self.log_bytes) <= self.flush_at_bytes * patience {
+            return Ok(());
+        }
+        // An empty frame vouches for the last one, which the other log's frames cannot do.
+        self.sync_frame()?;
+        self.disk.sync_blobs()?;
+        self.empty_log(1 - self.log)?;
+        self.write_blobs()
+    }
+
+    /// And makes it the one in use.
+    fn empty_log(&mut self, log: usize) -> Result<(), DiskError> {
+        (self.log, self.log_bytes, self.synced_bytes) = (log, 0, 0);
+        self.disk.choose_log(log);
+        self.disk.truncate_log(0)
+    }
+
+    fn write_blobs(&mut self) -> Result<(), DiskError> {
+        self.generation += 1;
+        let head = Head { format: FORMAT, generation: self.generation, log: self.log };
+        self.rearrange(HEAD, encode(&head));
+        let unflushed = std::mem::take(&mut self.unflushed).into_iter().collect();
+        self.unflushed_bytes = 0;
+        let Writes { slots, mut sheets } = self.layers.lay(&mut *self.disk, unflushed, self.settle_wanted)?;
+        sheets.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
+        self.disk.write_blobs(sheets)
+    }
+}

@@ -57,6 +57,17 @@ The second row has six more cores as well as four more changes, so it does not t
 
 [We had tried that](slow-disk-slow-link.md#wrong-guesses) with one process, and seen too little to keep it.
 
+## What a review found
+
+Someone who had not written the store read it, and made it lose saved edits in four ways. Each has a test now.
+
+| | Cure |
+|---|---|
+| One flipped bit sends redb back to its commit before last, which passes every check. After a flush that emptied the logs, edits were gone **without a word**. | Such a flush commits twice. A log that is ahead of the blobs counts as damage. |
+| Each start searched the retired log for frames of the next generation, and typed text could be made to look like one. | A log that begins with an older frame is not searched. |
+| With the head damaged, the rescue could not tell which frames counted, and took none. | The head is kept twice. |
+| A folder of the earlier format passed for a damaged one, and was set aside. | It is refused by name. |
+
 ## Not built
 
 - **Not syncing what a peer has only received.** It would spare most of the syncs. But a peer could then show an edit, lose power, and

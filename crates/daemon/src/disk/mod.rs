@@ -20,7 +20,7 @@ pub(crate) const BLOBS: &str = "blobs.redb";
 const RESCUED: &str = "rescued";
 pub(crate) const FORMAT_FILE: &str = "format";
 /// How the files are laid out. What the protocol writes in them has a version of its own.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 pub struct FileDisk {
     logs: [Log; 2],
@@ -76,7 +76,8 @@ fn check(data: &Path) -> Result<(), DiskError> {
     })?;
     let format = String::from_utf8_lossy(&format);
     let number = format.split_once(' ').and_then(|(number, _)| number.parse().ok());
-    match number.filter(|&number| format == format_line(number)) {
+    // Format 1 had the number twice instead.
+    match number.filter(|&number| format == format_line(number) || format == format!("{number} {number}\n")) {
         Some(FORMAT) => {}
         Some(found) => return Err(DiskError::Format { found, expected: FORMAT }),
         _ => return Err(damaged(FORMAT_FILE)),

@@ -8,6 +8,7 @@ use super::{BLOBS, LOGS, check, failure};
 use driftline_protocol::store::{Blob, Disk, DiskError};
 use redb::{BackendError, StorageBackend};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
@@ -24,13 +25,16 @@ impl ScratchDisk {
         ScratchDisk::open_damaged(data)
     }
 
-    /// Makes do without a sound format file.
+    /// Makes do without a sound format file, or a log.
     pub fn open_damaged(data: &Path) -> Result<ScratchDisk, DiskError> {
         let path = data.join(BLOBS);
         let file = File::open(&path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();
         let overlay = Overlay { file, changes: Mutex::new(Changes { len, file_len: len, writes: Vec::new() }) };
-        let [first, second] = LOGS.map(|name| fs::read(data.join(name)).map_err(failure));
+        let [first, second] = LOGS.map(|name| match fs::read(data.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            read => read.map_err(failure),
+        });
         Ok(ScratchDisk { logs: [first?, second?], chosen: 0, blobs: Blobs::open_on(&path, overlay)? })
     }
 }

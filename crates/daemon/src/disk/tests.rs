@@ -1,4 +1,5 @@
 use super::*;
+use driftline_protocol::store::{Kind, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
@@ -108,7 +109,7 @@ fn a_missing_file_is_damage_and_not_an_empty_disk() {
 }
 
 #[test]
-fn a_damaged_file_is_never_written_to_and_mostly_costs_one_blob() {
+fn a_damaged_file_mostly_costs_one_blob_and_takes_writes_again() {
     let rng = &mut SmallRng::seed_from_u64(3);
     let (_folder, data, model) = filled(rng);
     let (whole, mut mended) = (fs::read(data.join(BLOBS)).unwrap(), 0);
@@ -128,4 +129,27 @@ fn a_damaged_file_is_never_written_to_and_mostly_costs_one_blob() {
         assert_eq!(contents(&mut FileDisk::open(&data).unwrap()).unwrap(), found, "page {page}");
     }
     assert!(mended > 10, "{mended}");
+}
+
+/// Among them is the bit that chooses between redb's last two commits.
+#[test]
+fn no_flipped_bit_in_the_tables_header_takes_back_a_flush() {
+    for bit in 9 * 8..10 * 8 {
+        let folder = tempfile::tempdir().unwrap();
+        let [data, killed] = ["data", "killed"].map(|name| folder.path().join(name));
+        let (mut store, slot) = (Store::open(Box::new(FileDisk::open(&data).unwrap())).unwrap(), Kind::Journal.slot(0));
+        for (text, flushes) in [("a", true), ("b", true), ("c", false)] {
+            store.append(slot, text.as_bytes());
+            flushes.then(|| store.want_flush());
+            store.commit().unwrap();
+        }
+        fs::create_dir(&killed).unwrap();
+        for name in LOGS.into_iter().chain([BLOBS, FORMAT_FILE]) {
+            let mut bytes = fs::read(data.join(name)).unwrap();
+            bytes.iter_mut().skip(bit / 8).take(usize::from(name == BLOBS)).for_each(|byte| *byte ^= 1 << (bit % 8));
+            fs::write(killed.join(name), bytes).unwrap();
+        }
+        let mut store = Store::open(Box::new(FileDisk::open(&killed).unwrap())).unwrap();
+        assert_eq!(store.read(slot).unwrap(), b"abc", "bit {bit}");
+    }
 }

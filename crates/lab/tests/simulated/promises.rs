@@ -135,6 +135,8 @@ fn a_peer_that_restarts_in_mid_rejoin_does_not_vouch_for_its_old_copy() {
     fleet.insert_after(base, "wind ", "55 ");
     fleet.start(ship);
     fleet.run_for(Duration::from_secs(40));
+    let [ashore, on_board] = [base, ship].map(|peer| fleet.inspect(peer, |peer| peer.have().clone()).unwrap());
+    assert!(on_board.includes(&ashore), "it holds what it does not show");
     let shown = |fleet: &mut Fleet| {
         let reading = fleet.read(ship, Fleet::LOG).unwrap();
         (reading.text, reading.confirmed, fleet.inspect(ship, |peer| peer.is_fresh(Fleet::LOG)).unwrap())

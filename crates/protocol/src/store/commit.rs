@@ -5,7 +5,7 @@
 //! other log meanwhile.
 
 use super::layers::Writes;
-use super::recovery::{FORMAT, HEAD, Head};
+use super::recovery::{FORMAT, HEADS, Head};
 use super::{DiskError, Store, encode};
 use driftline_rules::Rule;
 
@@ -60,6 +60,8 @@ impl Store {
     /// The blobs hold this commit, so it needs no frame.
     fn flush_and_wait(&mut self) -> Result<(), DiskError> {
         self.write_blobs()?;
+        // One flipped bit can send a table back to its commit before last, and no log will be left to make up for that.
+        self.disk.write_blobs(Vec::new())?;
         self.disk.sync_blobs()?;
         for log in [1 - self.log, self.log] {
             self.empty_log(log)?;
@@ -96,7 +98,7 @@ impl Store {
     fn write_blobs(&mut self) -> Result<(), DiskError> {
         self.generation += 1;
         let head = Head { format: FORMAT, generation: self.generation, log: self.log };
-        self.rearrange(HEAD, encode(&head));
+        HEADS.into_iter().for_each(|slot| self.rearrange(slot, encode(&head)));
         let unflushed = std::mem::take(&mut self.unflushed).into_iter().collect();
         self.unflushed_bytes = 0;
         let Writes { slots, mut sheets } = self.layers.lay(&mut *self.disk, unflushed, self.settle_wanted)?;

@@ -63,10 +63,17 @@ pub struct Replayed {
     pub damage: Option<DiskError>,
 }
 
-/// Hands over the writes of every whole frame of this generation.
-pub fn replay(log: &[u8], generation: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Replayed {
+/// Hands over the writes of every whole frame, unless the log is older than this generation.
+pub fn replay(log: &[u8], expected: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Replayed {
+    // An old log is not searched for frames. It is full of text that users chose, and that could be made to look like one.
+    let generation = header(log).map_or(expected, |header| field(header, 0));
+    if generation < expected {
+        return Replayed { len: 0, damage: None };
+    }
     let found = |at: usize| frame(&log[at..], generation);
-    let (mut at, mut damage, mut last_len) = (0, None, 0);
+    let mut damage =
+        (generation > expected).then(|| DiskError::Damaged("the table of blobs, which is behind the log,".into()));
+    let (mut at, mut last_len) = (0, 0);
     while let Some((start, (synced, mut body))) = (at..log.len()).find_map(|start| Some((start, found(start)?))) {
         let (gap, len, is_seal) = (start - at, HEADER_BYTES + body.len(), synced & SEAL != 0);
         let vouches = |later: usize| found(later).is_some_and(|(synced, _)| synced & !SEAL > at as u64);
@@ -88,13 +95,17 @@ pub fn replay(log: &[u8], generation: u32, mut apply: impl FnMut(Write, u64, &[u
 
 /// The frame that `bytes` start with: how much was synced before it, and its body.
 fn frame(bytes: &[u8], generation: u32) -> Option<(u64, &[u8])> {
-    let (header, rest) = bytes.split_at_checked(HEADER_BYTES)?;
-    let field = |at: usize| number(&header[at..at + 4]) as u32;
-    if field(0) != generation || field(20) != crc32fast::hash(&header[..20]) {
-        return None;
-    }
-    let body = rest.get(..field(4) as usize)?;
-    (field(16) == crc32fast::hash(body)).then(|| (number(&header[8..16]), body))
+    let header = bytes.starts_with(&generation.to_le_bytes()).then(|| header(bytes))??;
+    let body = bytes[HEADER_BYTES..].get(..field(header, 4) as usize)?;
+    (field(header, 16) == crc32fast::hash(body)).then(|| (number(&header[8..16]), body))
+}
+
+fn header(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.get(..HEADER_BYTES).filter(|header| field(header, 20) == crc32fast::hash(&header[..20]))
+}
+
+fn field(header: &[u8], at: usize) -> u32 {
+    number(&header[at..at + 4]) as u32
 }
 
 fn next_write<'a>(body: &mut &'a [u8]) -> Option<(Write, u64, &'a [u8])> {

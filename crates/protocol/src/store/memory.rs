@@ -178,6 +178,7 @@ impl Disk for MemoryDisk {
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
         let mut platter = self.for_writing(true)?;
+        platter.syncs += u64::from(blobs.is_empty());
         platter.undo = (platter.replace(blobs), SYNCS_BEHIND);
         Ok(())
     }

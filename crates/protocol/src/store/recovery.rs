@@ -9,7 +9,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub const FORMAT: u32 = 9;
-pub const HEAD: Slot = Kind::Head.slot(0);
+/// Without it no log can be read, so it is kept twice.
+pub const HEADS: [Slot; 2] = [Kind::Head.slot(0), Kind::Head.slot(1)];
 
 #[derive(Serialize, Deserialize)]
 pub struct Head {
@@ -59,10 +60,11 @@ impl Store {
             is_typed_on: false,
             failure: None,
         };
-        if let Some(found) = store.load::<u32>(HEAD).filter(|&format| format != FORMAT) {
+        let head = HEADS[usize::from(store.try_read(HEADS[0]).is_err())];
+        if let Some(found) = store.load::<u32>(head).filter(|&format| format != FORMAT) {
             return Err(DiskError::Format { found, expected: FORMAT });
         }
-        match store.load::<Head>(HEAD) {
+        match store.load::<Head>(head) {
             Some(Head { generation, log, .. }) => (store.generation, store.log) = (generation, log % 2),
             None => store.flush_wanted = true,
         }

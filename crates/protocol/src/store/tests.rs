@@ -155,3 +155,47 @@ fn a_flipped_bit_costs_one_slot_in_a_layer_and_none_in_the_list_of_pieces() {
         assert_eq!(Vec::from_iter(read), vec![b"ice"; sound]);
     }
 }
+
+#[test]
+fn text_in_a_retired_log_does_not_pass_for_a_frame() {
+    let (disk, [ours, theirs]) = (MemoryDisk::new(), [0, 1].map(|number| Kind::Journal.slot(number)));
+    let mut store = open(&disk).unwrap();
+    store.put(ours, b"saved");
+    store.commit().unwrap();
+    let mut forged = Frame::new();
+    forged.push(Write::Delete, ours.key(), &[]);
+    store.append(theirs, forged.finish(store.generation + 2, 1, false));
+    store.flush_after(1, 0);
+    store.commit().unwrap();
+    assert_eq!(open(&disk).unwrap().read(ours).unwrap(), b"saved");
+}
+
+#[test]
+fn a_damaged_head_does_not_hide_the_log() {
+    for head in recovery::HEADS {
+        let (disk, slot) = (MemoryDisk::new(), Kind::Journal.slot(0));
+        let mut store = open(&disk).unwrap();
+        store.commit().unwrap();
+        store.append(slot, b"saved");
+        store.commit().unwrap();
+        disk.flip_bit(head.key(), &mut SmallRng::seed_from_u64(1));
+        assert_eq!(open(&disk).unwrap().read(slot).unwrap(), b"saved");
+    }
+}
+
+#[test]
+fn blobs_that_have_fallen_behind_the_log_are_damaged() {
+    let (mut disk, slot) = (MemoryDisk::new(), Kind::Journal.slot(0));
+    let mut store = open(&disk).unwrap();
+    store.commit().unwrap();
+    let mut older = disk.fork();
+    for _ in 0..2 {
+        store.want_flush();
+        store.append(slot, b"saved");
+        store.commit().unwrap();
+    }
+    store.append(slot, b"saved");
+    store.commit().unwrap();
+    older.append_log(&disk.read_log().unwrap()).unwrap();
+    assert!(matches!(open(&older), Err(DiskError::Damaged(_))));
+}

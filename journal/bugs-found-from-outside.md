@@ -19,11 +19,12 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 10 | A peer that was removed and then revoked had no report for edits that its shipmates had handed in. | Living edits were reported on readmission, which it never got. | `890374d` | A story in the simulator. | Demands that report now, but did not reach the case in 25,000 seeds with the fix out: it must revoke between two returns. |
 | 11 | A founder whose folder from just after `init` was put back never found its fleet, even with `join --find-again`. | Its old roster counted as no older than the ticket's contacts, and replaced them at the next start. | `8bc46f8` | A test on real processes. | Cannot: the contacts are the daemon's. |
 | 12 | A member's edits left two other members' texts for two seconds on their clocks, and came back with no report (seeds 6109 and 7057). | They stood just before an edit that died. Those two gave them up, while their author kept them. | `1b2f38c`, after [a first try](placing-a-reissued-edit.md) in `b6d84d5` | Two tests of the library. | Looks for it now. With the fix out, a first draft of that check failed 12 seeds of 20,000, at least one of them falsely. |
-| 13 | `moved`, for an append that had kept its neighbour and its order (seed 8008). | A shipmate had carried its anchor past a character that the author had deleted. Whatever followed that anchor was called moved, though the character was gone by then. | `7939331` | A test of the text. | FUZZ13 |
+| 13 | `moved`, for an append that had kept its neighbour and its order (seed 8008). | A shipmate had carried its anchor past a character that the author had deleted. Whatever followed that anchor was called moved, though the character was gone by then. | `7939331` | A test of the text. | Finds it now, in 1 of 50,000 seeds. |
 | 14 | A readmitted peer, cut off from the council, showed no edit of the members beside it for half an hour (seed 9510). | An old copy was shown until the claim, and a claim needs the council. Now it is refreshed meanwhile. | `3ba0208` | A story in the simulator, and one from outside. | Finds it now, in 43 of 600 seeds. |
 | 15 | A peer stopped for good, blaming its version (seed 10593). | Bug 4's fix wrote the number twice, and the same bit was flipped in both. Now it has a checksum. | `df5a7c6` | A test that flips every pair of bits. | As 4. |
 | 16 | `moved`, for four inserts at the start of a document (seed 14074). | The fix of 14 anchored them at someone else's text, which was then deleted. Stranded changes now keep their first anchors. | `deb45ba` | A test of the library. | Cannot: it accepts any neighbour that a peer showed, as it must for an edit that is issued twice. |
 | 17 | `moved` for three inserts that had not, and `exact` for one that showed beyond its right neighbour (seeds 15274 and 17074). | [Each was judged against the wrong neighbours](placing-a-reissued-edit.md#while-the-council-is-away) after a refresh. | `a56e936` | Two tests of the text. | Cannot: they show only between two changes of one poll. |
+| 18 | An insert kept its neighbours, and ended beyond the text after them, with no report (seed 24924). | Its base was from before a swap in which those neighbours had moved. The swap's patches showed the *other* passage as moving, so the fix of 5 missed it. Now any change of order makes older bases a 409. | FIX18 | A test of the library. | Cannot: it holds an insert only to its two neighbours. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.

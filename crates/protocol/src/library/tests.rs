@@ -237,6 +237,22 @@ fn edits_that_change_sides_between_two_withdrawals_are_called_moved() {
 }
 
 #[test]
+fn a_base_from_before_text_changed_sides_is_too_old() {
+    let mut shelf = Shelf::new();
+    let passage = shelf.append(" floe of some size");
+    shelf.kill(passage);
+    let Ok(Reply::Text { revision, .. }) = shelf.library.text(LOG, true) else { panic!() };
+    shelf.receive(passage.start, None, " floe of some size");
+    assert_eq!(shelf.claim(true), None);
+    assert_eq!(shelf.library.peek(LOG).unwrap(), " floe of some sizeice");
+
+    for position in [1, 5] {
+        let patches = vec![Splice { position, deleted: 0, inserted: "!".into() }];
+        assert_eq!(shelf.library.edit(LOG, "late".into(), Some(revision), patches).err(), Some(Rejection::BaseTooOld));
+    }
+}
+
+#[test]
 fn an_edit_that_the_fleet_showed_stays_behind_what_was_typed_before_it() {
     let mut shelf = Shelf::new();
     let ours = shelf.append(" floe");

@@ -168,6 +168,7 @@ impl Library {
         // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
         let displaces = base.is_none() || self.preview(doc).is_some();
         let (mut splices, from) = (Vec::new(), self.entry(doc).revision);
+        let may_reorder = base.is_none();
         if self.has_shed(doc) && self.is_view_idle(doc) {
             self.drop_view(doc);
         }
@@ -179,6 +180,11 @@ impl Library {
                 None if self.shows_old_copy(doc) => self.old_copy(doc),
                 None => self.fleet_copy_or_fail(doc),
             };
+            if may_reorder && !document.reordered(&view.document).is_empty() {
+                // Splices cannot say which of two passages has moved, so no patch from before this can be placed.
+                view.history.clear();
+                view.oldest = Revision(from.0 + 1);
+            }
             splices = view.replace(document);
             self.entry_mut(doc).view = Some(view);
             self.shed_view(doc);

@@ -65,4 +65,4 @@ for each document need a new kind of edit to fill what is left of a block, and l
 - **`memory_multiple` exceeds 4 during such a return**, if it is sampled then: 7.6 in the third fleet, on a busy
   document of a station. The vessel counts as in contact from its first packet, but cannot acknowledge for 20 minutes.
 - The last claim is hundreds of kilobytes, is kept for ever, and holds up each thin link while it passes.
-- A stream's ranges are one sorted list, so filling holes is quadratic in moves of memory: 36% of the third fleet's profile.
+- Filling holes was quadratic in moves of memory, 36% of the third fleet's profile, until [ranges were paged](a-hubs-memory.md#claims-and-holes).

@@ -11,7 +11,7 @@ A hub with 26 sites on a fast clock did not show it: its heap stayed at 9 MB, an
 was not the allocator. With three hubs and 75 sites, every hub soon had connections to all 77 other peers, and **a ship
 had 74**. A peer whose link stalls knocks at others, each knock opens a connection, and a profile of the heap put one at
 about 65 kB. They were meant to go after a week's silence, but that was only tested when something happened to a
-connection, and nothing does to an idle one. So a hub ended up with one or more for each of 600 members.
+connection, and nothing does to an idle one. At 600 members that is some 40 MB.
 
 | Option | |
 |---|---|
@@ -20,7 +20,11 @@ connection, and nothing does to an idle one. So a hub ended up with one or more 
 | **Keep 16 of those that carried nothing either way from one sweep to the next** | Chosen. Sweeps are five minutes apart, and a laptop that wakes from a night's sleep has missed only one. |
 
 A peer that knocks on a forgotten connection gets a reset and dials again, as after a restart.
-[The three days since](../docs/scale.md#three-days-on-120-machines) show what is left.
+
+**That was not all of it.** In [the next three days](../docs/scale.md#three-days-on-120-machines), at twice the load, the largest
+hub still grew to about 90 MiB in the first day, and its peak was the same 122, while the fleet was split. It then stayed level,
+where it had gone on rising. Two other hubs had 18 to 26 MB of heap, with 220 to 410 connections under load. Those are in use:
+ships stall every few real seconds on that clock, and each time their peers knock. We did not look into the largest.
 
 ## Half a megabyte a link
 

@@ -69,3 +69,21 @@ of a core each. Such runs test the rules under days of history, and their delays
 
 They do show one weakness. A peer that is far too slow looks to its neighbours like a failed link. They probe it, which
 doubled the packets in the second run, and the council could not get a removal agreed. Nothing was lost.
+
+## The highest rate
+
+The first full run had 3 edits/s. To find more, we stepped the rate up every 30 real seconds, on 120 machines at 150 times
+real speed, with no faults:
+
+| Edits/s | 8 | 16 | 32 | 64 | 125 and 250 |
+|---|--:|--:|--:|--:|--:|
+| `all_p99` in the slices that we read, on the scenario's clock | 12 to 16 s | 15 to 39 s | 38 s, rising to 9 min | hours | hours |
+| The busiest machine's processor | 95% | 99% | 100% | 100% | 100% |
+
+**A wrong guess:** that a rate which holds for 30 s would hold for three days. At 16, cleanup never resumed after the silent
+peer was removed at hour 25. By then the busy documents had a day's markers, so every peer that fell behind needed a costly
+net change, which made others look dead, whose neighbours moved and began again. One hub counted 28,552 resets, and one
+station's peers had each changed parent over 600 times. We stopped it at hour 39, so we do not know whether it would have
+recovered once the edits ended. [That weakness is not cured](overload.md#what-is-not-cured).
+
+The same scenario and faults then passed at 6, which is the rate that the file now has. Nothing between 6 and 16 was run in full.

@@ -24,7 +24,7 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 15 | A peer stopped for good, blaming its version (seed 10593). | Bug 4's fix wrote the number twice, and the same bit was flipped in both. Now it has a checksum. | `df5a7c6` | A test that flips every pair of bits. | As 4. |
 | 16 | `moved`, for four inserts at the start of a document (seed 14074). | The fix of 14 anchored them at someone else's text, which was then deleted. Stranded changes now keep their first anchors. | `deb45ba` | A test of the library. | Cannot: it accepts any neighbour that a peer showed, as it must for an edit that is issued twice. |
 | 17 | `moved` for three inserts that had not, and `exact` for one that showed beyond its right neighbour (seeds 15274 and 17074). | [Each was judged against the wrong neighbours](placing-a-reissued-edit.md#while-the-council-is-away) after a refresh. | `a56e936` | Two tests of the text. | Cannot: they show only between two changes of one poll. |
-| 18 | An insert kept its neighbours, and ended beyond the text after them, with no report (seed 24924). | Its base was from before a swap in which those neighbours had moved. The swap's patches showed the *other* passage as moving, so the fix of 5 missed it. Now any change of order makes older bases a 409. | FIX18 | A test of the library. | Cannot: it holds an insert only to its two neighbours. |
+| 18 | An insert kept its neighbours, and ended beyond the text after them, with no report (seed 24924). | Its base was from before a swap in which those neighbours had moved. The swap's patches showed the *other* passage as moving, so the fix of 5 missed it. Now any change of order makes older bases a 409. | `0964110` | A test of the library. | Cannot: it holds an insert only to its two neighbours. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.

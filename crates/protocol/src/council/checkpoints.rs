@@ -111,6 +111,10 @@ impl Checkpoints {
         }
     }
 
+    pub fn is_polling(&self) -> bool {
+        self.round.is_some()
+    }
+
     pub fn count(&mut self, turn: &Turn, from: PeerId, vote: Vote) {
         let cut = &turn.ledger.newest().cut;
         if let Some(round) = &mut self.round

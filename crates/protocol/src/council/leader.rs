@@ -22,7 +22,8 @@ const HOLD: Duration = Duration::from_secs(30);
 /// The last leader may have changed the voters for a petition. A new one undoes nothing until it can have heard that.
 const SETTLE: Duration = Duration::from_secs(5);
 
-/// After a time without a quorum, members have this long to be heard before the policy judges them.
+/// After a time without a quorum, and under a new leader, which has none of their rows, members have this long to be
+/// heard before the policy judges them.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(600);
 
 /// While cleanup is held up, the fleet's age is recorded this often, so that a restart loses little of it.
@@ -84,7 +85,8 @@ impl Leader {
             return;
         }
 
-        let judges = turn.now - quorum_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
+        let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
+        let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
         let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
         // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
         overdue.retain(|&peer| peer != turn.me);
@@ -99,7 +101,8 @@ impl Leader {
 
         let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
         let warns = judges && !turn.ledger.to_warn(turn.age).is_empty();
-        if (removes || warns) && !self.awaits(Business::Review) {
+        // The table lacks the rows that wait for a poll, and a poll can be stuck for long if voters only seem present.
+        if (removes || warns) && !self.awaits(Business::Review) && !self.checkpoints.is_polling() {
             turn.counts.bump(if removes { "policy-removal" } else { "policy-warning" });
             self.propose(turn, consensus, Business::Review, Record::Review);
         }

@@ -131,6 +131,28 @@ fn the_policy_warns_then_removes_by_steady_time_and_never_more_than_a_quarter() 
 }
 
 #[test]
+fn the_policy_spares_a_member_whose_row_only_waits_for_a_checkpoint() {
+    let mut fleet = Fleet::led(9, &[1; 8]);
+    let policy = Policy { warn_after: HOUR * 4, remove_after: Some(HOUR * 14), ..Policy::default() };
+    assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
+    let (leader, mut voters) = (fleet.leader(), fleet.voters());
+    let late = (0..8).rfind(|peer| !voters.contains(peer)).unwrap();
+    fleet.stop(late);
+    fleet.edit(leader);
+    fleet.run(HOUR * 14 - MINUTE);
+
+    fleet.unobservant = true;
+    voters.retain(|&voter| voter != leader);
+    voters.iter().for_each(|&voter| fleet.stop(voter));
+    fleet.edit(leader);
+    fleet.start(late);
+    fleet.run(MINUTE * 5);
+    voters.iter().for_each(|&voter| fleet.start(voter));
+    fleet.run(HOUR);
+    assert_eq!(fleet.ledger().epoch(), 1);
+}
+
+#[test]
 fn the_policy_can_be_turned_off() {
     let mut fleet = Fleet::led(8, &[1; 4]);
     assert_eq!(fleet.ask(0, Motion::SetPolicy(Policy { warn_after: HOUR, ..Policy::NEVER_REMOVE })), Ok(()));

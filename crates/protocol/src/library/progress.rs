@@ -123,7 +123,7 @@ impl Library {
         self.cool();
         self.forget_cuts();
         self.stranded_may_move();
-        self.tidying.look_again(self.now, &mut self.rng);
+        self.tidy_after_checkpoint();
     }
 
     /// Holds the newest checkpoint and purges, as far as that has become possible. Returns a row if one is due.
@@ -178,7 +178,7 @@ impl Library {
         });
         self.progress.purge = stable;
         self.forget_cuts();
-        self.tidying.look_again(self.now, &mut self.rng);
+        self.tidy_after_checkpoint();
     }
 
     fn forget_cuts(&mut self) {

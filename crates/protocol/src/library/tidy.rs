@@ -62,12 +62,6 @@ impl Tidying {
         self.typing_until = now + TYPING_PAUSE;
     }
 
-    /// Not at once: a neighbour that is a little behind would need a whole base for whatever was folded, and every peer
-    /// would be busy at the same moment.
-    pub fn look_again(&mut self, now: Time, rng: &mut impl Rng) {
-        self.look_at = self.look_at.min(now + rng.random_range(CHECKPOINT_WAIT));
-    }
-
     pub fn look_later(&mut self, now: Time) {
         self.look_at = self.look_at.min(now + VIEW_WAIT);
     }
@@ -86,8 +80,19 @@ impl Library {
         }
     }
 
+    /// Under load it waits: a neighbour that is a little behind would need a whole base for whatever was folded, and
+    /// every peer would be busy at the same moment.
+    pub(super) fn tidy_after_checkpoint(&mut self) {
+        let wait = if self.is_quiet() { PAUSE } else { self.rng.random_range(CHECKPOINT_WAIT) };
+        self.tidying.look_at = self.tidying.look_at.min(self.now + wait);
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.progress.purge.cut.includes(&self.have)
+    }
+
     fn look(&mut self, is_member: bool) {
-        let quiet = self.progress.purge.cut.includes(&self.have);
+        let quiet = self.is_quiet();
         let to_fold = self.docs_where(|entry| is_member && !entry.damaged && self.is_worth_folding(entry, quiet));
         self.tidying.to_fold = to_fold.collect();
         self.tidying.flush_after |= quiet && !self.tidying.to_fold.is_empty();

@@ -58,8 +58,27 @@ uplink for whoever is catching up.
 When the root failed, its children all turned to the next site, which was full with its own. So that site, the **deputy**, now
 takes no children: replacing the root went from 6.1 s to 4.8 s.
 
-The goal of 6 s is missed. Between two leaves there are up to six hops of 0.7 s before any loss, and five relays that each
-stall about once an hour and take 4.5 s to replace.
+### Why the goal is missed
+
+We went back and listed every steady pair by when it was saved. This is the same small fleet at about 4e611e9,
+with the kill. "Wide" gives the root 12 children and each relay 10, so that the longest path is four hops and not six. It is `FAN_OUT`
+changed by hand, and was not committed.
+
+| `steady_p99`, and the share over 6 s | Six children | Wide |
+|---|--:|--:|
+| The whole run | **8.6 s**, 2.6% | 11.4 s, 2.8% |
+| Minutes 3 to 14, in which 18 sites fail and return | 14.5 s, 5.6% | 19.1 s, 7.1% |
+| The rest | 6.4 s, 1.3% | 6.0 s, 1.0% |
+| The rest, without the root's loss and return | 6.0 s, 1.0% | 5.4 s, 0.8% |
+
+Stalls at either end are not the cause, as we had half expected: they are a third of a percent. Nearly all slow pairs pass a relay
+that has failed. The scenario's outage takes the first eight stations, and the plan makes relays of just those. In the wide tree that
+is eight of eleven. A trace showed the first orphans placed within 4 s, and the last after 27 s, since each knows only four sites, and
+those were gone or full. Once placed, a child was fresh in a round trip, for 4 kB.
+
+So the limit is the last two rows. **Away from the scripted failures, the relays' own stalls still leave six children at 6.0 s**, because a
+failover takes 4.5 s and a path 4. A quicker search for orphans might gain a second or two, but not the goal, and we did not build it.
+The goal takes a second feed that is always running, so that no stall is waited for. That doubles the bytes on every metered link.
 
 ## Trees that would not merge
 

@@ -56,9 +56,24 @@ stall just as the first one's edits arrive. Our explanation is that their next n
 fell, which is three days of markers, held in a plain list and then sent for seven minutes. f4403e0 ended such restating. On one document with
 eight hours away, a ship out for two minutes across the return and a third holding cleanup back, the heap was 70 MiB before it and 40 MiB after. That run did
 not show the long delay on either side. The same over 72 hours is
-`catch-up-one.toml`: at 1257991 it gives 238 MiB, on the hub, and a worst delay of 6.2 s. `catch-up-busiest.toml` has not been run again.
+`catch-up-one.toml`: at 1257991 it gives 238 MiB, on the hub, and a worst delay of 6.2 s.
 
-The floor of this design is two copies, about 160 MiB, since a fold holds the document and its snapshot. It still grows with
+### Who holds the copies
+
+Next we had the simulator's allocator print a stack whenever a peer's heap was large. Guessing had found only the first of these.
+
+| Seen | Cure |
+|---|---|
+| A fold held the base and its snapshot, and a delta the base and its list of pieces. | Each frees the base's leaves as it goes (5094691). |
+| Sorting the repeated deletes, for a preview or a shed, lay on top of many peaks. | Their numbers are sorted instead (0458b28). |
+| The worst peer was not the hub, but the mate of a gateway that had only stalled. Late edits had made its view whole, and then an image came. | Views shed before an image is decoded or installed (17af299, 8f440db). |
+
+| Peak heap | Before | 5094691 | Later |
+|---|--:|--:|--:|
+| `catch-up-one` | 243 MiB | 185 MiB | 185 MiB, at 8f440db |
+| `catch-up-busiest` | 591 MiB, at 3154eb2 | 311 MiB | 192 MiB, at a56e936 |
+
+The floor of this design is two copies, about 160 MiB, since a hub codes one while late edits need another. It still grows with
 the absence, by about 50 MiB a day at this load. Getting below that means a base that is never whole in memory, with its markers in
 layers on disk. We did not build that.
 
@@ -82,15 +97,54 @@ replays its journal unless that is long beside its markers.
 
 `many-markers.toml` reaches all of this in 80 seconds, and passes on real processes too.
 
+## The cost of typing grew with the absence
+
+The first full run of `catch-up.toml` played two hours in its first minute, and half an hour in its eighteenth. We had taken such
+slowing for a busy machine. A profile at 14 hours showed that it was the peer. Whoever typed a few words into a busy document that
+was not open had its whole base loaded, and then thinned at the end of the run. Two minutes later the view was put away, to be built
+again for the next few words. On a real peer that is a pause before the first keystroke, which grows for as long as anyone is away.
+
+| Share of the simulator's profile | At 14 hours |
+|---|--:|
+| Building views | 18% |
+| Shedding their markers | 12% |
+| Folds, of which a third was sweeping for markers that could not go | 13% |
+
+A view that has shed is small, so it is now kept, within a budget of its own, until it would have to be made whole (c49b395). A fold
+sweeps only if there is a newer purge. The other way was a thin copy of each base on disk. We did not build it: the journal would
+still be replayed each time, and every fold would pay for thinning. The second run did 0.9 hours a minute at 45 hours.
+
+What is left of its time is the returns. One took six minutes, since the simulator does every peer's chores one after another.
+
+## With no checkpoints
+
+While no checkpoint comes, nothing is folded, and a journal can reach eight million changes. A hub once took 1.3 GiB for that. There
+were two faults.
+
+- **It should have had checkpoints.** Two lone bases and a ship of five gave the ship three of five seats. Seats now stay empty
+  rather than make one of three sites indispensable (063031f). With only two sites that cannot be helped, and
+  `no-checkpoints.toml` is that case.
+- **Journals were decoded whole**, at five times their size.
+
+| `no-checkpoints.toml` | Code | Peak heap | `delay_p99` |
+|---|---|--:|--:|
+| Decoded whole | 3d2bc7a | 1,966 MiB | 9.2 min |
+| Read in parts, and replayed 4 MB at a time, still encoded | efd7db0 | 980 MiB | 9.2 min |
+| Put on a preview one change at a time, too | 652bf8f | 422 MiB | 9.2 min |
+
+The delay is the link's: with no checkpoint there is no preview, so every edit crosses.
+
 ## Wrong guesses
 
 - **That the simulator's delays showed the cost.** It charges nothing for processor time, and `delay_p99` was 2.3 s in the very run
   whose hub stood still for 6.6 s. It now charges a chore 300 ns a marker.
 - **That a run of markers is seen or unseen as a whole.** One delete over two passages makes one run, and a preview was judged not
   worth sending. An older test caught it.
+- **That the replay was all of the 1.3 GiB.** Curing it gave half. The rest was on the *receiving* side of the ship's small preview.
+- **That a quarter of the absence would show the worst peer.** It peaked at 62 MiB, a fifth of the full run's.
 
 ## What is left
 
-- The purge after three days is still one turn of about 2 s.
-- While no checkpoint comes, nothing is folded, and a replay reads its whole journal into memory. In one run with only three sites
-  that seems to have lasted all three days, presumably because the ship had most of the voters. Its hub reached 1.3 GiB at the return.
+- The purge after three days is still one turn, last timed at about 2 s on a busy machine.
+- With no checkpoints, what remains of a journal after a fold is still rewritten whole, in memory. Withdrawing a dead change decodes
+  whole journals too.

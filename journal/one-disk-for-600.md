@@ -43,7 +43,7 @@ The second row has six more cores as well as four more changes, so it does not t
 - **A second's batch** may gather for a live link. Not for a silent one: that would go ahead of the open documents after every stall.
 - **Patient replays.** A net change [saves a sixth of the bytes](net-change.md#wrong-guesses) and costs every peer downstream a base.
   It now replaces a short replay only where it can be a preview that someone is waiting for.
-- **Late folds**, 8 to 28 s after a checkpoint. Before, all 600 folded in the same instant, and a child that was one second behind needed
+- **Late folds**, 8 to 28 s after a checkpoint, under load. Before, all 600 folded in the same instant, and a child that was one second behind needed
   a base for whatever its parent had folded.
 
 ### The log
@@ -85,4 +85,11 @@ Someone who had not written the store read it, and made it lose saved edits in f
 
 ## What is left
 
-In the surge 600 peers still fill one disk, at about 300 MB/s, and `save_p99` shows it. Each also needs about 100 MB of it.
+The whole peak now passes on one machine, at 8.3 s, but its surge still fills the disk, and most sites fall behind for three minutes.
+The nine-minute replay was too kind: its documents had not gathered twenty minutes of markers. Each peer needs 108 MB of disk, where it
+needed 97. A flush is still 7 MB in a thousand writes, most of them single pages, and a sync waits behind them. Next we would try a lower
+priority for the flush's thread, and settling less often while the disk is busy. We do not know why sites that were behind paid off only
+three documents a second.
+
+Late folds had a cost that we missed: they also put off the cleanup when the fleet fell quiet, and two of three runs of `peak-short` ended
+with markers left. They now apply only under load.

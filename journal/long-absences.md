@@ -114,7 +114,8 @@ A view that has shed is small, so it is now kept, within a budget of its own, un
 sweeps only if there is a newer purge. The other way was a thin copy of each base on disk. We did not build it: the journal would
 still be replayed each time, and every fold would pay for thinning. The second run did 0.9 hours a minute at 45 hours.
 
-What is left of its time is the returns. One took six minutes, since the simulator does every peer's chores one after another.
+It ended after two hours, and passed, with `delay_p99` 47.5 s and 209 MiB. The return after four hours away alone took about six
+minutes of that, since the simulator does the peers' chores one after another.
 
 ## With no checkpoints
 

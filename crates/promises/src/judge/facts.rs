@@ -212,6 +212,16 @@ impl<'r> Facts<'r> {
         self.losses.iter().any(|&(peer, _, at)| peer == who && at > moment)
     }
 
+    /// Whether bits were flipped on that peer, and it had not served the document again by then.
+    pub fn is_unread_since_damage(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
+        let is_damaged = self.events[..moment].iter().rev().find_map(|event| match **event {
+            Event::DiskDamaged { peer } if peer == who => Some(true),
+            Event::Read { peer, doc, .. } if (peer, doc) == (who, which) => Some(false),
+            _ => None,
+        });
+        is_damaged == Some(true)
+    }
+
     /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.
     pub fn may_be_void(&self, fate: &Fate) -> bool {
         let cannot_be_told = fate.saved.is_none() || self.lost_its_disk(fate) || self.settled.is_none();

@@ -67,7 +67,10 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
                 verdict.tally("answers on whether an edit is shown", 1);
                 if got.shown {
                     replay.vouch(peer, edit, at);
-                } else if replay.peers[peer].holds[edit] < asked && !may_be_out {
+                } else if replay.peers[peer].holds[edit] < asked
+                    && !may_be_out
+                    && !facts.is_unread_since_damage(peer, fate.edit.doc, asked)
+                {
                     verdict.breach("reach-true", format!("@{at}: {} denies that it shows {fate}", name(peer)));
                 }
             }

@@ -168,6 +168,13 @@ fn shown_is_what_a_read_shows() {
 }
 
 #[test]
+fn a_damaged_document_shows_nothing_until_it_is_read_again() {
+    let damaged = || Story::new().then(json!({"is": "disk-damaged", "peer": 0}));
+    damaged().tells(0, "e0", false, "this-peer").breaks(&[]);
+    damaged().shows(0, "abc").tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
+}
+
+#[test]
 fn reach_crosses_no_partition() {
     let apart = |peers: &[usize], reach| {
         Story::new().tells(0, "e0", true, reach).then(json!({"is": "were-apart", "peers": peers, "since": 0}))

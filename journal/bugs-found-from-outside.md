@@ -61,6 +61,8 @@ its insert had passed was not its neighbour, but the sixth to its left.
 | That a confirmed peer has all that all others had shown. | One of them showed it from an old copy, which it cannot pass on. | All but edits that were issued again. |
 | That a moved insert passes no character that every peer had. | Its carrier may know of a deletion that another peer has yet to see. | That it passes none that is never deleted. |
 | That `moved` lost the neighbour that it had when it was saved (seed 6016). | It was issued again, `exact`, behind new text. That version died in a second removal, and by then its new neighbour was deleted. | That, or, only after a report of `exact`, a neighbour from a text shown before that report. |
+| That an `exact` insert passes none of the six characters on each side (seed 26035). | It was typed on from a moved insert, and went along. What both seemed to pass had been deleted by a peer that was then revoked, and came back. | That, but for a character beyond its neighbours whose delete was refused. |
+| That `shown` is never false for an edit that the peer has shown (seed 31174). | Bits had flipped, and the document was being fetched again. No read was answered until it was whole. | That, once the document has been served again. |
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.
@@ -69,6 +71,9 @@ Another weakness showed when a searcher was added, and by accident gave each see
 then broke six promises, but not `no-early-discard`. That check sees only the time between a partition and the request to
 remove, at most 90 s, and a marker takes about as long to go. So its four earlier catches were partly luck. The seeds have
 their first faults back, a new story keeps members silent for 150 s or more, and `catch` must see the bug in both.
+
+Seed 9510 met bug 14 by a race that came once in 1,800 runs. A story that aims at it failed three runs of three, and then
+nine of 150 on the first fix, while 320 ordinary runs there passed. Bugs 16 to 18 all came from that story.
 
 ## The design of the check
 

@@ -1,8 +1,8 @@
 //! The record, sorted: what became of each edit, where each character came from, and every text that was shown.
 
 use super::Verdict;
-use crate::layout::name;
-use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Text};
+use crate::layout::{DOCS, name};
+use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Status, Text};
 use rustc_hash::FxHashMap;
 
 /// An index into [`Facts::edits`].
@@ -212,14 +212,22 @@ impl<'r> Facts<'r> {
         self.losses.iter().any(|&(peer, _, at)| peer == who && at > moment)
     }
 
-    /// Whether bits were flipped on that peer, and it had not served the document again by then.
+    /// Whether flipped bits had damaged the document on that peer, by its own word, and it had not shown it again by then.
     pub fn is_unread_since_damage(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
-        let is_damaged = self.events[..moment].iter().rev().find_map(|event| match **event {
-            Event::DiskDamaged { peer } if peer == who => Some(true),
-            Event::Read { peer, doc, .. } if (peer, doc) == (who, which) => Some(false),
-            _ => None,
+        let doc_of = |id: &str| self.edits[self.edit_by_id[id]].edit.doc;
+        let last = self.events[..moment].iter().rposition(|event| match **event {
+            Event::DiskDamaged { peer } => peer == who,
+            Event::Read { peer, doc, .. } => (peer, doc) == (who, which),
+            Event::Reached { peer, ref id, ref got, .. } => got.shown && (peer, doc_of(id)) == (who, which),
+            _ => false,
         });
-        is_damaged == Some(true)
+        let Some(flip) = last.filter(|&at| matches!(self.events[at], Event::DiskDamaged { .. })) else { return false };
+        self.events[flip..].iter().any(|event| match event {
+            Event::Status { peer, got: Status { damaged, .. } } | Event::Searched { peer, damaged, .. } => {
+                *peer == who && damaged.iter().any(|name| name == DOCS[which].0)
+            }
+            _ => false,
+        })
     }
 
     /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.

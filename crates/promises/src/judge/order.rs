@@ -33,7 +33,8 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
     }
     let known_to_all = known_to_all(facts);
     let mut bounds = vec![Bounds::default(); facts.characters.len()];
-    let mut follows_a_move = vec![false; facts.characters.len()];
+    // For each character, when the moved insert that it was typed on from was first reported.
+    let mut move_told = vec![None; facts.characters.len()];
     for (edit, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
         for insert in &fate.edit.inserts {
             let [left, text, right] = [&insert.left, &insert.text, &insert.right].map(|part| facts.numbers(part));
@@ -47,8 +48,12 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
             precedence.add(meant.filter(|it| is_steady[*it] && was_there(it)), fate.sent);
 
             let neighbours = [left.last(), right.first()];
-            let follows = left.last().is_some_and(|&it| follows_a_move[it] || facts.origin(it).was("moved"));
-            text.iter().for_each(|&character| follows_a_move[character] = follows);
+            let told = left.last().and_then(|&it| {
+                let anchor = facts.origin(it);
+                anchor.first_reported.filter(|_| anchor.was("moved")).max(move_told[it])
+            });
+            let told = told.filter(|&told| fate.sent < told);
+            text.iter().for_each(|&character| move_told[character] = told);
             let binds = |character: &CharNo| {
                 let is_neighbour = neighbours.contains(&Some(character)) && !may_have_moved(edit);
                 // Whoever carries this edit places it by the characters that it has, which may be fewer.
@@ -57,8 +62,9 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
                 // A moved edit passes what its carrier knew to be deleted, which another peer may still show.
                 // What was typed on from it goes along, and that shows if a revoked peer's delete is taken back.
                 let deleters = &facts.characters[*character].deleters;
-                let is_back = || deleters.iter().any(|&deleter| facts.edits[deleter].was("refused"));
-                let may_be_passed = fate.was("moved") && !deleters.is_empty() || follows && !is_neighbour && is_back();
+                let is_back =
+                    deleters.iter().map(|&it| &facts.edits[it]).any(|it| it.was("refused") && Some(it.sent) < told);
+                let may_be_passed = fate.was("moved") && !deleters.is_empty() || is_back && !is_neighbour;
                 was_there(character)
                     && !may_be_passed
                     && (is_steady[*character] && is_landmark

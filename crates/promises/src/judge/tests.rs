@@ -1,6 +1,7 @@
 //! Small records, each with one thing wrong. `planted/catch` does the same with real bugs.
 
 use super::judge;
+use crate::layout::FOUNDERS;
 use crate::record::Entry;
 use serde_json::{Value, json};
 
@@ -169,8 +170,12 @@ fn shown_is_what_a_read_shows() {
 
 #[test]
 fn a_damaged_document_shows_nothing_until_it_is_read_again() {
-    let damaged = || Story::new().then(json!({"is": "disk-damaged", "peer": 0}));
+    let flipped = || Story::new().then(json!({"is": "disk-damaged", "peer": 0}));
+    let listed = json!({"is": "searched", "peer": 0, "query": "?", "asked": 3, "found": [], "damaged": ["log.md"]});
+    let damaged = || flipped().then(listed.clone());
     damaged().tells(0, "e0", false, "this-peer").breaks(&[]);
+    flipped().tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
+    damaged().tells(0, "e0", true, "this-peer").tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
     damaged().shows(0, "abc").tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
 }
 
@@ -243,4 +248,25 @@ fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() 
     story().then(report("exact")).saves(0, "e3", "", "y").then(report("moved")).breaks(&[]);
     story().then(report("exact")).then(report("moved")).breaks(&["reports-true"]);
     story().saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
+}
+
+#[test]
+fn what_is_typed_on_from_a_moved_insert_may_pass_a_character_whose_delete_was_refused() {
+    let report = |peer: usize, id: &str, outcome: &str, text: &str| {
+        let report = json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
+        json!({"is": "reports", "peer": peer, "reports": [report]})
+    };
+    let revoked = json!({"epoch": 9, "event": "revoked", "names": ["south2"], "by": "north0", "reason": "lost"});
+    let story = || {
+        let story = FOUNDERS.fold(Story::new(), |story, peer| story.shows(peer, "abc"));
+        story
+            .then(json!({"is": "removal-asked", "by": 0, "peers": [2], "reason": "lost", "revokes": true}))
+            .then(json!({"is": "history", "peer": 0, "epochs": [revoked]}))
+            .saves(1, "e1", "a[x]b", "")
+    };
+    let types_on = |story: Story| story.saves(1, "e2", "ax[y]b", "").saves(2, "e3", "", "a");
+    let ends =
+        |story: Story| story.then(report(1, "e2", "exact", "y")).then(report(2, "e3", "refused", "")).shows(0, "xyabc");
+    ends(types_on(story()).then(report(1, "e1", "moved", "x"))).breaks(&[]);
+    ends(types_on(story().then(report(1, "e1", "moved", "x")))).breaks(&["between-neighbours"]);
 }

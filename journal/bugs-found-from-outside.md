@@ -25,6 +25,9 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 16 | `moved`, for four inserts at the start of a document (seed 14074). | The fix of 14 anchored them at someone else's text, which was then deleted. Stranded changes now keep their first anchors. | `deb45ba` | A test of the library. | Cannot: it accepts any neighbour that a peer showed, as it must for an edit that is issued twice. |
 | 17 | `moved` for three inserts that had not, and `exact` for one that showed beyond its right neighbour (seeds 15274 and 17074). | [Each was judged against the wrong neighbours](placing-a-reissued-edit.md#while-the-council-is-away) after a refresh. | `a56e936` | Two tests of the text. | Cannot: they show only between two changes of one poll. |
 | 18 | An insert kept its neighbours, and ended beyond the text after them, with no report (seed 24924). | Its base was from before a swap in which those neighbours had moved. The swap's patches showed the *other* passage as moving, so the fix of 5 missed it. Now any change of order makes older bases a 409. | `0964110` | A test of the library. | Cannot: it holds an insert only to its two neighbours. |
+| 19 | The policy removed a member that had been at work again for 100 s (seed 26050). | A new leader, or one whose poll was stuck, judged silence from a stale table. | `c17e9ba` | A test of the council. | Cannot: its runs with a policy allow any removal. |
+| 20 | An insert, reported `moved`, passed a character six to its left that nobody ever deleted (seed 40049). Nothing was lost. | Not known. With the council out of reach, it was typed on from a shipmate's stranded insert, which that shipmate had issued again elsewhere. | Open | | |
+| 21 | A word that a query gave twice counted twice in `matches` (seed 40114). | The manual does not say which is right. | Open | | |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.
@@ -61,8 +64,8 @@ its insert had passed was not its neighbour, but the sixth to its left.
 | That a confirmed peer has all that all others had shown. | One of them showed it from an old copy, which it cannot pass on. | All but edits that were issued again. |
 | That a moved insert passes no character that every peer had. | Its carrier may know of a deletion that another peer has yet to see. | That it passes none that is never deleted. |
 | That `moved` lost the neighbour that it had when it was saved (seed 6016). | It was issued again, `exact`, behind new text. That version died in a second removal, and by then its new neighbour was deleted. | That, or, only after a report of `exact`, a neighbour from a text shown before that report. |
-| That an `exact` insert passes none of the six characters on each side (seed 26035). | It was typed on from a moved insert, and went along. What both seemed to pass had been deleted by a peer that was then revoked, and came back. | That, but for a character beyond its neighbours whose delete was refused. |
-| That `shown` is never false for an edit that the peer has shown (seed 31174). | Bits had flipped, and the document was being fetched again. No read was answered until it was whole. | That, once the document has been served again. |
+| That an `exact` insert passes none of the six characters on each side (seed 26035). | It was typed on from a moved insert, and went along. What both seemed to pass had been deleted by a peer that was then revoked, and came back. | That, but for a character beyond its neighbours whose delete was refused, if both came before the move was reported. |
+| That `shown` is never false for an edit that the peer has shown (seed 31174). | Bits had flipped, and the document was being fetched again. No read was answered until it was whole. | That, but not from the flip until a document that is listed as damaged has been shown again. |
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.

@@ -62,12 +62,9 @@ impl Blobs {
     }
 
     pub fn open(path: &Path) -> Result<Blobs, DiskError> {
-        let mut blobs = Blobs::with(path, |builder| builder.open(path))?.check()?;
-        if !blobs.is_sound {
-            blobs.copy_over_itself()?;
-            blobs = Blobs::with(path, |builder| builder.open(path))?.check()?;
-        }
-        Ok(blobs)
+        let open = || Blobs::with(path, |builder| builder.open(path))?.check();
+        let blobs = open()?;
+        if blobs.is_sound { Ok(blobs) } else { blobs.copy_over_itself().and_then(|()| open()) }
     }
 
     pub fn open_on(path: &Path, backend: impl StorageBackend) -> Result<Blobs, DiskError> {

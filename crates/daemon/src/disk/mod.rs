@@ -136,7 +136,7 @@ impl Disk for FileDisk {
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
         if !self.blobs.is_writing() {
-            // Free of charge, and a failure shows this soon.
+            // There is no write to wait for, and one that failed should show now.
             self.blobs.sync()?;
         }
         self.logs[self.chosen].sync()

@@ -21,8 +21,8 @@ const BUNDLE_RECEIPTS: usize = 100_000;
 const NEARBY_RECEIPTS: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Receipt<Text = String> {
-    pub id: Text,
+pub struct Receipt {
+    pub id: String,
     pub doc: DocId,
     pub ids: Span,
     pub revision: Revision,

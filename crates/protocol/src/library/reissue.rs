@@ -143,7 +143,7 @@ impl Library {
                     continue;
                 }
                 claim.ids.insert(span);
-                if outcome == Outcome::Moved || self.stranded[&doc].past.moved.touches(span) {
+                if outcome == Outcome::Moved {
                     claim.moved.insert(span);
                 } else if outcome == Outcome::AlreadyGone {
                     claim.gone.insert(span);
@@ -165,8 +165,7 @@ impl Library {
             let (span, claim) = (change.span(), self.progress.read);
             let ours = self.is_ours(span);
             self.counts.bump(if ours { "issued again" } else { "carried for another" });
-            let has_moved = self.stranded[&doc].past.moved.touches(span);
-            self.outcomes.note(span, if has_moved { Outcome::Moved } else { outcome });
+            self.outcomes.note(span, outcome);
             self.witness(|library| Witness::Reissued { doc: library.name(doc).clone(), change: change.clone(), claim });
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));

@@ -191,7 +191,7 @@ impl Library {
         }
     }
 
-    /// Issues `changes` again on `copy`, each where it stood in the old copy.
+    /// Issues `changes` again on `copy`, each where it stood in the old copy. One that moved before stays moved.
     ///
     /// Also returns what now stands in another order than it did there, which only another carrier can have caused.
     pub(super) fn reanchor(
@@ -210,7 +210,8 @@ impl Library {
         let mut reissued = reissued.into_iter();
         let one = |change: &Change| {
             let (edits, outcomes): (_, Vec<_>) = reissued.by_ref().take(change.edits.len()).unzip();
-            let outcome = if outcomes.contains(&Outcome::Moved) || reordered.touches(change.span()) {
+            let has_moved = [&reordered, &self.stranded[&doc].past.moved].iter().any(|ids| ids.touches(change.span()));
+            let outcome = if has_moved || outcomes.contains(&Outcome::Moved) {
                 Outcome::Moved
             } else if outcomes.contains(&Outcome::Exact) {
                 Outcome::Exact

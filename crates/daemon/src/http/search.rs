@@ -83,7 +83,14 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
         return Err(Code::TooLarge.because(format!("a search has at most {MAX_QUERY_BYTES} bytes")));
     }
     let compile = |word| RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build();
-    query.split_whitespace().map(|word| compile(word).map_err(|error| Code::Malformed.because(error))).collect()
+    let mut words: Vec<Regex> = Vec::new();
+    for word in query.split_whitespace() {
+        let is_repeated = words.iter().any(|earlier| earlier.find(word).is_some_and(|found| found.len() == word.len()));
+        if !is_repeated {
+            words.push(compile(word).map_err(|error| Code::Malformed.because(error))?);
+        }
+    }
+    Ok(words)
 }
 
 /// Fails while the peer must catch up before it answers. A damaged document, which its status names, is passed over.
@@ -152,6 +159,12 @@ mod tests {
         assert_eq!(search("ålesund ICE").unwrap().hits, [hit]);
         assert!(search("ålesund krill").is_none());
         assert!(search("s..n").is_none());
+    }
+
+    #[test]
+    fn a_repeated_word_counts_once() {
+        let matches = |query| find(&words(query).unwrap(), "log", "ice, iceberg, krill").unwrap().matches;
+        assert_eq!([matches("ice krill"), matches("ice krill ICE"), matches("ice iceberg")], [3, 3, 3]);
     }
 
     #[test]

@@ -208,6 +208,20 @@ fn an_insert_does_not_follow_a_passage_that_another_carrier_has_moved() {
 }
 
 #[test]
+fn an_insert_stays_inside_the_passage_that_it_was_typed_into() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind ").unwrap();
+    let mut old = new.clone();
+    let passage = old.insert(id(2, 0), 5, "NW ").unwrap();
+    let stranded = [old.insert(id(3, 0), 8, "4 kn ").unwrap(), old.insert(id(3, 5), 9, "0").unwrap()];
+
+    new.insert(passage.id(), 0, "NW ").unwrap();
+    new.reanchor(&old, &stranded, &mut Carrying { carried: version(&[&passage]), ..Carrying::default() }).unwrap();
+    assert_eq!(new.text(), "NW 40 kn wind ");
+    assert!(new.reordered(&old).includes(&version(&[&stranded[0], &stranded[1]])));
+}
+
+#[test]
 fn an_insert_has_not_moved_if_its_anchor_has_passed_only_text_that_is_deleted() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind 40").unwrap();

@@ -1,18 +1,26 @@
-//! What needs no load, tried on the fleet that has been through the faults: export, the API's doors, and tickets.
+//! What needs no load, tried on the fleet that has been through the faults: export and import, a socket, the doors, and tickets.
 
-use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
+use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, api::Api, wait_until};
 use crate::layout::{DOCS, FOUNDERS, LATECOMER, doc_path};
-use crate::record::{Event, Text};
-use anyhow::Result;
+use crate::record::{DocNo, Event, Text};
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use std::fs;
+use std::io::{Read, Write};
+use tungstenite::Message;
+
+/// As the API's manual says.
+const MOST_CONNECTIONS: usize = 512;
 
 pub fn check(fleet: &Fleet, seed: u64) -> Result<()> {
     let mut operators = fleet.members();
     operators.retain(|peer| FOUNDERS.contains(peer));
     let [peer, other] = [0, 1].map(|nth| &fleet.peers[operators[(seed as usize + nth) % operators.len()]]);
     compare_export(fleet, peer)?;
+    type_without_waiting(fleet, peer, other)?;
+    undo_by_import(fleet, peer, other)?;
     try_doors(fleet, peer);
+    fill_the_api(fleet, peer)?;
     try_dead_tickets(fleet, peer, other)
 }
 
@@ -25,15 +33,74 @@ fn compare_export(fleet: &Fleet, peer: &Peer) -> Result<()> {
     peer.call(&["export", &folder.to_string_lossy()])?;
     let list: Vec<Value> = peer.api.get("/v1/docs").unwrap_or_default();
     for (doc, (name, _)) in DOCS.into_iter().enumerate() {
-        let read = || peer.api.get::<Text>(&doc_path(doc)).ok();
-        if !in_the_end(fleet, || read().is_some_and(|got| got.fresh)) {
+        if !in_the_end(fleet, || peer.api.get::<Text>(&doc_path(doc)).is_ok_and(|got| got.fresh)) {
             fleet.record.broke("comes-back", format!("{name} is not fresh on {}", peer.name()));
         }
-        let text = read().map(|got| got.text).unwrap_or_default();
+        let text = text_of(peer, doc).unwrap_or_default();
         let is_listed = list.iter().any(|listed| listed["name"] == name && listed["live_bytes"] == text.len());
         if !is_listed || fs::read_to_string(folder.join(name)).ok() != Some(text) {
             fleet.record.broke("exports-as-read", format!("{name} differs on {}, which lists {list:?}", peer.name()));
         }
+    }
+    Ok(())
+}
+
+fn text_of(peer: &Peer, doc: DocNo) -> Option<String> {
+    Some(peer.api.get::<Text>(&doc_path(doc)).ok()?.text)
+}
+
+/// Each edit goes to the start of the text that the one before it left. The other peer is asked to tell of the last.
+fn type_without_waiting(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> {
+    let ask = |peer: &Peer, messages: Vec<Value>| {
+        let mut socket = peer.api.socket()?;
+        messages.iter().try_for_each(|message| socket.send(Message::text(message.to_string())))?;
+        socket.get_ref().set_read_timeout(Some(fleet.seconds(PROGRESS_LIMIT_SECONDS)))?;
+        let replies = std::iter::from_fn(|| serde_json::from_str::<Value>(socket.read().ok()?.to_text().ok()?).ok());
+        anyhow::Ok(replies.filter(|reply| reply["type"] != "state").nth(messages.len() - 1).unwrap_or_default())
+    };
+    let (doc, before) = (DOCS[0].0, text_of(peer, 0).context("reading at rest")?);
+    let edit = |letter: char| json!({"type": "edit", "doc": doc, "id": letter, "patches": [[0, 0, letter]]});
+    let saved = ask(peer, ('a'..='z').rev().map(edit).collect())?;
+    let shown = ask(other, vec![json!({"type": "await", "doc": doc, "ids": saved["ids"], "tag": 7})])?;
+    if shown["tag"] != 7 || text_of(other, 0) != Some(String::from_iter('a'..='z') + &before) {
+        fleet.record.broke("socket-in-order", format!("{saved} and {shown} left {:?}", text_of(other, 0)));
+    }
+    Ok(())
+}
+
+/// The export is from before those edits, and before another document is emptied.
+fn undo_by_import(fleet: &Fleet, peer: &Peer, other: &Peer) -> Result<()> {
+    let (folder, len) = (peer.folder.with_extension("export"), text_of(peer, 2).unwrap_or_default().chars().count());
+    let _ = peer.api.post(&(doc_path(2) + "/edits"), &json!({"id": "mistake", "patches": [[0, len, "oops"]]}));
+    peer.call(&["import", &folder.to_string_lossy(), "--replace"])?;
+    let is_back = |doc: DocNo| text_of(other, doc) == fs::read_to_string(folder.join(DOCS[doc].0)).ok();
+    if !in_the_end(fleet, || (0..DOCS.len()).all(is_back)) {
+        fleet.record.broke("import-undoes", format!("{} lacks what {} imported", other.name(), peer.name()));
+    }
+    Ok(())
+}
+
+/// Clients with the token are told `busy` once the places are taken, and served again when they are free.
+fn fill_the_api(fleet: &Fleet, peer: &Peer) -> Result<()> {
+    let request =
+        format!("GET /v1/docs HTTP/1.1\r\nHost: localhost\r\nAuthorization: {}\r\n\r\n", peer.api.authorization());
+    let (mut served, mut answer) = (Vec::new(), *b"HTTP/1.1 200");
+    while answer.ends_with(b"200") && served.len() <= MOST_CONNECTIONS {
+        let mut stream = peer.api.connect()?;
+        stream.write_all(request.as_bytes())?;
+        stream.read_exact(&mut answer).context("filling the API")?;
+        served.extend(answer.ends_with(b"200").then_some(stream));
+    }
+    // This check's own idle connections take a few.
+    let count = std::mem::take(&mut served).len();
+    let is_as_promised = answer.ends_with(b"503") && count + 16 >= MOST_CONNECTIONS;
+    if !is_as_promised
+        || !in_the_end(fleet, || {
+            Api::new(peer.api.address, peer.folder.join("api-token")).get::<Value>("/v1/docs").is_ok()
+        })
+    {
+        let answer = String::from_utf8_lossy(&answer);
+        fleet.record.broke("crowd-shuts-nobody-out", format!("{} served {count}, then {answer}", peer.name()));
     }
     Ok(())
 }

@@ -52,10 +52,20 @@ pub const STRANGER: PeerNo = 10;
 pub const LATECOMER: PeerNo = 11;
 
 /// Each document's name, and the length that its users keep it near.
-pub const DOCS: [(&str, usize); 6] =
-    [("log.md", 300), ("tiny", 12), ("plans/ice.md", 600), ("météo", 100), ("stores", 3000), ("radio", 60)];
+pub const DOCS: [(&str, usize); 7] = [
+    ("log.md", 300),
+    ("tiny", 12),
+    ("plans/ice.md", 600),
+    ("météo", 100),
+    ("stores", 3000),
+    ("radio", 60),
+    ("scans", 40),
+];
 /// Nobody follows the others, so peers may leave them on disk.
 pub const LIVE_DOCS: Range<DocNo> = 0..4;
+pub const LIGHT_DOCS: Range<DocNo> = 0..6;
+/// Written only in a heavy run. See `padding`.
+pub const HEAVY_DOC: DocNo = 6;
 
 pub fn name(peer: PeerNo) -> &'static str {
     PEERS[peer].0

@@ -7,6 +7,7 @@ mod faults;
 mod fleet;
 mod judge;
 mod layout;
+mod padding;
 mod record;
 mod run;
 

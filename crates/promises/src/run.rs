@@ -2,10 +2,10 @@
 
 use crate::afterwards;
 use crate::clients::{self, Clients, Watcher};
-use crate::faults::{MISHAPS, Nemesis, STORIES};
+use crate::faults::{MISHAPS, Nemesis, STORIES, in_mid_flush};
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
 use crate::judge::{self, Verdict};
-use crate::layout::{DOCS, INVITED, doc_path};
+use crate::layout::{DOCS, INVITED, LIGHT_DOCS, doc_path};
 use crate::record::{self, Event, Record};
 use anyhow::{Result, anyhow};
 use rand::rngs::SmallRng;
@@ -64,7 +64,7 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
                 .map_err(|why| anyhow!("creating a document: {why}"))?;
         }
     }
-    let clients = Clients::default();
+    let clients = Clients::new(is_heavy(seed));
     let has_settled = thread::scope(|scope| {
         for peer in &fleet.peers[INVITED] {
             clients.attend(scope, peer, &fleet.record, &mut rng);
@@ -79,9 +79,15 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
     if has_settled { afterwards::check(fleet, seed) } else { Ok(()) }
 }
 
+/// Such a run writes the heavy document too, so that stores flush all the time, and its power cuts may tear writes.
+fn is_heavy(seed: u64) -> bool {
+    !seed.is_multiple_of(2)
+}
+
 /// The seed chooses the first story, so that any 25 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
-    let [mut teller, mut meddler] = [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng) });
+    let [mut teller, mut meddler] =
+        [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng), tears_writes: is_heavy(seed) });
     let began = Instant::now();
     let is_over = || {
         let has_edits = clients.saved.load(Relaxed) >= plan.edits || began.elapsed() > plan.duration * 4;
@@ -101,6 +107,9 @@ fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &
         while !seed.is_multiple_of(4) && !stories.is_finished() {
             meddler.linger(0.0..30.0);
             MISHAPS.choose(&mut meddler.rng).expect("there are mishaps")(&mut meddler)?;
+            if is_heavy(seed) && meddler.rng.random() {
+                in_mid_flush(&mut meddler)?;
+            }
         }
         stories.join().expect("no story panics")
     })
@@ -185,5 +194,5 @@ fn look_at(peer: &Peer, record: &Record) -> Option<()> {
     let texts = (0..DOCS.len()).map(|doc| Some(clients::read(peer, doc, record)?.text));
     let texts: Vec<_> = texts.collect::<Option<_>>()?;
     (0..DOCS.len()).try_for_each(|doc| clients::authors(peer, doc, record))?;
-    clients::queries(&texts).iter().try_for_each(|query| clients::search(peer, query, record))
+    clients::queries(&texts[LIGHT_DOCS]).iter().try_for_each(|query| clients::search(peer, query, record))
 }

@@ -3,6 +3,7 @@
 use super::Clients;
 use crate::fleet::api::Failure;
 use crate::layout::DOCS;
+use crate::padding::{pad, pad_count};
 use crate::record::{self, DocNo, Edit, Event, Insert, PeerNo, Record};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -59,16 +60,16 @@ impl<'a> Author<'a> {
         self.pending.as_ref()
     }
 
-    /// Leaves an edit pending, unless the run is finishing.
-    pub fn compose(&mut self, doc: DocNo, text: &[char], version: &str) {
+    /// Leaves an edit pending, unless the run is finishing. Returns whether it is a new one.
+    pub fn compose(&mut self, doc: DocNo, text: &[char], version: &str) -> bool {
         self.due = Instant::now() + self.mean_gap.mul_f64(self.rng.random_range(0.0..2.0));
         if self.clients.are_finishing.load(Relaxed) {
-            return;
+            return false;
         }
         self.is_in_doubt = false;
         if self.rng.random_ratio(1, 60) && self.saved.is_some() {
             self.pending = self.saved.take();
-            return;
+            return false;
         }
         let id = format!("e{}", self.clients.edits.fetch_add(1, Relaxed));
         let (patches, inserts, deletes, is_invalid) = Default::default();
@@ -81,6 +82,7 @@ impl<'a> Author<'a> {
         }
         self.record.note(Event::Sent(edit.clone()));
         self.pending = Some(edit);
+        true
     }
 
     fn add_patches(&mut self, edit: &mut Edit, mut text: Vec<char>) {
@@ -149,8 +151,10 @@ impl<'a> Author<'a> {
 
 /// The request's kind and body, which are the same over HTTP and on a socket.
 pub fn request(edit: &Edit) -> (&'static str, Value) {
+    let doc = edit.doc;
+    let patches = edit.patches.iter().map(|(at, len, new)| (pad_count(doc, *at), pad_count(doc, *len), pad(doc, new)));
     match &edit.base {
-        Some(base) => ("edit", json!({"id": edit.id, "base": base, "patches": edit.patches})),
-        None => ("append", json!({"id": edit.id, "text": edit.inserts[0].text})),
+        Some(base) => ("edit", json!({"id": edit.id, "base": base, "patches": Vec::from_iter(patches)})),
+        None => ("append", json!({"id": edit.id, "text": pad(doc, &edit.inserts[0].text)})),
     }
 }

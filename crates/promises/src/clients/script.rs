@@ -3,16 +3,17 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
-use crate::layout::{DOCS, doc_path};
+use crate::layout::doc_path;
+use crate::padding::unpad;
 use crate::record::{DocNo, Event, Record, Text};
 use std::thread::sleep;
 
-pub fn work(mut author: Author, peer: &Peer) {
+pub fn work(mut author: Author, peer: &Peer, choose_doc: fn(&mut Author) -> DocNo) {
     while !author.is_done() {
         let disk = peer.disk.read().unwrap();
         author.meet_disk(*disk);
         if author.pending().is_none() {
-            let doc = author.choose_doc(DOCS.len());
+            let doc = choose_doc(&mut author);
             if let Some(got) = read(peer, doc, author.record) {
                 // Others' edits arrive meanwhile, and the peer must carry this one over them.
                 sleep(author.time_to_next());
@@ -35,7 +36,8 @@ pub fn work(mut author: Author, peer: &Peer) {
 
 pub fn read(peer: &Peer, doc: DocNo, record: &Record) -> Option<Text> {
     let asked = record.now();
-    let got: Text = peer.api.get(&doc_path(doc)).ok()?;
+    let mut got: Text = peer.api.get(&doc_path(doc)).ok()?;
+    got.text = unpad(doc, &got.text);
     record.note(Event::Read { peer: peer.number, doc, asked, is_live: false, got: got.clone() });
     Some(got)
 }

@@ -39,7 +39,8 @@ pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
     Some(())
 }
 
-/// Names in another case; and of each text a word, that word reversed, five words, and words of a name and another text.
+/// Names in another case; and of each text a word, that word reversed, five words, that word twice around one of a name,
+/// and a word of another text.
 pub fn queries(texts: &[String]) -> Vec<String> {
     let word = |text: &str, fifth: usize| text.chars().skip(text.chars().count() * fifth / 5).take(2).collect();
     let mut queries = Vec::from(["MÉTÉO", ".Md", "ice PLANS", "nowhere"].map(String::from));
@@ -47,7 +48,7 @@ pub fn queries(texts: &[String]) -> Vec<String> {
         let words: [String; 5] = std::array::from_fn(|fifth| word(text, fifth));
         let [first, _, middle, ..] = &words;
         queries.extend([first.clone(), middle.chars().rev().collect(), words.join(" ")]);
-        queries.extend([format!("{middle} .md"), format!("{middle} {}", word(next, 2))]);
+        queries.extend([format!("{middle} .md {middle}"), format!("{middle} {}", word(next, 2))]);
     }
     queries
 }

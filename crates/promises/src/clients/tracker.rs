@@ -3,7 +3,8 @@
 use super::Clients;
 use crate::fleet::Peer;
 use crate::layout::{LIVE_DOCS, doc_path};
-use crate::record::{DocNo, Event, Record};
+use crate::padding::unpad_count;
+use crate::record::{Authors, DocNo, Event, Record};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -31,7 +32,8 @@ pub fn work(clients: &Clients, peer: &Peer, record: &Record, mut rng: SmallRng) 
 
 /// Returns None if the peer did not answer.
 pub fn authors(peer: &Peer, doc: DocNo, record: &Record) -> Option<()> {
-    let got = peer.api.get(&format!("{}/authors", doc_path(doc))).ok()?;
+    let mut got: Authors = peer.api.get(&format!("{}/authors", doc_path(doc))).ok()?;
+    got.runs.iter_mut().for_each(|(_, len)| *len = unpad_count(doc, *len));
     record.note(Event::Authors { peer: peer.number, doc, got });
     Some(())
 }

@@ -2,9 +2,9 @@
 
 use super::BACK_OFF;
 use super::author::{Author, request};
-use crate::fleet::{Peer, api::PATIENCE};
+use crate::fleet::Peer;
 use crate::layout::{DOCS, LIVE_DOCS};
-use crate::record::{self, Event, Moment, Patch, Text};
+use crate::record::{self, Event, Moment, Patch, Reach, Text};
 use anyhow::{Context, Result, bail};
 use rand::Rng;
 use serde_json::{Value, from_value, json};
@@ -12,7 +12,7 @@ use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
-use tungstenite::{ClientRequestBuilder, Message, WebSocket};
+use tungstenite::{Message, WebSocket};
 
 struct Session<'s, 'a> {
     author: &'s mut Author<'a>,
@@ -22,6 +22,12 @@ struct Session<'s, 'a> {
     /// Each document's text and version.
     copies: [Option<(Vec<char>, String)>; LIVE_DOCS.end],
     is_waiting: bool,
+    /// The pending edit's id, if it is new, and whether its change has come.
+    new_edit: Option<(String, bool)>,
+    /// For each document, the edit that its `state` speaks of.
+    last_saved: [Option<String>; LIVE_DOCS.end],
+    /// By tag, each edit's id and when it was asked for.
+    awaited: Vec<(String, Moment)>,
 }
 
 pub fn work(mut author: Author, peer: &Peer) {
@@ -38,14 +44,10 @@ pub fn work(mut author: Author, peer: &Peer) {
 
 impl<'s, 'a> Session<'s, 'a> {
     fn open(author: &'s mut Author<'a>, peer: &'s Peer) -> Result<Self> {
-        let stream = TcpStream::connect(peer.api.address)?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        let request = ClientRequestBuilder::new(format!("ws://{}/v1/live", peer.api.address).parse()?);
-        let request = request.with_header("Authorization", peer.api.authorization());
-        let (socket, _) = tungstenite::client(request, stream).ok().context("no handshake")?;
+        let socket = peer.api.socket()?;
         let opened = author.record.now();
-        let mut session = Session { author, peer, socket, opened, copies: Default::default(), is_waiting: false };
+        let (copies, is_waiting, new_edit, last_saved, awaited) = Default::default();
+        let mut session = Session { author, peer, socket, opened, copies, is_waiting, new_edit, last_saved, awaited };
         for doc in LIVE_DOCS {
             let open = session.author.rng.random_bool(0.6);
             session.send(&json!({"type": "watch", "doc": DOCS[doc].0, "open": open}))?;
@@ -57,12 +59,30 @@ impl<'s, 'a> Session<'s, 'a> {
         Ok(self.socket.send(Message::text(message.to_string()))?)
     }
 
+    /// Asks to be told when the newest saved edit shows here.
+    fn await_newest(&mut self) -> Result<()> {
+        let now = self.author.record.now();
+        let Some((edit, ids)) = self.author.record.last_saved(None, 0..now) else { return Ok(()) };
+        let tag = self.awaited.len();
+        self.awaited.push((edit.id, now));
+        self.send(&json!({"type": "await", "doc": DOCS[edit.doc].0, "ids": ids, "tag": tag}))
+    }
+
+    fn note_shown(&self, id: String, asked: Moment, reach: &str) {
+        let got = Reach { shown: true, reach: reach.into() };
+        self.author.record.note(Event::Reached { peer: self.peer.number, id, asked, got });
+    }
+
     fn type_on(mut self) -> Result<()> {
         while !self.author.is_done() {
             if self.author.pending().is_none() && self.author.time_to_next().is_zero() {
                 let doc = self.author.choose_doc(LIVE_DOCS.end);
                 if let Some((text, version)) = &self.copies[doc] {
-                    self.author.compose(doc, text, version);
+                    let is_new = self.author.compose(doc, text, version);
+                    self.new_edit = self.author.pending().filter(|_| is_new).map(|edit| (edit.id.clone(), false));
+                    if is_new && self.author.rng.random_ratio(1, 8) {
+                        self.await_newest()?;
+                    }
                 }
             }
             if let Some(edit) = self.author.pending().filter(|_| !self.is_waiting) {
@@ -97,20 +117,38 @@ impl<'s, 'a> Session<'s, 'a> {
                 let (text, version) = self.copies[doc].as_mut().context("a change before the text")?;
                 *version = from_value(message["version"].take())?;
                 let fits = record::apply(text, &patches);
-                let id = from_value(message["id"].take())?;
+                let id: Option<String> = from_value(message["id"].take())?;
+                if let Some((new, has_changed)) = &mut self.new_edit {
+                    *has_changed |= id.as_ref() == Some(new);
+                }
                 record.note(Event::Changed { peer, doc, version: version.clone(), patches, id });
                 anyhow::ensure!(fits, "a change that does not fit");
             }
-            ("saved", _) => {
-                self.is_waiting = false;
+            ("saved", Some(doc)) => {
+                let new_edit =
+                    self.new_edit.take().filter(|_| !message["ids"].as_str().is_some_and(|ids| ids.ends_with(":0")));
+                if let Some((id, false)) = &new_edit {
+                    record.broke("socket-in-order", format!("@{}: {id} was saved before its change", record.now()));
+                }
+                (self.last_saved[doc], self.is_waiting) = (new_edit.map(|(id, _)| id), false);
                 self.author.hear(Ok(message));
+            }
+            ("state", Some(doc)) => {
+                let reach = message["reach"].as_str().filter(|&reach| reach != "this-peer");
+                if let Some((id, reach)) = self.last_saved[doc].clone().zip(reach) {
+                    self.note_shown(id, self.opened, reach);
+                }
+            }
+            ("shown", _) => {
+                let (id, asked) = self.awaited[from_value::<usize>(message["tag"].take())?].clone();
+                self.note_shown(id, asked, "this-peer");
             }
             ("error", _) => {
                 let code = message["code"].as_str().unwrap_or_default();
                 if message["id"].is_null() {
                     bail!("{code}");
                 }
-                self.is_waiting = false;
+                (self.new_edit, self.is_waiting) = (None, false);
                 self.author.hear(Err(code.into()));
                 if self.author.pending().is_some() {
                     sleep(BACK_OFF);

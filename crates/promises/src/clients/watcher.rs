@@ -1,7 +1,9 @@
 //! Writes down a peer's status, its roster's history and its reports, whenever they change.
 
 use crate::fleet::Peer;
-use crate::record::{Event, Record, Status};
+use crate::layout::{DOCS, HEAVY_DOC};
+use crate::padding::{unpad, unpad_count};
+use crate::record::{Event, Record, Report, Status};
 
 pub struct Watcher<'a> {
     peer: &'a Peer,
@@ -29,10 +31,26 @@ impl<'a> Watcher<'a> {
                 self.record.note(Event::History { peer, epochs: self.peer.history()? });
             }
             if last.is_none_or(|last| last.reports != got.reports) {
-                self.record.note(Event::Reports { peer, reports: api.get("/v1/reports").ok()? });
+                let mut reports: Vec<Report> = api.get("/v1/reports").ok()?;
+                reports.iter_mut().filter(|report| report.doc == DOCS[HEAVY_DOC].0).for_each(unpad_report);
+                self.record.note(Event::Reports { peer, reports });
             }
         }
         self.last = Some(got);
         Some(())
     }
+}
+
+fn unpad_report(report: &mut Report) {
+    let place = |count| unpad_count(HEAVY_DOC, count);
+    report.text = unpad(HEAVY_DOC, &report.text);
+    report.position = report.position.map(place);
+    // One stretch may end where the next begins, also inside a block.
+    report.stretches.dedup_by(|next, last| {
+        last.1 == next.0 && {
+            last.1 = next.1;
+            true
+        }
+    });
+    report.stretches.iter_mut().for_each(|stretch| *stretch = (place(stretch.0), place(stretch.1)));
 }

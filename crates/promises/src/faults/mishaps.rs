@@ -1,7 +1,8 @@
 //! Short faults of one machine or link, and the one that hits all machines.
 
 use super::Nemesis;
-use crate::layout::{CREW, DOCS, PEERS, doc_path};
+use crate::fleet::{Peer, wait_until};
+use crate::layout::{CREW, HEAVY_DOC, LIGHT_DOCS, PEERS, doc_path};
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -46,13 +47,29 @@ pub fn bad_disk(nemesis: &mut Nemesis) -> Result<()> {
     if peer.status().is_none() {
         return Ok(());
     }
+    suffer(nemesis, peer, ailment)
+}
+
+/// The caller holds its machine.
+fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
+    let record = &nemesis.fleet.record;
     peer.ail_disk(ailment)?;
+    let since = record.now();
     nemesis.count(&format!("{ailment}-disk"), &[peer.number]);
     nemesis.linger(10.0..40.0);
-    if let Err(code) = peer.api.get::<Value>(&doc_path(DOCS.len() - 1))
-        && code.starts_with("disk-")
-    {
-        nemesis.fleet.record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
+    for doc in [LIGHT_DOCS.end - 1, HEAVY_DOC] {
+        if let Some(code) = peer.api.get::<Value>(&doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
+            record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
+        }
+    }
+    if ailment != "slow" && peer.status().is_some_and(|status| status.state != "joining") {
+        nemesis.demand("bad-disk-shows", &format!("{} hides its {ailment} disk", peer.name()), || {
+            peer.status().is_some_and(|status| status.problem.is_some())
+                && peer.api.metrics().is_some_and(|text| text.lines().any(|line| line == "driftline_problem 1"))
+        });
+        if let Some((edit, _)) = record.last_saved(Some(peer.number), since..record.now()) {
+            record.broke("bad-disk-shows", format!("{} saved {} on a {ailment} disk", peer.name(), edit.id));
+        }
     }
     let loses_power = nemesis.rng.random_bool(0.6);
     if loses_power {
@@ -60,6 +77,28 @@ pub fn bad_disk(nemesis: &mut Nemesis) -> Result<()> {
     }
     peer.cure_disk()?;
     if loses_power { peer.start() } else { Ok(()) }
+}
+
+/// The machine or its disk fails just after the store has begun to flush. Slow syncs draw the flush out.
+pub fn in_mid_flush(nemesis: &mut Nemesis) -> Result<()> {
+    let peer = nemesis.anyone();
+    let Ok(_machine) = peer.machine.try_lock() else { return Ok(()) };
+    peer.ail_disk("slow")?;
+    let before = peer.blobs_written();
+    let is_flushing = wait_until(nemesis.fleet.seconds(80.0), || peer.blobs_written() != before);
+    if !is_flushing || peer.status().is_none() {
+        return peer.cure_disk();
+    }
+    nemesis.linger(0.0..5.0);
+    let fault = *["crash", "crash", "full", "failing"].choose(&mut nemesis.rng).expect("it is not empty");
+    nemesis.count(&format!("mid-flush/{fault}"), &[peer.number]);
+    if fault != "crash" {
+        peer.cure_disk()?;
+        return suffer(nemesis, peer, fault);
+    }
+    nemesis.strike(peer)?;
+    peer.cure_disk()?;
+    peer.start()
 }
 
 pub fn network(nemesis: &mut Nemesis) -> Result<()> {

@@ -9,6 +9,8 @@ mod mishaps;
 mod removals;
 mod silence;
 
+pub use mishaps::in_mid_flush;
+
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
 use crate::layout::{FOUNDERS, doc_path};
 use crate::record::{Event, PeerNo};
@@ -66,6 +68,8 @@ const STEP_LIMIT_SECONDS: f64 = 300.0;
 pub struct Nemesis<'a> {
     pub fleet: &'a Fleet,
     pub rng: SmallRng,
+    /// Whether a power cut may keep some of the unsynced pages.
+    pub tears_writes: bool,
 }
 
 impl<'a> Nemesis<'a> {
@@ -158,9 +162,13 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    fn cut_power(&self, peer: &Peer) -> Result<()> {
-        let lost = peer.cut_power()?;
-        self.count(if lost > 0 { "power-loss/undoing-writes" } else { "power-loss" }, &[peer.number]);
+    fn cut_power(&mut self, peer: &Peer) -> Result<()> {
+        let (kind, count) = if self.tears_writes && self.rng.random() {
+            ("power-loss/tearing-writes", peer.cut_power_tearing(&mut self.rng)?)
+        } else {
+            ("power-loss/undoing-writes", peer.cut_power()?)
+        };
+        self.count(if count > 0 { kind } else { "power-loss" }, &[peer.number]);
         Ok(())
     }
 }

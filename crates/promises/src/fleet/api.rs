@@ -1,12 +1,14 @@
 //! A peer's HTTP API, as any script would use it.
 
+use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::time::Duration;
+use tungstenite::{ClientRequestBuilder, WebSocket};
 
-pub const PATIENCE: Duration = Duration::from_secs(8);
+const PATIENCE: Duration = Duration::from_secs(8);
 
 /// The `code` of a problem document, or what went wrong with the connection.
 pub type Failure = String;
@@ -48,6 +50,24 @@ impl Api {
         self.send(self.agent.put(self.url(path)), body)
     }
 
+    pub fn metrics(&self) -> Option<String> {
+        let request = self.agent.get(self.url("/metrics")).header("Authorization", self.authorization());
+        request.call().ok()?.body_mut().read_to_string().ok()
+    }
+
+    pub fn connect(&self) -> std::io::Result<TcpStream> {
+        let stream = TcpStream::connect(self.address)?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        Ok(stream)
+    }
+
+    pub fn socket(&self) -> anyhow::Result<WebSocket<TcpStream>> {
+        let request = ClientRequestBuilder::new(format!("ws://{}/v1/live", self.address).parse()?);
+        let request = request.with_header("Authorization", self.authorization());
+        Ok(tungstenite::client(request, self.connect()?).ok().context("no handshake")?.0)
+    }
+
     fn send(&self, request: ureq::RequestBuilder<ureq::typestate::WithBody>, body: &Value) -> Result<Value, Failure> {
         let request = request.header("Authorization", self.authorization()).content_type("application/json");
         decode(request.send(body.to_string()))
@@ -60,7 +80,7 @@ impl Api {
 
 fn decode<T: DeserializeOwned>(reply: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Result<T, Failure> {
     let mut reply = reply.map_err(|error| error.to_string())?;
-    let body = reply.body_mut().read_to_vec().map_err(|error| error.to_string())?;
+    let body = reply.body_mut().with_config().read_to_vec().map_err(|error| error.to_string())?;
     if reply.status().is_success() {
         return serde_json::from_slice(&body).map_err(|error| format!("not as documented: {error}"));
     }

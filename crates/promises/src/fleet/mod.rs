@@ -2,6 +2,7 @@
 
 pub mod api;
 mod peer;
+mod torn;
 
 pub use peer::{Backup, Peer, Program};
 

@@ -1,17 +1,19 @@
 //! One `driftline run`, its folder, and the things that can be done to its machine.
 
 use super::api::Api;
+use super::torn::Written;
 use crate::layout::{self, PEERS, SITES};
 use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
 use anyhow::{Context, Result, ensure};
 use driftline_powercut::Watch;
+use rand::rngs::SmallRng;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"));
 
@@ -197,6 +199,19 @@ impl Peer {
     pub fn cut_power(&self) -> Result<usize> {
         self.kill();
         Ok(self.watch.lose_unsynced()?)
+    }
+
+    /// Returns how many unsynced pages reached the disk all the same.
+    pub fn cut_power_tearing(&self, rng: &mut SmallRng) -> Result<usize> {
+        self.kill();
+        let written = Written::read(&self.folder.join("data"))?;
+        self.cut_power()?;
+        Ok(written.keep_some(rng)?)
+    }
+
+    /// It changes while the store flushes.
+    pub fn blobs_written(&self) -> Option<SystemTime> {
+        fs::metadata(self.folder.join("data/blobs.redb")).ok()?.modified().ok()
     }
 
     /// One of those that `bad_disk.rs` knows.

@@ -2,8 +2,9 @@
 
 use super::Verdict;
 use crate::layout::{DOCS, name};
-use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Status, Text};
+use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Text};
 use rustc_hash::FxHashMap;
+use std::mem::replace;
 
 /// An index into [`Facts::edits`].
 pub type EditNo = usize;
@@ -102,8 +103,7 @@ impl<'r> Facts<'r> {
                     if !record::apply(text, patches) {
                         verdict.breach("changes-add-up", format!("@{at}: {} sent a patch out of range", name(peer)));
                     }
-                    let source =
-                        Source::Change { previous: std::mem::replace(last, facts.views.len()), opened: *opened };
+                    let source = Source::Change { previous: replace(last, facts.views.len()), opened: *opened };
                     facts.add_view(View { at, peer, doc, version, text: Vec::new(), source }, text, verdict);
                 }
                 _ => facts.add_event(at, event, verdict),
@@ -208,26 +208,47 @@ impl<'r> Facts<'r> {
         self.losses.iter().any(|&(peer, back_to, at)| peer == fate.edit.peer && at > fate.sent && back_to <= answered)
     }
 
-    pub fn lost_a_disk_after(&self, who: PeerNo, moment: Moment) -> bool {
-        self.losses.iter().any(|&(peer, _, at)| peer == who && at > moment)
+    pub fn next_loss(&self, who: PeerNo, moment: Moment) -> Option<Moment> {
+        self.losses.iter().find(|&&(peer, _, at)| peer == who && at > moment).map(|&(.., at)| at)
     }
 
-    /// Whether flipped bits had damaged the document on that peer, by its own word, and it had not shown it again by then.
-    pub fn is_unread_since_damage(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
+    pub fn lost_a_disk_after(&self, who: PeerNo, moment: Moment) -> bool {
+        self.next_loss(who, moment).is_some()
+    }
+
+    /// Whether that peer may have been fetching the document again by then. Bits had flipped, it lists the document as
+    /// damaged before the next flip, and it had neither shown it again nor taken it off that list.
+    pub fn is_being_repaired(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
+        let is_flip = |event: &&Event| matches!(event, Event::DiskDamaged { peer } if *peer == who);
+        let Some(flip) = self.events[..moment].iter().rposition(is_flip) else { return false };
         let doc_of = |id: &str| self.edits[self.edit_by_id[id]].edit.doc;
-        let last = self.events[..moment].iter().rposition(|event| match **event {
-            Event::DiskDamaged { peer } => peer == who,
-            Event::Read { peer, doc, .. } => (peer, doc) == (who, which),
-            Event::Reached { peer, ref id, ref got, .. } => got.shown && (peer, doc_of(id)) == (who, which),
-            _ => false,
-        });
-        let Some(flip) = last.filter(|&at| matches!(self.events[at], Event::DiskDamaged { .. })) else { return false };
-        self.events[flip..].iter().any(|event| match event {
-            Event::Status { peer, got: Status { damaged, .. } } | Event::Searched { peer, damaged, .. } => {
-                *peer == who && damaged.iter().any(|name| name == DOCS[which].0)
+        let has_it = |damaged: &[String]| damaged.iter().any(|name| name == DOCS[which].0);
+        // Whether the watcher, and the searcher, last saw it listed. Each of those asks one thing at a time.
+        let (mut watched, mut searched) = (false, false);
+        let mut is_listed = false;
+        for (at, event) in self.events.iter().enumerate().skip(flip + 1).take_while(|(_, event)| !is_flip(event)) {
+            let is_repaired = match **event {
+                Event::Read { peer, doc, .. } => (peer, doc) == (who, which),
+                Event::Reached { peer, ref id, ref got, .. } => got.shown && (peer, doc_of(id)) == (who, which),
+                Event::Status { peer, ref got } if peer == who => {
+                    replace(&mut watched, has_it(&got.damaged)) && !watched
+                }
+                Event::Searched { peer, ref damaged, .. } if peer == who => {
+                    replace(&mut searched, has_it(damaged)) && !searched
+                }
+                // A new process has yet to find the damage.
+                Event::Started { peer } if peer == who => {
+                    (watched, searched) = (false, false);
+                    false
+                }
+                _ => false,
+            };
+            is_listed |= watched || searched;
+            if is_repaired && at < moment {
+                return false;
             }
-            _ => false,
-        })
+        }
+        is_listed
     }
 
     /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.
@@ -265,6 +286,12 @@ impl<'r> Facts<'r> {
     pub fn may_be_gone(&self, character: CharNo, by: Moment) -> bool {
         self.characters[character].deleters.first().is_some_and(|&edit| self.edits[edit].sent < by)
             || self.may_be_void(self.origin(character))
+    }
+
+    /// An edit that is carried over a deletion can only keep its place among what is left.
+    pub fn was_there(&self, fate: &Fate, character: CharNo) -> bool {
+        !self.may_be_gone(character, fate.saved.unwrap_or(Moment::MAX))
+            || fate.made.is_some_and(|view| self.views[view].text.contains(&character))
     }
 
     /// What members showed once the fleet had settled, the latest first.

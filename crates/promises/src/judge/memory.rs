@@ -69,7 +69,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
                     replay.vouch(peer, edit, at);
                 } else if replay.peers[peer].holds[edit] < asked
                     && !may_be_out
-                    && !facts.is_unread_since_damage(peer, fate.edit.doc, asked)
+                    && !facts.is_being_repaired(peer, fate.edit.doc, asked)
                 {
                     verdict.breach("reach-true", format!("@{at}: {} denies that it shows {fate}", name(peer)));
                 }

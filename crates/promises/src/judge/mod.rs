@@ -2,6 +2,7 @@
 //!
 //! Each breach is named as in `docs/promises.md`. Its evidence gives lines of the record, counted from 0, as `@line`.
 
+mod bounds;
 mod facts;
 mod markers;
 mod memory;
@@ -14,8 +15,8 @@ mod search;
 mod tests;
 mod views;
 
-use crate::layout::INVITED;
-use crate::record::{Entry, Event};
+use crate::layout::{INVITED, name};
+use crate::record::{Entry, Event, PeerNo};
 use facts::Facts;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -58,6 +59,10 @@ impl fmt::Display for Verdict {
     }
 }
 
+fn flips_bits(event: &Event, peer: PeerNo) -> bool {
+    matches!(event, Event::Fault { name, peers } if name.starts_with("flipped-bits") && *peers == [peer])
+}
+
 pub fn judge(entries: &[Entry]) -> Verdict {
     let owned_up = |who| entries.iter().any(|entry| matches!(entry.event, Event::OwnedUp { peer } if peer == who));
     let losses: Vec<_> = INVITED.map(|peer| Event::DiskLost { peer, back_to: 0 }).collect();
@@ -71,6 +76,12 @@ pub fn judge(entries: &[Entry]) -> Verdict {
         match event {
             Event::Fault { name, .. } => *verdict.faults.entry(name.clone()).or_default() += 1,
             Event::Broke { promise, evidence } => verdict.breach(promise, evidence.clone()),
+            Event::OwnedUp { peer } if !events.iter().any(|event| flips_bits(event, *peer)) => {
+                verdict.breach(
+                    "crash-is-no-damage",
+                    format!("{} set its data aside, and no bit had flipped", name(*peer)),
+                );
+            }
             Event::OwnedUp { .. } => verdict.tally("damaged disks set aside", 1),
             Event::DiskDamaged { .. } => verdict.tally("damaged disks that had to keep everything", 1),
             _ => {}

@@ -41,16 +41,40 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     let kept: FxHashSet<_> = last.values().flat_map(|(_, reports)| *reports).filter_map(|it| it.id.as_ref()).collect();
     for (until, &event) in facts.events.iter().enumerate() {
         let Event::AreOwedReports { peers, since } = event else { continue };
+        let told = FxHashMap::from_iter(peers.iter().map(|&peer| (peer, told_all(facts, peer, until))));
         for fate in facts.edits.iter().filter(|fate| peers.contains(&fate.edit.peer) && fate.sent >= *since) {
             let is_owed = fate.saved.is_some_and(|saved| saved < until) && !fate.changed_nothing();
-            if is_owed && !facts.lost_a_disk_after(fate.edit.peer, fate.sent) {
+            // A lost disk takes its reports along, but they were due before that if the peer was back by then.
+            let is_reported = match facts.next_loss(fate.edit.peer, fate.sent) {
+                None => kept.contains(&fate.edit.id),
+                Some(loss) if told[&fate.edit.peer].is_some_and(|told| told < loss) => fate.first_reported.is_some(),
+                Some(_) => continue,
+            };
+            if is_owed {
                 verdict.tally("reports owed", 1);
-                if !kept.contains(&fate.edit.id) {
+                if !is_reported {
                     verdict.breach("reported", format!("{fate} has no report, and was apart @{since}..{until}"));
                 }
             }
         }
     }
+}
+
+/// By when a peer that was apart until then was back, cleanup had gone on with it, and its reports had been read.
+fn told_all(facts: &Facts, who: PeerNo, until: Moment) -> Option<Moment> {
+    let (mut newest, mut due, mut listed) = (0, None, 0);
+    facts.events.iter().enumerate().position(|(at, event)| {
+        match event {
+            Event::Status { got, .. } if at < until => newest = got.checkpoint.max(newest),
+            Event::Status { peer, got } if *peer == who => {
+                let is_back = got.state == "member" && got.confirmed && got.stranded == 0 && got.stable > newest;
+                due = is_back.then_some(got.reports);
+            }
+            Event::Reports { peer, reports } if *peer == who => listed = reports.len(),
+            _ => {}
+        }
+        due.is_some_and(|due| listed >= due)
+    })
 }
 
 fn fate_of<'f>(facts: &'f Facts, report: &Report) -> Option<&'f Fate<'f>> {

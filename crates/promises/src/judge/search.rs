@@ -11,6 +11,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         let Event::Searched { peer, query, found, .. } = event else { continue };
         let query = query.to_lowercase();
         let mut words: Vec<&str> = query.split_whitespace().collect();
+        words.sort_unstable();
         words.dedup();
         verdict.tally("searches at rest", 1);
         let is_in_order = found.is_sorted_by_key(|found| Reverse((found.named, found.matches)));

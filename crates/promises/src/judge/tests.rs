@@ -59,7 +59,7 @@ impl Story {
 
     fn has_read(self, peer: usize, checkpoint: u64) -> Story {
         let got = json!({
-            "state": "member", "confirmed": false, "epoch": 1, "checkpoint": checkpoint, "stable": 0,
+            "state": "member", "confirmed": true, "epoch": 1, "checkpoint": checkpoint, "stable": checkpoint,
             "stranded": 0, "reports": 0, "problem": null,
         });
         self.then(json!({"is": "status", "peer": peer, "got": got}))
@@ -137,7 +137,9 @@ fn a_lost_disk_excuses_only_what_nobody_else_had() {
 fn damage_excuses_nothing_unless_the_peer_owns_up() {
     let damaged = || Story::new().then(json!({"is": "disk-damaged", "peer": 0})).shows(0, "");
     damaged().breaks(&["nothing-lost"]);
-    damaged().then(json!({"is": "owned-up", "peer": 0})).breaks(&[]);
+    let flips = json!({"is": "fault", "name": "flipped-bits", "peers": [0]});
+    damaged().then(flips).then(json!({"is": "owned-up", "peer": 0})).breaks(&[]);
+    Story::new().then(json!({"is": "owned-up", "peer": 0})).breaks(&["crash-is-no-damage"]);
 }
 
 #[test]
@@ -148,7 +150,10 @@ fn a_marker_waits_for_an_absent_member() {
 
 #[test]
 fn a_removed_peer_is_owed_reports() {
-    Story::new().then(json!({"is": "are-owed-reports", "peers": [0], "since": 0})).settles().breaks(&["reported"]);
+    let owed = || Story::new().has_read(1, 4).then(json!({"is": "are-owed-reports", "peers": [0], "since": 0}));
+    owed().settles().breaks(&["reported"]);
+    owed().has_read(0, 4).loses_disk(0).settles().breaks(&[]);
+    owed().has_read(0, 5).loses_disk(0).settles().breaks(&["reported"]);
 }
 
 #[test]
@@ -177,6 +182,9 @@ fn a_damaged_document_shows_nothing_until_it_is_read_again() {
     flipped().tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
     damaged().tells(0, "e0", true, "this-peer").tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
     damaged().shows(0, "abc").tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
+    damaged().finds(0, "?", None).tells(0, "e0", false, "this-peer").breaks(&["reach-true"]);
+    let flips_again = flipped().tells(0, "e0", false, "this-peer").then(json!({"is": "disk-damaged", "peer": 0}));
+    flips_again.then(listed.clone()).breaks(&["reach-true"]);
 }
 
 #[test]
@@ -264,9 +272,37 @@ fn what_is_typed_on_from_a_moved_insert_may_pass_a_character_whose_delete_was_re
             .then(json!({"is": "history", "peer": 0, "epochs": [revoked]}))
             .saves(1, "e1", "a[x]b", "")
     };
-    let types_on = |story: Story| story.saves(1, "e2", "ax[y]b", "").saves(2, "e3", "", "a");
-    let ends =
-        |story: Story| story.then(report(1, "e2", "exact", "y")).then(report(2, "e3", "refused", "")).shows(0, "xyabc");
-    ends(types_on(story()).then(report(1, "e1", "moved", "x"))).breaks(&[]);
-    ends(types_on(story().then(report(1, "e1", "moved", "x")))).breaks(&["between-neighbours"]);
+    let got = json!({"text": "axbc", "version": "v", "confirmed": true, "markers": 0});
+    let follows = json!({"is": "read", "peer": 1, "doc": 0, "asked": 0, "is_live": true, "got": got});
+    let made = json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[2, 0, "y"]], "id": "e2"});
+    let types_on = |story: Story| {
+        story.then(follows.clone()).saves(1, "e2", "ax[y]b", "").then(made.clone()).saves(2, "e3", "", "a")
+    };
+    let moves = |story: Story| story.then(report(1, "e1", "moved", "x"));
+    let ends = |story: Story, text| {
+        story.then(report(1, "e2", "exact", "y")).then(report(2, "e3", "refused", "")).shows(0, text)
+    };
+    ends(moves(types_on(story())), "xyabc").breaks(&[]);
+    ends(types_on(moves(story())), "xyabc").breaks(&["between-neighbours"]);
+    for without_it in ["yaxbc", "yxabc", "ayxbc"] {
+        ends(moves(types_on(story())), without_it).breaks(&["between-neighbours"]);
+    }
+}
+
+#[test]
+fn a_moved_insert_passes_a_kept_character_only_behind_its_anchor() {
+    let report = |id: &str, outcome: &str, text: &str| json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
+    let ends = |outcome: &str, text: &str| {
+        let story = FOUNDERS.fold(Story::new(), |story, peer| story.shows(peer, "abc"));
+        let story = story.saves(1, "e1", "[xz]", "").saves(1, "e2", "abx[y]zc", "");
+        let reports = [report("e1", "exact", "xz"), report("e2", outcome, "y")];
+        story.then(json!({"is": "reports", "peer": 1, "reports": reports})).shows(0, text)
+    };
+    for along in ["abxyzc", "xyzabc", "abcxyz"] {
+        ends("moved", along).breaks(&[]);
+    }
+    ends("exact", "xyzabc").breaks(&["between-neighbours"]);
+    for torn_out in ["xzabyc", "abycxz", "yabxzc", "yxzabc", "xzyabc", "abxzcy"] {
+        ends("moved", torn_out).breaks(&["between-neighbours"]);
+    }
 }

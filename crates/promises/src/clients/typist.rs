@@ -3,7 +3,7 @@
 use super::BACK_OFF;
 use super::author::{Author, request};
 use crate::fleet::Peer;
-use crate::layout::{DOCS, LIVE_DOCS};
+use crate::layout::{DOCS, HEAVY_DOC, LIVE_DOCS};
 use crate::record::{self, Event, Moment, Patch, Reach, Text};
 use anyhow::{Context, Result, bail};
 use rand::Rng;
@@ -51,6 +51,10 @@ impl<'s, 'a> Session<'s, 'a> {
         for doc in LIVE_DOCS {
             let open = session.author.rng.random_bool(0.6);
             session.send(&json!({"type": "watch", "doc": DOCS[doc].0, "open": open}))?;
+        }
+        // An open document catches up by other ways. Its changes are too large to follow, so only scripts read it.
+        if session.author.clients.is_heavy && session.author.rng.random() {
+            session.send(&json!({"type": "watch", "doc": DOCS[HEAVY_DOC].0}))?;
         }
         Ok(session)
     }

@@ -152,11 +152,11 @@ impl Library {
         let is_member = |peer| ledger.roster().get(peer).is_some_and(|member| member.standing == Standing::Member);
         let member = self.me.filter(|&me| is_member(me) && self.progress.held.index > Index(0))?;
         // Nobody else can be counted on to hand these in before they become late.
-        let is_ours = |span: &Span| {
+        let is_ours_to_hand_in = |span: &Span| {
             let author = PeerId::author_of(span.start.stream);
             author == member || !is_member(author)
         };
-        let owed = self.have.spans().filter(is_ours).collect::<Version>().without(&self.progress.newest.cut);
+        let owed = self.have.spans().filter(is_ours_to_hand_in).collect::<Version>().without(&self.progress.newest.cut);
         Some(Row { member, acknowledged: self.progress.held.index, owed })
     }
 

@@ -36,7 +36,7 @@ impl Library {
             work += self.stranded[&doc].changes + self.entry(doc).base.bytes as usize / BYTES_PER_CHANGE;
             let Some(copy) = self.fleet_copy(doc) else { continue };
             self.counts.bump("old copy refreshed");
-            self.strand(doc, copy, Vec::new(), Cause::Refreshed);
+            self.strand(doc, copy, Vec::new(), Cause::Private);
             self.replace_view(doc, None);
             self.witness_growth(doc);
         }

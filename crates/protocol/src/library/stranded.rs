@@ -57,14 +57,13 @@ struct OldCopy {
 
 /// How changes came to be stranded.
 pub enum Cause {
-    Born,
+    /// Nothing has died: a change was stranded from birth, or the old copy is being refreshed.
+    Private,
     Withdrawn {
         seen: Version,
         has_living: bool,
     },
     Rescued,
-    /// No more were stranded, but the fleet's copy has moved on.
-    Refreshed,
 }
 
 /// A change as it was issued again, and what that did to it.
@@ -113,7 +112,7 @@ impl Library {
         let is_patchwork = matches!(cause, Cause::Rescued);
         let (mut seen, mut has_living) = match cause {
             Cause::Withdrawn { seen, has_living } => (seen, has_living),
-            Cause::Born | Cause::Rescued | Cause::Refreshed => Default::default(),
+            Cause::Private | Cause::Rescued => Default::default(),
         };
         let (mut moved, mut neighbours) = (Version::default(), BTreeMap::new());
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
@@ -149,7 +148,7 @@ impl Library {
         if !self.shows_old_copy(doc) {
             self.ensure_exists(doc);
             let copy = self.entry(doc).view.as_ref().expect("the change was made on it").document.clone();
-            self.strand(doc, copy, vec![change], Cause::Born);
+            self.strand(doc, copy, vec![change], Cause::Private);
             return self.replace_view(doc, None);
         }
         self.store.push(Kind::Stranded.slot(doc.0), &change);

@@ -183,9 +183,8 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    /// It takes no time, so a simulated peer never has reason to put off a flush.
     fn is_writing_blobs(&self) -> bool {
-        false
+        !self.platter().undo.0.is_empty()
     }
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {

@@ -39,6 +39,8 @@ pub(super) struct Client {
     pub was_confirmed: bool,
     /// How far the peer had read at some recent time, and what it held then.
     pub unheard: Option<(Index, Time, Version)>,
+    /// What each document last showed.
+    pub shown: BTreeMap<Arc<str>, Version>,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
 }

@@ -74,6 +74,28 @@ impl Fleet {
         }
     }
 
+    /// A preview never takes back what was shown before it.
+    fn check_previews(&mut self, peer: usize, outputs: &[Output]) {
+        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
+        for output in outputs {
+            if let Output::Witness(Witness::Withdrawn { doc, .. }) = output {
+                client.shown.remove(doc);
+            }
+        }
+        for output in outputs.iter().filter(|_| !*is_damaged) {
+            let Output::Witness(Witness::Grew { doc }) = output else { continue };
+            let taken_back = host.inspect(|inspector| {
+                let changes = self.changes.get(doc)?.iter().copied();
+                let shown = Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids)));
+                let before = client.shown.insert(doc.clone(), shown.clone())?;
+                before.without(&shown).spans().next().filter(|_| inspector.is_preview(doc))
+            });
+            if let Some(Some(ids)) = taken_back {
+                host.record.fail(self.now, format!("showed {ids:?}, and its preview of {doc} does not"));
+            }
+        }
+    }
+
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Witness::{Grew, Issued, Withdrawn};
         for output in outputs {
@@ -107,6 +129,7 @@ impl Fleet {
         self.note_returns(peer);
         self.check_assurances(peer);
         self.check_delivery(peer);
+        self.check_previews(peer, outputs);
         self.note_texts(peer, outputs);
         let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {

@@ -32,7 +32,7 @@ pub struct Entry {
     pub base: BaseFacts,
     /// The base failed its checksum, and must come again from a neighbour.
     pub damaged: bool,
-    /// The base must come whole, with its markers: a preview would have hidden an own change, or a delta did not fit.
+    /// The base must come whole, with its markers: a preview would have hidden a change that was shown, or a delta did not fit.
     pub needs_markers: bool,
     pub journal: Journal,
     pub view: Option<Box<View>>,

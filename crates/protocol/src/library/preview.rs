@@ -106,7 +106,7 @@ impl Library {
         since: Index,
         at: &Checkpoint,
     ) -> Result<(), Unfit> {
-        if self.would_hide_own_change(doc, &preview, at) {
+        if self.would_hide_more(doc, &preview, at) {
             self.counts.bump("preview refused");
             self.entry_mut(doc).needs_markers = true;
             return Err(Unfit);
@@ -122,10 +122,13 @@ impl Library {
         Ok(())
     }
 
-    /// A hidden change cannot be stranded, so one that no other peer has would be lost if it died.
-    fn would_hide_own_change(&mut self, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
-        self.entry(doc).journal.tips.iter().any(|&tip| self.is_ours(tip.into()) && !at.cut.contains(tip))
-            && self.apply_journal_to_preview(doc, &mut preview.clone(), at).spans().any(|span| self.is_ours(span))
+    /// What a user has seen must not vanish. Besides, a hidden change cannot be stranded, so one that no other peer has
+    /// would be lost if it died.
+    fn would_hide_more(&mut self, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
+        self.has_news_for(doc, |tip| at.cut.contains(tip)) && {
+            let hidden = self.apply_journal_to_preview(doc, &mut preview.clone(), at);
+            !self.previews.get(&doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden))
+        }
     }
 
     /// Returns the ids of the changes that stay hidden.

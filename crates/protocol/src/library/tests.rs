@@ -138,6 +138,17 @@ fn a_claim_waits_for_a_damaged_base_instead_of_calling_everything_moved() {
 fn a_preview_that_would_hide_an_own_edit_is_refused() {
     let mut shelf = Shelf::new();
     shelf.append(" floe");
+    refuses_a_preview(shelf);
+}
+
+#[test]
+fn a_preview_that_would_hide_a_shipmates_edit_is_refused() {
+    let mut shelf = Shelf::new();
+    shelf.receive(Id { stream: OTHER.stream(1 << 20), counter: 0 }, Some(2), " floe");
+    refuses_a_preview(shelf);
+}
+
+fn refuses_a_preview(mut shelf: Shelf) {
     shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
     shelf.library.read_ledger(&shelf.ledger, Some(ME));
 

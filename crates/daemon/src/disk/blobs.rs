@@ -14,8 +14,9 @@ use driftline_protocol::store::{Blob, DiskError};
 use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -28,6 +29,8 @@ const KEY_SUM: TableDefinition<(), u64> = TableDefinition::new("key sum");
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
 const CACHE_BYTES: usize = 512 << 10;
+/// The part of its first page in which redb says which commit counts.
+const HEADER_BYTES: usize = 512;
 const BLOBS_PER_COPY: usize = 64;
 const LEAST_SLACK_TO_COMPACT_BYTES: u64 = 1 << 20;
 
@@ -162,9 +165,10 @@ impl Blobs {
         let (database, key_sum) = (self.database.clone().ok_or_else(damaged)?, self.key_sum);
         let owned = Arc::new(Batch::from_iter(blobs));
         let (batch, written_bytes) = (Arc::downgrade(&owned), owned.values().flatten().map(|blob| blob.len()).sum());
-        let work = move || match catch_unwind(AssertUnwindSafe(|| commit(&database, &owned, key_sum))) {
-            Ok(committed) => committed.map_err(|error| (translate(error), owned)),
-            Err(_) => Err((damaged(), owned)),
+        let path = self.path.clone();
+        let work = move || {
+            let attempt = || whole_or_not_at_all(&path, || commit(&database, &owned, key_sum));
+            catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|_| Err(damaged())).map_err(|error| (error, owned))
         };
         self.writing =
             Some(Writing { batch, written_bytes, thread: thread::Builder::new().spawn(work).map_err(failure)? });
@@ -213,6 +217,14 @@ impl Drop for Blobs {
 
 fn alone(database: &mut Arc<Database>) -> &mut Database {
     Arc::get_mut(database).expect("no write is under way")
+}
+
+/// A commit whose last sync has failed is not durable, and yet the next to open the file would find it. So the header
+/// that points to it is put back as it was.
+pub fn whole_or_not_at_all<T>(path: &Path, commit: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, DiskError> {
+    let (file, mut header) = (File::options().read(true).write(true).open(path).map_err(failure)?, [0; HEADER_BYTES]);
+    file.read_exact_at(&mut header, 0).map_err(failure)?;
+    commit().map_err(translate).inspect_err(|_| _ = file.write_all_at(&header, 0))
 }
 
 fn commit(database: &Database, batch: &Batch, key_sum: u64) -> Result<usize, redb::Error> {

@@ -40,17 +40,17 @@ impl Log {
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
         let end = self.len + bytes.len() as u64;
-        self.file.write_all_at(bytes, self.len).map_err(|error| self.take_back(error))?;
+        self.file.write_all_at(bytes, self.len).map_err(|error| self.fail(error))?;
         if end > self.room {
             self.room = end.next_multiple_of(STRETCH_BYTES);
-            self.zero(end).map_err(|error| self.take_back(error))?;
+            self.zero(end).map_err(|error| self.fail(error))?;
         }
         self.len = end;
         Ok(())
     }
 
     pub fn sync(&mut self) -> Result<(), DiskError> {
-        self.file.sync_data().map_err(|error| self.take_back(error))?;
+        self.file.sync_data().map_err(|error| self.fail(error))?;
         self.synced = self.len;
         Ok(())
     }
@@ -72,9 +72,13 @@ impl Log {
     }
 
     /// After a failed sync the kernel still shows the bytes that it could not write, and the next sync succeeds.
-    fn take_back(&mut self, error: io::Error) -> DiskError {
+    pub fn take_back(&mut self) {
         let _ = self.file.set_len(self.synced);
         (self.len, self.room) = (self.synced, self.synced);
+    }
+
+    fn fail(&mut self, error: io::Error) -> DiskError {
+        self.take_back();
         failure(error)
     }
 }

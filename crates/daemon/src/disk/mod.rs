@@ -108,6 +108,11 @@ pub fn has_room(data: &Path) -> bool {
     written.is_ok()
 }
 
+/// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
+pub fn can_sync(data: &Path) -> bool {
+    LOGS.into_iter().chain([BLOBS]).all(|name| File::open(data.join(name)).and_then(|file| file.sync_data()).is_ok())
+}
+
 /// Renames, durably.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
@@ -135,11 +140,12 @@ impl Disk for FileDisk {
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
+        let log = &mut self.logs[self.chosen];
         if !self.blobs.is_writing() {
             // There is no write to wait for, and one that failed should show now.
-            self.blobs.sync()?;
+            self.blobs.sync().inspect_err(|_| log.take_back())?;
         }
-        self.logs[self.chosen].sync()
+        log.sync()
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {

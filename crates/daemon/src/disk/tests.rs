@@ -131,6 +131,35 @@ fn a_damaged_file_mostly_costs_one_blob_and_takes_writes_again() {
     assert!(mended > 10, "{mended}");
 }
 
+#[test]
+fn a_commit_that_failed_at_its_end_is_not_found_by_the_next_to_open_the_file() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    let (_folder, data, model) = filled(rng);
+    let mut disk = FileDisk::open(&data).unwrap();
+    let failed = blobs::whole_or_not_at_all(&data.join(BLOBS), || {
+        write_at_random(&mut disk, &mut model.clone(), rng);
+        disk.sync_blobs().unwrap();
+        Err::<(), _>(io::Error::other("the last sync").into())
+    });
+    assert!(failed.is_err());
+    assert_eq!(contents(&mut ScratchDisk::open(&data).unwrap()).unwrap(), model);
+}
+
+#[test]
+fn a_frame_is_taken_back_if_the_flush_before_it_has_failed() {
+    let (_folder, data, _) = filled(&mut SmallRng::seed_from_u64(6));
+    let mut disk = FileDisk::open(&data).unwrap();
+    fs::rename(data.join(BLOBS), data.join("away")).unwrap();
+    disk.write_blobs(Vec::new()).unwrap();
+    while disk.is_writing_blobs() {
+        std::thread::yield_now();
+    }
+    fs::rename(data.join("away"), data.join(BLOBS)).unwrap();
+    disk.append_log(b"frame").unwrap();
+    assert!(disk.sync_log().is_err());
+    assert_eq!(ScratchDisk::open(&data).unwrap().read_log().unwrap(), b"");
+}
+
 /// Among them is the bit that chooses between redb's last two commits.
 #[test]
 fn no_flipped_bit_in_the_tables_header_takes_back_a_flush() {

@@ -29,6 +29,8 @@ pub struct Host {
     backoff: Duration,
     opened: Instant,
     pub failures: u64,
+    /// The disk has been synced since this process began. From then on, a write that fails is taken back.
+    has_synced: bool,
     /// Why the data was set aside, if it was.
     notice: Option<String>,
 }
@@ -48,7 +50,8 @@ impl Host {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
-        let mut host = Host { folder, config, witness, mode, backoff, opened, failures: 0, notice: None };
+        let mut host =
+            Host { folder, config, witness, mode, backoff, opened, failures: 0, has_synced: false, notice: None };
         match host.open_for_real(clock) {
             Ok(peer) => host.mode = Mode::Working(peer),
             Err(error) => host.fail(error, clock)?,
@@ -137,7 +140,9 @@ impl Host {
             }
             DiskError::Full | DiskError::Failed(_) => {
                 tracing::error!(%error, "cannot save anything for now");
-                let stand_in = ScratchDisk::open(&data).and_then(|disk| self.open_on(disk, clock));
+                self.has_synced = self.has_synced || disk::can_sync(&data);
+                let disk = if self.has_synced { ScratchDisk::open(&data) } else { Err(error.clone()) };
+                let stand_in = disk.and_then(|disk| self.open_on(disk, clock));
                 let stand_in = stand_in.inspect_err(|error| tracing::error!(%error, "cannot serve reads either")).ok();
                 self.mode = Mode::Troubled { error, retry, stand_in: stand_in.map(|peer| (peer, clock.now())) };
             }
@@ -186,6 +191,7 @@ impl Host {
         let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
         self.config.birthmark = self.folder.birthmark().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
+        self.has_synced = true;
         if let Some(writer) = self.witness.clone() {
             peer.witness_with(Box::new(move |witness| writer.witness(witness)));
         }

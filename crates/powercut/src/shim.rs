@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, reason = "it stands in for functions of the C library")]
 
+use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int, c_void};
 use std::fs::{self, File};
 use std::io::{self, Seek, Write};
@@ -13,7 +14,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::FromRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
 
@@ -24,8 +25,9 @@ unsafe extern "C" {
 static FOLDERS: LazyLock<Option<(PathBuf, PathBuf)>> =
     LazyLock::new(|| Some((std::env::var_os("POWERCUT_WATCHED")?.into(), std::env::var_os("POWERCUT_NOTES")?.into())));
 
-/// Keeps a sync from erasing the note of a write that it did not cover.
-static TURN: Mutex<()> = Mutex::new(());
+/// Keep a sync from erasing the note of a write that it did not cover. Each file has its own, or a long sync of one
+/// would hold up all others, as no real disk does.
+static TURNS: Mutex<BTreeMap<PathBuf, Arc<Mutex<()>>>> = Mutex::new(BTreeMap::new());
 
 enum Call {
     /// At the file's own position, or its end.
@@ -60,7 +62,8 @@ fn around<T: Default + PartialEq>(fd: c_int, call: Call, real: impl FnOnce() -> 
     let mut file = ManuallyDrop::new(unsafe { File::from_raw_fd(fd) });
     let link = format!("/proc/self/fd/{fd}");
     let Some(notes) = notes_of(&file, &link) else { return real() };
-    let _turn = TURN.lock();
+    let turn = TURNS.lock().expect("nothing panics under it").entry(notes.clone()).or_default().clone();
+    let _turn = turn.lock();
     let (offset, count) = match call {
         // An append ignores the position. Then this saves bytes that don't change, and the length does the undoing.
         Call::Write(count) => (file.stream_position().unwrap_or(0), count as u64),

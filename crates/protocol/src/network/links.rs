@@ -2,7 +2,7 @@
 //! short array, and looks into a link only when that has come.
 
 use super::overlay::Teller;
-use super::session::{Pacer, Session};
+use super::session::{Pacer, Session, Turn};
 use super::wire::SessionId;
 use super::{LinkId, Traffic};
 use crate::identity::{Key, PeerId, PeerSet};
@@ -58,14 +58,14 @@ pub struct Links {
     /// Each backlogged session's part of it.
     share_bytes_per_second: u64,
     /// Where the next round of sending starts, so that a busy uplink is shared fairly.
-    turn: usize,
+    first: usize,
 }
 
 impl Links {
     pub fn new(up_kbit: u32) -> Links {
         let uplink = Pacer::for_link(up_kbit);
         let share_bytes_per_second = uplink.bytes_per_second();
-        Links { slots: Vec::new(), last_id: 0, due_at: Time::NEVER, uplink, share_bytes_per_second, turn: 0 }
+        Links { slots: Vec::new(), last_id: 0, due_at: Time::NEVER, uplink, share_bytes_per_second, first: 0 }
     }
 
     pub fn next_id(&mut self) -> LinkId {
@@ -133,22 +133,23 @@ impl Links {
         link.session.room(self.share_bytes_per_second)
     }
 
-    pub fn transmit(&mut self, now: Time, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
+    pub fn transmit(&mut self, now: Time, turn: Turn, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
         // One packet from each link in turn, until none has more.
         let mut has_more = true;
         while std::mem::take(&mut has_more) {
-            let first = self.turn.min(self.slots.len());
+            let first = self.first.min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
                 let Slot { due_at, link, .. } = &mut self.slots[at];
                 if now < *due_at {
                     continue;
                 }
+                link.session.set_turn(turn);
                 let was_free = now >= self.uplink.free_at();
                 if let Some(packet) = link.session.next_packet(now, &mut self.uplink, traffic) {
                     out(link.key, packet);
                 }
                 if was_free && now < self.uplink.free_at() {
-                    self.turn = at + 1;
+                    self.first = at + 1;
                 }
                 let packet_at = link.session.packet_at(&self.uplink);
                 has_more |= now >= packet_at;

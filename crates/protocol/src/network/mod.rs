@@ -27,7 +27,7 @@ use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use session::{Garbled, Lane, Reader};
+use session::{Garbled, Lane, Reader, Turn};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -115,6 +115,8 @@ pub struct Network {
     /// The branch is out of date.
     is_reshaped: bool,
     think_at: Time,
+    advanced_at: Time,
+    turn: Turn,
     events: VecDeque<Event>,
     calls: Vec<(Key, Vec<u8>)>,
     rng: SmallRng,
@@ -140,6 +142,8 @@ impl Network {
             is_behind: false,
             is_reshaped: true,
             think_at: now,
+            advanced_at: now,
+            turn: Turn::default(),
             events: VecDeque::new(),
             calls: Vec::new(),
             rng,
@@ -249,6 +253,7 @@ impl Network {
     }
 
     pub fn advance(&mut self, now: Time) {
+        self.advanced_at = now;
         if now >= self.links.due_at() {
             let mut has_changed = false;
             for link in self.links.due(now) {
@@ -326,11 +331,12 @@ impl Network {
     }
 
     pub fn transmit(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
+        self.turn.observe(now - self.advanced_at);
         if !self.calls.is_empty() {
             self.calls.drain(..).for_each(|(key, packet)| out(key, packet));
         }
         if now >= self.links.due_at() {
-            self.links.transmit(now, &mut self.traffic, &mut out);
+            self.links.transmit(now, self.turn, &mut self.traffic, &mut out);
         }
     }
 

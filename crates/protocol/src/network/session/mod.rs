@@ -10,7 +10,7 @@ mod parity;
 mod pulse;
 
 pub use inbox::{Garbled, Reader};
-pub use pace::Pacer;
+pub use pace::{Pacer, Turn};
 
 use super::Traffic;
 use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
@@ -184,10 +184,16 @@ impl Session {
         }
     }
 
-    /// It opens only when the queue is down to its last packet, so that messages are not cut small.
+    pub fn set_turn(&mut self, turn: Turn) {
+        self.pace.turn = turn;
+    }
+
+    /// It opens only when the queue is down to its last packet and a turn's worth, so that messages are not cut small.
     pub fn has_room(&self) -> bool {
         let is_doubtful = self.pulse.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
-        !self.pulse.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < MAX_PACKET_BYTES as u64
+        let enough_bytes =
+            MAX_PACKET_BYTES as u64 + self.pace.pacer.bytes_in(self.pace.turn).min(self.window_bytes / 2);
+        !self.pulse.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < enough_bytes
     }
 
     /// Bytes worth queueing, given this session's share of the site's link.
@@ -267,9 +273,9 @@ impl Session {
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
         let cost = packet.len() + CARRIER_BYTES;
         self.sent_bytes += cost as u64;
-        self.pace.pacer.charge(now, cost);
+        self.pace.pacer.charge(now, cost, self.pace.turn);
         if !self.local {
-            uplink.charge(now, cost);
+            uplink.charge(now, cost, self.pace.turn);
         }
         if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
             self.pace.note_backlog();

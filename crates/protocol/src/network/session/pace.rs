@@ -13,6 +13,8 @@ const SECOND_MICROS: u64 = 1_000_000;
 /// Credit that builds up while nothing is sent, so that small batches leave at once.
 const BURST_MICROS: u64 = 100_000;
 const MAX_BURST_BYTES: u64 = 64 << 10;
+/// Beyond this, a peer that is slow had better leave its links idle than take on more work in each turn.
+const LONGEST_TURN_MICROS: u64 = 300_000;
 /// A longer wait than this in the link's queue means that we send too fast.
 const QUEUE_LIMIT_MICROS: u64 = 200_000;
 /// With no backlog of ours, a wait is probably the other direction's doing, or a slow disk's, unless it is this long and
@@ -22,6 +24,19 @@ const SHORTEST_ROUND_MICROS: u64 = 100_000;
 /// A route can get longer for good, so the lowest round trip is forgotten after one or two of these.
 const BASE_RTT_MEMORY: Duration = Duration::from_secs(60);
 const SLOWEST_BYTES_PER_SECOND: u64 = 250;
+
+/// How long this peer takes to get round to its links again. Unless each is given that much to go on with, a slow disk
+/// makes a slow link.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    micros: u64,
+}
+
+impl Turn {
+    pub fn observe(&mut self, took: Duration) {
+        self.micros = (3 * self.micros + (took.as_micros() as u64).min(LONGEST_TURN_MICROS)) / 4;
+    }
+}
 
 /// Spaces packets out to a rate.
 pub struct Pacer {
@@ -55,8 +70,12 @@ impl Pacer {
         self.free_at
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        let from = self.free_at.micros.max(now.micros.saturating_sub(self.burst_micros));
+    pub fn bytes_in(&self, turn: Turn) -> u64 {
+        self.bytes_per_second * turn.micros / SECOND_MICROS
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: usize, turn: Turn) {
+        let from = self.free_at.micros.max(now.micros.saturating_sub(self.burst_micros + turn.micros));
         // Acknowledgements do not wait for the pacer, and must not shut data out for long.
         self.free_at.micros = from.min(now.micros + SECOND_MICROS) + self.micros_for(bytes as u64);
     }
@@ -121,6 +140,7 @@ struct Round {
 
 pub struct Pace {
     pub pacer: Pacer,
+    pub turn: Turn,
     ceiling: u64,
     round: Round,
     lossy_rounds: u32,
@@ -133,6 +153,7 @@ impl Pace {
         Pace {
             ceiling: pacer.bytes_per_second,
             pacer,
+            turn: Turn::default(),
             round: Round { began: now, ..Round::default() },
             lossy_rounds: 0,
             was_backlogged_before: false,
@@ -141,7 +162,8 @@ impl Pace {
 
     /// The most that may be in flight. It only binds when acknowledgements are late.
     pub fn window_bytes(&self, rtt: &Rtt, ack_delay: Duration) -> u64 {
-        let micros = rtt.base_micros() * 3 / 2 + ack_delay.as_micros() as u64 + QUEUE_LIMIT_MICROS;
+        let micros =
+            rtt.base_micros() * 3 / 2 + ack_delay.as_micros() as u64 + QUEUE_LIMIT_MICROS + 2 * self.turn.micros;
         self.pacer.bytes_per_second.saturating_mul(micros) / SECOND_MICROS + 2 * MAX_PACKET_BYTES as u64
     }
 
@@ -188,7 +210,7 @@ impl Pace {
         // One slow sample may be a busy processor. A full packet also takes longer to cross than a small one.
         let rtt_micros = round.last_rtt_micros[0].min(round.last_rtt_micros[1]);
         let crossing_micros = (MAX_PACKET_BYTES as u64 * SECOND_MICROS) / rate.max(self.ceiling / 10);
-        let queue_micros = rtt_micros.saturating_sub(rtt.base_micros() + crossing_micros);
+        let queue_micros = rtt_micros.saturating_sub(rtt.base_micros() + crossing_micros + self.turn.micros);
         let is_lossy = round.lost_packets >= 4 && 2 * round.lost_packets > round.delivered_packets;
         self.lossy_rounds = if is_lossy { self.lossy_rounds + 1 } else { 0 };
 

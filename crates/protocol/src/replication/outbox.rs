@@ -17,6 +17,8 @@ const SHARED_MENTIONED: usize = 3;
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
 const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+/// For what nobody at the other end has open. It is short enough for a gateway's silence to be noticed at once.
+const LOCAL_PACE: Duration = Duration::from_millis(250);
 /// Where bytes are cheap, someone who is waiting waits no longer than this.
 const HURRIED_PACE: Duration = Duration::from_millis(40);
 /// How many times more may gather for a fast link. A surge arrives from upstream in lumps, and plain changes are large.
@@ -88,6 +90,7 @@ impl Outbox {
             (true, true) if fills_a_packet => self.last_batch,
             (true, _) => self.last_batch + THIN_LINK_PACE,
             (false, true) => self.last_batch + HURRIED_PACE,
+            (false, false) if self.local => self.last_batch + LOCAL_PACE,
             (false, false) => self.last_batch + FAST_LINK_PACE,
         }
     }

@@ -6,6 +6,7 @@ mod batch;
 mod bits;
 mod bytes;
 mod coded;
+mod journal;
 mod ranges;
 mod record;
 mod version;
@@ -14,7 +15,8 @@ mod version;
 mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder};
-pub use record::{read_change, skim_change, write_change};
+pub use journal::{JournalReader, JournalWriter};
+pub use record::{Record, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};
 
 /// Bytes that no encoder of ours would have written. A decoder with context is of no further use after this.

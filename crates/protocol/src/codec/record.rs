@@ -1,4 +1,4 @@
-//! A change on its own, with no context: for journals, and for links on which time is dearer than bytes.
+//! A change on its own, with no context: for links on which time is dearer than bytes.
 //!
 //! ```text
 //! change = stream:8 counter basis edit+
@@ -23,13 +23,70 @@ const TYPED_ON: u8 = 0x20;
 /// The anchor is spelt out.
 const PLACED: u8 = 0x10;
 const COUNT: u8 = 0x0f;
+const USUAL_HEADER_BYTES: u64 = 12;
+
+/// A change whose edits are still encoded.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    pub span: Span,
+    pub basis: Index,
+    pub(super) edits: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    pub fn of(change: &Change, room: &'a mut Vec<u8>) -> Record<'a> {
+        room.clear();
+        write_edits(room, &change.edits);
+        Record { span: change.span(), basis: change.basis, edits: room }
+    }
+
+    /// Steps over one change without building it. It may pass what `read` refuses.
+    #[inline]
+    pub fn skim(bytes: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
+        let (start, basis) = (take_id(bytes)?, Index(take_number(bytes)?));
+        Record::skim_edits(bytes, start, basis)
+    }
+
+    #[inline]
+    pub(super) fn skim_edits(bytes: &mut &'a [u8], start: Id, basis: Index) -> Result<Record<'a>, Malformed> {
+        let before = *bytes;
+        let len = within_limit(bytes, count_ids)?;
+        start.counter.checked_add(len).ok_or(Malformed)?;
+        Ok(Record { span: Span { start, len }, basis, edits: &before[..before.len() - bytes.len()] })
+    }
+
+    #[inline]
+    pub fn read(&self) -> Result<Change, Malformed> {
+        read_edits(&mut &*self.edits, self.span.start, self.basis)
+    }
+
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        put_header(out, self.span.start, self.basis);
+        out.extend_from_slice(self.edits);
+    }
+
+    /// About what `write` takes.
+    pub fn weight(&self) -> u64 {
+        USUAL_HEADER_BYTES + self.edits.len() as u64
+    }
+}
 
 #[inline]
 pub fn write_change(out: &mut Vec<u8>, change: &Change) {
-    let edits = &change.edits[..];
+    put_header(out, change.edits[0].id(), change.basis);
+    write_edits(out, &change.edits);
+}
+
+#[inline]
+fn put_header(out: &mut Vec<u8>, start: Id, basis: Index) {
     out.reserve(32);
-    put_id(out, edits[0].id());
-    put_varint(out, change.basis.0);
+    put_id(out, start);
+    put_varint(out, basis.0);
+}
+
+#[inline]
+fn write_edits(out: &mut Vec<u8>, edits: &[Edit]) {
     for (at, edit) in edits.iter().enumerate() {
         let more = if at + 1 < edits.len() { MORE } else { 0 };
         match edit {
@@ -61,50 +118,49 @@ pub fn write_change(out: &mut Vec<u8>, change: &Change) {
 #[inline]
 pub fn read_change(bytes: &mut &[u8]) -> Result<Change, Malformed> {
     within_limit(bytes, |bytes| {
-        let mut id = take_id(bytes)?;
-        let basis = Index(take_number(bytes)?);
-        let (first, mut more) = take_edit(bytes, &mut id)?;
-        let mut edits = SmallVec::from_buf([first]);
-        while more {
-            let edit;
-            (edit, more) = take_edit(bytes, &mut id)?;
-            edits.push(edit);
-        }
-        Ok(Change { basis, edits })
+        let (start, basis) = (take_id(bytes)?, Index(take_number(bytes)?));
+        read_edits(bytes, start, basis)
     })
 }
 
-/// Steps over one change without building it, and gives its basis and ids. It may pass what `read_change` refuses.
 #[inline]
-pub fn skim_change(bytes: &mut &[u8]) -> Result<(Index, Span), Malformed> {
-    within_limit(bytes, |bytes| {
-        let start = take_id(bytes)?;
-        let basis = Index(take_number(bytes)?);
-        let (mut len, mut more) = (0, true);
-        let skip_place = |bytes: &mut &[u8]| match take_number(bytes)? {
-            0 => take_id(bytes).map(drop),
-            _ => Ok(()),
-        };
-        while more {
-            let (head, count) = take_head(bytes)?;
-            more = head & MORE != 0;
-            if head & DELETE != 0 {
-                for _ in 0..count {
-                    skip_place(bytes)?;
-                    take_number(bytes)?;
-                }
-                len += 1;
-            } else {
+fn read_edits(bytes: &mut &[u8], mut id: Id, basis: Index) -> Result<Change, Malformed> {
+    let (first, mut more) = take_edit(bytes, &mut id)?;
+    let mut edits = SmallVec::from_buf([first]);
+    while more {
+        let edit;
+        (edit, more) = take_edit(bytes, &mut id)?;
+        edits.push(edit);
+    }
+    Ok(Change { basis, edits })
+}
+
+/// Steps over a change's edits.
+#[inline]
+fn count_ids(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let (mut len, mut more) = (0, true);
+    let skip_place = |bytes: &mut &[u8]| match take_number(bytes)? {
+        0 => take_id(bytes).map(drop),
+        _ => Ok(()),
+    };
+    while more {
+        let (head, count) = take_head(bytes)?;
+        more = head & MORE != 0;
+        if head & DELETE != 0 {
+            for _ in 0..count {
+                skip_place(bytes)?;
                 take_number(bytes)?;
-                if head & PLACED != 0 {
-                    skip_place(bytes)?;
-                }
-                len += code_points(take_slice(bytes, count)?);
             }
+            len += 1;
+        } else {
+            take_number(bytes)?;
+            if head & PLACED != 0 {
+                skip_place(bytes)?;
+            }
+            len += code_points(take_slice(bytes, count)?);
         }
-        start.counter.checked_add(len).ok_or(Malformed)?;
-        Ok((basis, Span { start, len }))
-    })
+    }
+    Ok(len)
 }
 
 /// Lets `read` see no more than the largest change.

@@ -87,12 +87,16 @@ fn damage(rng: &mut SmallRng, bytes: &mut Vec<u8>) {
     }
 }
 
+fn skim(bytes: &mut &[u8]) -> Result<(Index, Span), Malformed> {
+    Record::skim(bytes).map(|record| (record.basis, record.span))
+}
+
 fn assert_sound(change: &Change) {
     assert!(change.edits.windows(2).all(|pair| pair[0].span().end() == pair[1].id()));
     assert!(change.edits.iter().all(|edit| !edit.span().counters().is_empty()));
     let mut bytes = Vec::new();
     write_change(&mut bytes, change);
-    assert_eq!(skim_change(&mut &bytes[..]), Ok((change.basis, change.span())));
+    assert_eq!(skim(&mut &bytes[..]), Ok((change.basis, change.span())));
     assert_eq!(read_change(&mut &bytes[..]).as_ref(), Ok(change));
 }
 
@@ -104,10 +108,60 @@ fn records_are_read_and_skimmed_in_sequence() {
     changes.iter().for_each(|change| write_change(&mut bytes, change));
     let (mut read, mut skimmed) = (&bytes[..], &bytes[..]);
     for change in changes {
-        assert_eq!(skim_change(&mut skimmed), Ok((change.basis, change.span())));
+        assert_eq!(skim(&mut skimmed), Ok((change.basis, change.span())));
         assert_eq!(read_change(&mut read), Ok(change));
     }
     assert!(read.is_empty() && skimmed.is_empty());
+}
+
+/// Each change as its own entry. Every tenth stands alone, and now and then the writer forgets its seats.
+fn journal_entries(changes: &[Change]) -> Vec<Vec<u8>> {
+    let (mut writer, mut room) = (JournalWriter::default(), Vec::new());
+    let entry = |(at, change)| {
+        let (mut entry, record) = (Vec::new(), Record::of(change, &mut room));
+        if at % 1000 == 0 {
+            writer = JournalWriter::default();
+        }
+        if at % 10 == 9 {
+            writer.write_alone(&mut entry, &record)
+        } else {
+            writer.write(&mut entry, &record)
+        }
+        entry
+    };
+    changes.iter().enumerate().map(entry).collect()
+}
+
+fn read_journal(entries: &[Vec<u8>]) -> Vec<Option<Change>> {
+    let (mut reader, bytes) = (JournalReader::default(), entries.concat());
+    let mut rest = &bytes[..];
+    entries.iter().map(|_| reader.take(&mut rest).unwrap().and_then(|record| record.read().ok())).collect()
+}
+
+#[test]
+fn a_journal_is_read_back_from_wherever_its_writer_began_afresh() {
+    for count in [5, 300] {
+        let mut authors = Authors::new(3, count);
+        let changes: Vec<Change> = (0..20_000).map(|_| authors.change().1).collect();
+        let entries = journal_entries(&changes);
+        assert!(entries.iter().filter(|entry| entry[0] >= 0x80).count() > 1000);
+        for from in [0, 1000, 19_000] {
+            assert!(read_journal(&entries[from..]).into_iter().eq(changes[from..].iter().cloned().map(Some)));
+        }
+    }
+}
+
+#[test]
+fn a_change_that_stands_alone_outlives_the_loss_of_any_other() {
+    let mut authors = Authors::new(4, 5);
+    let changes: Vec<Change> = (0..200).map(|_| authors.change().1).collect();
+    for lost in 0..changes.len() {
+        let mut entries = journal_entries(&changes);
+        entries.remove(lost);
+        let read = read_journal(&entries);
+        let mut alone = (9..changes.len()).step_by(10).filter(|&at| at != lost);
+        assert!(alone.all(|at| read[at - usize::from(at > lost)].as_ref() == Some(&changes[at])));
+    }
 }
 
 #[test]
@@ -117,7 +171,7 @@ fn a_damaged_record_is_refused_or_sound() {
         let mut bytes = Vec::new();
         write_change(&mut bytes, &authors.change().1);
         damage(&mut authors.rng, &mut bytes);
-        let skimmed = skim_change(&mut &bytes[..]);
+        let skimmed = skim(&mut &bytes[..]);
         if let Ok(change) = read_change(&mut &bytes[..]) {
             assert_eq!(skimmed, Ok((change.basis, change.span())));
             assert_sound(&change);

@@ -5,6 +5,7 @@ use super::view::View;
 use super::{Library, News};
 use crate::api::Revision;
 use crate::change::{DocId, Index, MAX_NAME_BYTES};
+use crate::codec::JournalWriter;
 use crate::store::{self, Kind};
 use crate::time::{Time, Wall};
 use rand::Rng;
@@ -133,7 +134,11 @@ impl Library {
     }
 
     pub(super) fn cool(&mut self) {
-        self.entries.iter_mut().for_each(|entry| entry.heat -= entry.heat.div_ceil(8));
+        for entry in &mut self.entries {
+            entry.heat -= entry.heat.div_ceil(8);
+            // What is typed from now on has a newer basis, and could not lean on its seats.
+            entry.journal.writer = JournalWriter::default();
+        }
     }
 
     pub(super) fn docs_where(&self, test: impl Fn(&Entry) -> bool) -> impl Iterator<Item = DocId> {

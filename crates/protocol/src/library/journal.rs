@@ -3,7 +3,7 @@
 use super::Library;
 use crate::api::Witness;
 use crate::change::{Change, DocId};
-use crate::codec::{read_change, skim_change, write_change};
+use crate::codec::{JournalReader, JournalWriter, Record, read_change};
 use crate::store::{self, Kind};
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashSet;
@@ -11,22 +11,25 @@ use rustc_hash::FxHashSet;
 /// What stays in memory about a journal.
 #[derive(Default)]
 pub struct Journal {
+    /// What its changes would take as records. That says what a replay costs better than its length on disk does.
     pub bytes: u64,
     /// Characters that its changes delete.
     pub deleted: u64,
     /// The last id of each stream in it, the most recent last. Whoever holds these holds all of it.
     pub tips: Vec<Id>,
+    /// It starts afresh whenever the journal is written anew, since a crash may undo that and keep what follows.
+    pub writer: JournalWriter,
 }
 
 impl Journal {
-    pub fn note(&mut self, change: &Change, span: Span, bytes: usize) {
-        self.bytes += bytes as u64;
+    pub fn note(&mut self, change: &Change, record: &Record) {
+        self.bytes += record.weight();
         for edit in &change.edits {
             if let Edit::Delete { targets, .. } = edit {
                 self.deleted = targets.iter().fold(self.deleted, |sum, target| sum.saturating_add(target.len));
             }
         }
-        let tip = span.start.plus(span.len - 1);
+        let tip = record.span.start.plus(record.span.len - 1);
         if let Some(at) = self.tips.iter().rposition(|old| old.stream == tip.stream) {
             self.tips.remove(at);
         }
@@ -98,11 +101,12 @@ impl Library {
         let streams: FxHashSet<_> = unknown_tips.map(|tip| tip.stream).collect();
         let (cut, most_bytes) = (self.shown(doc).cut.clone(), self.thresholds.replay_bytes);
         let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, is_complete: true };
-        self.scan_journal_while(doc, |_, record, span| {
+        self.scan_journal_while(doc, |_, record| {
+            let span = record.span;
             if streams.contains(&span.start.stream) && !known(span.start) {
                 replay.is_complete = replay.records.len() < most_bytes;
                 if replay.is_complete {
-                    replay.records.extend_from_slice(record);
+                    record.write(&mut replay.records);
                     replay.settled += usize::from(cut.covers(span));
                 }
             }
@@ -120,30 +124,32 @@ impl Library {
 
     /// The same, one at a time. Decoded, a change takes five times the room.
     pub(super) fn for_each_change(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
-        self.scan_journal(doc, |mut record, span| {
-            if wanted(span) {
-                read_change(&mut record).into_iter().for_each(&mut visit);
+        self.scan_journal(doc, |record| {
+            if wanted(record.span) {
+                record.read().into_iter().for_each(&mut visit);
             }
         });
     }
 
     /// Visits each change, still encoded.
-    fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(&[u8], Span)) {
-        self.scan_journal_while(doc, |_, record, span| {
-            visit(record, span);
+    fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(Record)) {
+        self.scan_journal_while(doc, |_, record| {
+            visit(record);
             true
         });
     }
 
     /// While no checkpoint comes nothing is folded, so a journal can be days long, and it is read a part at a time.
     /// `visit` must not write to the store.
-    fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, &[u8], Span) -> bool) {
+    fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, Record) -> bool) {
         let (slot, mut bytes, mut part) = (Kind::Journal.slot(doc.0), Vec::new(), 0);
+        let (mut reader, mut is_whole) = (JournalReader::default(), true);
         while self.store.read_part(slot, part, &mut bytes) {
             let (mut rest, mut after) = (&bytes[..], &bytes[..]);
             // A change that goes on in the next part looks malformed until then.
-            while let Ok((_, span)) = skim_change(&mut after) {
-                if !visit(self, &rest[..rest.len() - after.len()], span) {
+            while let Ok(record) = reader.take(&mut after) {
+                is_whole &= record.is_some();
+                if record.is_some_and(|record| !visit(self, record)) {
                     return;
                 }
                 rest = after;
@@ -151,7 +157,7 @@ impl Library {
             bytes.drain(..bytes.len() - rest.len());
             part += 1;
         }
-        if !bytes.is_empty() {
+        if !is_whole || !bytes.is_empty() {
             self.store.fail(store::damaged(slot))
         }
     }
@@ -163,34 +169,34 @@ impl Library {
         cut: &Version,
         mut take: impl FnMut(Change),
     ) -> (Vec<u8>, Journal) {
-        let (mut bytes, mut journal, most) = (Vec::new(), Journal::default(), self.entry(doc).journal.bytes as usize);
-        self.scan_journal(doc, |record, span| {
-            let Ok(change) = read_change(&mut &*record) else { return };
-            if cut.covers(span) {
-                take(change);
-            } else {
-                if bytes.capacity() - bytes.len() < record.len() {
-                    // It doubles, but not past the whole journal.
-                    bytes.reserve_exact(bytes.len().min(most.saturating_sub(bytes.len())));
+        let (mut bytes, mut journal, mut writer) = (Vec::new(), Journal::default(), JournalWriter::default());
+        self.scan_journal_while(doc, |library, record| {
+            match record.read() {
+                Ok(change) if cut.covers(record.span) => take(change),
+                Ok(change) => {
+                    write_entry(&mut writer, &mut bytes, &record, library.is_ours(record.span));
+                    journal.note(&change, &record);
                 }
-                bytes.extend_from_slice(record);
-                journal.note(&change, span, record.len());
+                Err(_garbage) => {}
             }
+            true
         });
+        bytes.shrink_to_fit();
         (bytes, journal)
     }
 
     pub(super) fn journal(&mut self, doc: DocId, change: &Change) {
         self.ensure_exists(doc);
-        let mut record = std::mem::take(&mut self.record);
-        record.clear();
-        write_change(&mut record, change);
-        self.store.append(Kind::Journal.slot(doc.0), &record);
-        self.index_change(doc, change, record.len());
+        let [mut edits, mut entry] = std::mem::take(&mut self.buffers);
+        let (record, is_ours) = (Record::of(change, &mut edits), self.is_ours(change.span()));
+        entry.clear();
+        write_entry(&mut self.entry_mut(doc).journal.writer, &mut entry, &record, is_ours);
+        self.store.append(Kind::Journal.slot(doc.0), &entry);
+        self.index_change(doc, change, &record);
         self.entry_mut(doc).changed = self.wall;
         self.witness_growth(doc);
-        if record.capacity() < 4096 {
-            self.record = record;
+        if entry.capacity() < 4096 {
+            self.buffers = [edits, entry];
         }
     }
 
@@ -198,19 +204,19 @@ impl Library {
         if !self.is_listed(doc) {
             return self.store.fail(store::damaged(Kind::Entry.slot(doc.0)));
         }
-        self.scan_journal_while(doc, |library, record, _| {
-            read_change(&mut &*record).iter().for_each(|change| library.index_change(doc, change, record.len()));
+        self.scan_journal_while(doc, |library, record| {
+            record.read().iter().for_each(|change| library.index_change(doc, change, &record));
             true
         });
     }
 
-    fn index_change(&mut self, doc: DocId, change: &Change, bytes: usize) {
-        let (span, now) = (change.span(), self.now);
+    fn index_change(&mut self, doc: DocId, change: &Change, record: &Record) {
+        let (span, now) = (record.span, self.now);
         let entry = self.entry_mut(doc);
         if entry.is_tidy() {
             entry.untidy_since = now;
         }
-        entry.journal.note(change, span, bytes);
+        entry.journal.note(change, record);
         self.have.insert(span);
         match self.tail.iter_mut().rfind(|(basis, _)| *basis == change.basis) {
             Some((_, ids)) => ids.insert(span),
@@ -223,4 +229,9 @@ impl Library {
             self.witness(|library| Witness::Grew { doc: library.name(doc).clone() });
         }
     }
+}
+
+/// An own change may be the only copy, so it must be possible to rescue it from a log that has lost others.
+fn write_entry(writer: &mut JournalWriter, out: &mut Vec<u8>, record: &Record, is_ours: bool) {
+    if is_ours { writer.write_alone(out, record) } else { writer.write(out, record) }
 }

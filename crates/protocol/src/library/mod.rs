@@ -114,7 +114,7 @@ pub struct Library {
     /// Spares the witness a line for each change in a row to one document.
     last_grown: Option<DocId>,
     /// Spares an allocation for each change journalled.
-    record: Vec<u8>,
+    buffers: [Vec<u8>; 2],
 }
 
 impl Library {
@@ -151,7 +151,7 @@ impl Library {
             memory_budget_bytes: config.memory_budget_bytes,
             witness: config.witness,
             last_grown: None,
-            record: Vec::new(),
+            buffers: Default::default(),
         };
         library.load_entries();
         for doc in library.store.numbers(Kind::Journal) {

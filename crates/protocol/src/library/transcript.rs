@@ -7,7 +7,7 @@ use super::Library;
 use super::base::apply;
 use crate::api::Rejection;
 use crate::change::{DocId, Index};
-use crate::codec::read_change;
+use crate::codec::JournalReader;
 use crate::store::Kind;
 use driftline_text::Document;
 
@@ -34,8 +34,10 @@ impl Transcript {
         };
         let base = base.map(Document::from_own_snapshot).transpose();
         let (mut document, mut rest) = (base.map_err(|_| Rejection::Damaged)?.unwrap_or_default(), &journal[..]);
+        let mut reader = JournalReader::default();
         while !rest.is_empty() {
-            apply(&mut document, &read_change(&mut rest).map_err(|_| Rejection::Damaged)?);
+            let change = reader.take(&mut rest).ok().flatten().and_then(|record| record.read().ok());
+            apply(&mut document, &change.ok_or(Rejection::Damaged)?);
         }
         Ok(document.text())
     }

@@ -78,7 +78,8 @@ impl Store {
         }
         // A disk that is still at the last flush is better served by fewer and larger ones.
         let patience = if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
-        if self.unflushed_bytes.max(self.log_bytes) <= self.flush_at_bytes * patience {
+        // The log says whose each keystroke is, and so is longer. But it takes no memory.
+        if self.unflushed_bytes.max(self.log_bytes * 2 / 3) <= self.flush_at_bytes * patience {
             return Ok(());
         }
         // An empty frame vouches for the last one, which the other log's frames cannot do.

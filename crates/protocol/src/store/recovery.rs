@@ -8,7 +8,7 @@ use crate::config::Thresholds;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 /// Without it no log can be read, so it is kept twice.
 pub const HEADS: [Slot; 2] = [Kind::Head.slot(0), Kind::Head.slot(1)];
 

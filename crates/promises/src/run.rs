@@ -87,7 +87,7 @@ fn is_heavy(seed: u64) -> bool {
 /// The seed chooses the first story, so that any 25 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
     let [mut teller, mut meddler] =
-        [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng), tears_writes: is_heavy(seed) });
+        [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng), is_heavy: is_heavy(seed) });
     let began = Instant::now();
     let is_over = || {
         let has_edits = clients.saved.load(Relaxed) >= plan.edits || began.elapsed() > plan.duration * 4;

@@ -3,6 +3,7 @@
 use super::Nemesis;
 use crate::fleet::{Peer, wait_until};
 use crate::layout::{CREW, HEAVY_DOC, LIGHT_DOCS, PEERS, doc_path};
+use crate::record::Record;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -57,11 +58,7 @@ fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
     let since = record.now();
     nemesis.count(&format!("{ailment}-disk"), &[peer.number]);
     nemesis.linger(10.0..40.0);
-    for doc in [LIGHT_DOCS.end - 1, HEAVY_DOC] {
-        if let Some(code) = peer.api.get::<Value>(&doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
-            record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
-        }
-    }
+    demand_reads(record, peer, ailment);
     if ailment != "slow" && peer.status().is_some_and(|status| status.state != "joining") {
         nemesis.demand("bad-disk-shows", &format!("{} hides its {ailment} disk", peer.name()), || {
             peer.status().is_some_and(|status| status.problem.is_some())
@@ -71,12 +68,30 @@ fn suffer(nemesis: &mut Nemesis, peer: &Peer, ailment: &str) -> Result<()> {
             record.broke("bad-disk-shows", format!("{} saved {} on a {ailment} disk", peer.name(), edit.id));
         }
     }
+    // What the killed one left unsynced is still in the files, and the next must not show it.
+    if nemesis.is_heavy && nemesis.rng.random_ratio(1, 3) {
+        peer.kill();
+        peer.start()?;
+        nemesis.count(&format!("{ailment}-disk/at-a-start"), &[peer.number]);
+        nemesis.linger(15.0..30.0);
+        if ailment != "failing" {
+            demand_reads(record, peer, ailment);
+        }
+    }
     let loses_power = nemesis.rng.random_bool(0.6);
     if loses_power {
         nemesis.cut_power(peer)?;
     }
     peer.cure_disk()?;
     if loses_power { peer.start() } else { Ok(()) }
+}
+
+fn demand_reads(record: &Record, peer: &Peer, ailment: &str) {
+    for doc in [LIGHT_DOCS.end - 1, HEAVY_DOC] {
+        if let Some(code) = peer.api.get::<Value>(&doc_path(doc)).err().filter(|code| code.starts_with("disk-")) {
+            record.broke("reads-go-on", format!("{} answered {code} on a {ailment} disk", peer.name()));
+        }
+    }
 }
 
 /// The machine or its disk fails just after the store has begun to flush. Slow syncs draw the flush out.

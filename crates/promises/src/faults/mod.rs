@@ -68,8 +68,8 @@ const STEP_LIMIT_SECONDS: f64 = 300.0;
 pub struct Nemesis<'a> {
     pub fleet: &'a Fleet,
     pub rng: SmallRng,
-    /// Whether a power cut may keep some of the unsynced pages.
-    pub tears_writes: bool,
+    /// Then a power cut may keep some of the unsynced pages, and a peer may start on a bad disk.
+    pub is_heavy: bool,
 }
 
 impl<'a> Nemesis<'a> {
@@ -163,7 +163,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn cut_power(&mut self, peer: &Peer) -> Result<()> {
-        let (kind, count) = if self.tears_writes && self.rng.random() {
+        let (kind, count) = if self.is_heavy && self.rng.random() {
             ("power-loss/tearing-writes", peer.cut_power_tearing(&mut self.rng)?)
         } else {
             ("power-loss/undoing-writes", peer.cut_power()?)

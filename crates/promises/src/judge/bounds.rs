@@ -23,7 +23,8 @@ struct Bounds {
 
 /// An edit is *untold* if it may have been issued again or taken back with nobody left to report it.
 pub fn check(facts: &Facts, is_untold: &[bool], is_steady: &[bool], verdict: &mut Verdict) {
-    let bounds = find_bounds(facts, is_untold, is_steady);
+    let known_to_all = known_to_all(facts);
+    let bounds = find_bounds(facts, is_untold, is_steady, &known_to_all);
     // For each character, the last view that had it, and where.
     let mut places = vec![(Moment::MAX, 0); bounds.len()];
     let mut seen = FxHashMap::default();
@@ -39,9 +40,15 @@ pub fn check(facts: &Facts, is_untold: &[bool], is_steady: &[bool], verdict: &mu
                 let mut has_passed = |it: CharNo| {
                     *seen.entry((other, side, it)).or_insert_with(|| was_ever_shown(facts, other, side, it))
                 };
+                // Only what was put behind the same anchor can come between them, and nothing that was there before it.
+                let is_close_behind = |anchor: CharNo| {
+                    let is_older = |&it: &CharNo| is_steady[it] && known_to_all[it] < facts.origin(anchor).sent;
+                    let between = place_of(anchor).map_or(&[][..], |it| &view.text[it + 1..place]);
+                    !between.iter().any(|it| after.contains(it) || is_older(it))
+                };
                 own.contains(&other)
                     || !(passable.contains(&other) && leader.is_some_and(went_along)
-                        || anchors.iter().any(|&anchor| went_along(anchor) && has_passed(anchor)))
+                        || anchors.iter().any(|&it| went_along(it) && is_close_behind(it) && has_passed(it)))
             };
             let after = own.iter().chain(after).map(|&other| (other, Ordering::Greater));
             let mut all = after.chain(before.iter().map(|&other| (other, Ordering::Less)));
@@ -54,12 +61,11 @@ pub fn check(facts: &Facts, is_untold: &[bool], is_steady: &[bool], verdict: &mu
     }
 }
 
-fn find_bounds(facts: &Facts, is_untold: &[bool], is_steady: &[bool]) -> Vec<Bounds> {
+fn find_bounds(facts: &Facts, is_untold: &[bool], is_steady: &[bool], known_to_all: &[Moment]) -> Vec<Bounds> {
     let may_have_moved = |edit: EditNo| is_untold[edit] || facts.edits[edit].was("moved");
     let edit_of = |character: CharNo| facts.characters[character].edit;
     let is_kept = |character: CharNo| facts.characters[character].deleters.is_empty();
     let told = |leader: CharNo| facts.origin(leader).first_reported;
-    let known_to_all = known_to_all(facts);
     let mut bounds = vec![Bounds::default(); facts.characters.len()];
     for (edit, fate) in facts.edits.iter().enumerate().filter(|(_, fate)| !fate.is_rejected) {
         for insert in &fate.edit.inserts {

@@ -306,3 +306,19 @@ fn a_moved_insert_passes_a_kept_character_only_behind_its_anchor() {
         ends("moved", torn_out).breaks(&["between-neighbours"]);
     }
 }
+
+#[test]
+fn a_moved_insert_that_passes_goes_all_the_way_to_its_anchor() {
+    let report = |id: &str, outcome: &str, text: &str| json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
+    let ends = |text: &str| {
+        let story = FOUNDERS.fold(Story::new(), |story, peer| story.shows(peer, "abc"));
+        // Its author saw no "a" nearby.
+        let story = story.saves(1, "e1", "[x]", "").saves(1, "e2", "bx[y]c", "").saves(1, "e3", "x[z]", "");
+        let reports = [report("e1", "exact", "x"), report("e2", "moved", "y")];
+        story.then(json!({"is": "reports", "peer": 1, "reports": reports})).shows(0, text)
+    };
+    for along in ["axybc", "xyabc", "xzyabc", "abcxy"] {
+        ends(along).breaks(&[]);
+    }
+    ends("xaybc").breaks(&["between-neighbours"]);
+}

@@ -19,6 +19,8 @@ const LOCAL_KBIT: u32 = 90_000;
 /// An answer that took longer sat out a pause or an outage.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
 const JOIN_GAP: Duration = Duration::from_millis(300);
+/// A peer that runs later than this draws no children away from another parent.
+const SETTLED_LAG: Duration = Duration::from_secs(1);
 
 /// A join that has been neither welcomed nor refused.
 pub struct Joining {
@@ -39,9 +41,9 @@ impl Network {
                 self.answer(now, from, sent_micros, tree, epoch, adrift)
             }
             Call::Answer { sent_micros, offer } => {
-                let rtt = now - Time { micros: sent_micros };
-                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP && self.atlas.may_be_parent(&from) {
-                    self.offers.hear(now, from, offer, rtt);
+                let (rtt, lag) = (now - Time { micros: sent_micros }, self.lag.allowance());
+                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.atlas.may_be_parent(&from) {
+                    self.offers.hear(now, from, offer, rtt, lag);
                     self.think_at = now;
                 }
             }
@@ -92,7 +94,7 @@ impl Network {
             let offer = Offer {
                 lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
                 epoch: self.atlas.epoch(),
-                is_settled: self.branch.is_settled(now) && !self.is_behind,
+                is_settled: self.branch.is_settled(now) && !self.is_behind && self.lag.allowance() <= SETTLED_LAG,
                 is_full: self.is_full(),
                 crew: place.is_gateway().then(|| place.crew()),
             };
@@ -169,7 +171,7 @@ impl Network {
             rtt,
             was_adrift: self.place().is_adrift(),
             repeat_at: now,
-            gives_up_at: now + (2 * rtt + 4 * JOIN_GAP),
+            gives_up_at: now + (2 * (rtt + self.lag.allowance()) + 4 * JOIN_GAP),
         });
     }
 
@@ -223,7 +225,8 @@ impl Network {
     fn open_link(&mut self, now: Time, key: Key, upward: bool, nonce: u32, terms: Terms) -> LinkId {
         let (id, peer) = (self.links.next_id(), self.atlas.member(&key).map(|member| member.id));
         let (session, beneath, teller) = (Session::new(now, &terms), PeerSet::default(), Teller::default());
-        self.links.add(Link { id, key, peer, upward, session, nonce, beneath, teller, wants_room: false });
+        let told_lag = Duration::ZERO;
+        self.links.add(Link { id, key, peer, upward, session, nonce, beneath, teller, told_lag, wants_room: false });
         self.events.push_back(Event::Up { link: id, key, local: terms.local, upward });
         self.note_reshaped();
         id

@@ -1,12 +1,13 @@
 //! The table of links. A hub has dozens and is polled for every packet, so it keeps each link's next deadline in one
 //! short array, and looks into a link only when that has come.
 
-use super::overlay::Teller;
-use super::session::{Pacer, Session, Turn};
+use super::overlay::{News, Teller};
+use super::session::{Lane, Pacer, Session, Turn};
 use super::wire::SessionId;
 use super::{LinkId, Traffic};
 use crate::identity::{Key, PeerId, PeerSet};
 use crate::time::Time;
+use std::time::Duration;
 
 pub struct Link {
     pub id: LinkId,
@@ -21,6 +22,7 @@ pub struct Link {
     /// What a child has reported.
     pub beneath: PeerSet,
     pub teller: Teller,
+    pub told_lag: Duration,
     pub wants_room: bool,
 }
 
@@ -32,6 +34,18 @@ impl Link {
     /// A child through which the members beneath it can be reached.
     pub fn is_branch(&self) -> bool {
         !self.upward && self.peer.is_some() && !self.session.is_stalled()
+    }
+
+    pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {
+        self.session.send(Lane::Tree, &postcard::to_allocvec(news).expect("news can be coded"), traffic);
+    }
+
+    /// This peer's own. A link that is out is told when it is back.
+    pub fn allow_for_lag(&mut self, lag: Duration, traffic: &mut Traffic) {
+        self.session.allow_for_our_lag(lag);
+        if !self.session.is_stalled() && std::mem::replace(&mut self.told_lag, lag) != lag {
+            self.tell(&News::Lag(lag), traffic);
+        }
     }
 
     /// What the overlay acts on.

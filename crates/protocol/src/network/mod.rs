@@ -8,6 +8,7 @@
 //! [`Network::transmit`]. Do so again after the next input, or at [`Network::deadline`].
 
 mod handshake;
+mod lag;
 mod links;
 mod overlay;
 mod routing;
@@ -23,6 +24,7 @@ use crate::identity::{Key, PeerId, PeerSet};
 use crate::ledger::Roster;
 use crate::time::Time;
 use handshake::Joining;
+use lag::Lag;
 use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
 use rand::SeedableRng;
@@ -111,11 +113,11 @@ pub struct Network {
     branch: Branch,
     offers: Offers,
     scout: Scout,
+    lag: Lag,
     is_behind: bool,
     /// The branch is out of date.
     is_reshaped: bool,
     think_at: Time,
-    advanced_at: Time,
     turn: Turn,
     events: VecDeque<Event>,
     calls: Vec<(Key, Vec<u8>)>,
@@ -139,10 +141,10 @@ impl Network {
             atlas,
             offers: Offers::default(),
             scout: Scout::new(now, &mut rng),
+            lag: Lag::new(now),
             is_behind: false,
             is_reshaped: true,
             think_at: now,
-            advanced_at: now,
             turn: Turn::default(),
             events: VecDeque::new(),
             calls: Vec::new(),
@@ -183,6 +185,7 @@ impl Network {
     }
 
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
+        self.lag.note_due(now);
         match Packet::decode(bytes) {
             Some(Packet::Call(call)) => self.handle_call(now, from, call),
             Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
@@ -253,7 +256,7 @@ impl Network {
     }
 
     pub fn advance(&mut self, now: Time) {
-        self.advanced_at = now;
+        self.lag.note_due(now);
         if now >= self.links.due_at() {
             let mut has_changed = false;
             for link in self.links.due(now) {
@@ -331,13 +334,14 @@ impl Network {
     }
 
     pub fn transmit(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
-        self.turn.observe(now - self.advanced_at);
+        self.note_lag(now);
         if !self.calls.is_empty() {
             self.calls.drain(..).for_each(|(key, packet)| out(key, packet));
         }
         if now >= self.links.due_at() {
             self.links.transmit(now, self.turn, &mut self.traffic, &mut out);
         }
+        self.lag.note_due(self.deadline().max(now));
     }
 
     pub fn deadline(&self) -> Time {

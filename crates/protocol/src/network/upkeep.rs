@@ -1,9 +1,10 @@
 //! Keeps the tree in shape. It runs when a link, the roster or a neighbour's news has changed, or one of its own timers
 //! has come, and never for an ordinary packet.
 
+use super::lag::LONGEST_LAG;
 use super::links::Link;
 use super::overlay::{News, Parent, Place};
-use super::session::{Garbled, Lane};
+use super::session::Garbled;
 use super::{LinkId, Network};
 use crate::time::Time;
 use std::time::Duration;
@@ -55,10 +56,24 @@ impl Network {
                 self.shun(now, key);
             }
             (News::Above { lineage, contact }, true) => self.branch.set_above(Some((lineage, contact.peers()))),
+            (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
             _ => return Err(Garbled),
         }
         self.note_reshaped();
         Ok(())
+    }
+
+    /// Ends a turn, and tells the neighbours if this peer's lag has changed.
+    pub(super) fn note_lag(&mut self, now: Time) {
+        let before = self.lag.allowance();
+        self.turn.observe(self.lag.end_turn(now));
+        if self.lag.allowance() > before {
+            self.counts.bump("lag grew");
+        }
+        if self.lag.allowance() != before {
+            self.note_reshaped();
+            self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
+        }
     }
 
     pub(super) fn think(&mut self, now: Time) {
@@ -110,10 +125,11 @@ impl Network {
     }
 
     fn spread_news(&mut self, now: Time) -> Time {
+        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
         let mut next_at = Time::NEVER;
         // A guest has nobody beneath it, and no children to tell.
         for link in self.links.iter_mut().filter(|link| self.atlas.me().is_some() && !link.session.is_suspect()) {
-            let (session, is_guest) = (&mut link.session, link.peer.is_none());
+            let (session, is_guest) = (&link.session, link.peer.is_none());
             let news_at = self.branch.news_at(&link.teller, link.upward, session.is_local(), session.is_busy());
             if now < news_at {
                 next_at = next_at.min(news_at);
@@ -121,8 +137,7 @@ impl Network {
                 next_at = next_at.min(now + Duration::from_secs(1));
             } else {
                 let news = self.branch.tell(now, &mut link.teller, link.upward, is_guest);
-                let bytes = postcard::to_allocvec(&news).expect("news can be coded");
-                session.send(Lane::Tree, &bytes, &mut self.traffic);
+                link.tell(&news, &mut self.traffic);
             }
         }
         next_at

@@ -71,6 +71,8 @@ pub struct Fleet {
     /// Peers from this one on are not in the roster.
     members: usize,
     paused: Vec<bool>,
+    /// The longest that each peer takes between turns, and when it will get round to its next.
+    slowness: Vec<(Duration, Time)>,
     wake_at: Vec<Time>,
     /// When a packet last passed from a peer with no address to another. Only then can one pass the other way.
     dialled_at: BTreeMap<(usize, usize), Time>,
@@ -124,6 +126,7 @@ impl Fleet {
             load,
             members,
             paused: vec![false; members],
+            slowness: vec![Default::default(); members],
             wake_at: vec![Time::NEVER; members],
             dialled_at: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -177,6 +180,11 @@ impl Fleet {
         self.wake(peer, self.now);
     }
 
+    /// Packets wait for their turns, as in a socket.
+    pub fn set_slow(&mut self, peers: Range<usize>, longest_turn: Duration) {
+        self.slowness[peers].fill((longest_turn, self.now));
+    }
+
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
         (0..self.nodes.len()).for_each(|peer| self.wake(peer, self.now));
@@ -228,6 +236,12 @@ impl Fleet {
     }
 
     fn poll(&mut self, peer: usize) {
+        let (longest_turn, free_at) = self.slowness[peer];
+        if self.now < free_at {
+            return self.wake(peer, free_at);
+        } else if !longest_turn.is_zero() {
+            self.slowness[peer].1 = self.now + longest_turn.mul_f64(self.rng.random());
+        }
         let Some(node) = self.nodes[peer].as_mut().filter(|_| !self.paused[peer]) else { return };
         let mut packets = Vec::new();
         let deadline = node.poll(self.now, self.load, |to, bytes| packets.push((peer_of(to), bytes)));

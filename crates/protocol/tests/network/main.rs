@@ -7,5 +7,6 @@ mod figures;
 mod fleet;
 mod node;
 mod sessions;
+mod slow_peers;
 mod storms;
 mod tree;

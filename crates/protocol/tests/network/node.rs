@@ -9,6 +9,7 @@ use std::time::Duration;
 
 const BEAT: Duration = Duration::from_millis(200);
 const HEADER_BYTES: usize = 12;
+const PIECE_BYTES: usize = 2500;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Load {
@@ -17,6 +18,8 @@ pub enum Load {
     Stream(usize),
     /// All that the links away from the root will take.
     Bulk,
+    /// The same, a piece at a time, as replication pays off a backlog.
+    Backlog,
 }
 
 pub struct Neighbour {
@@ -67,6 +70,12 @@ impl Node {
         let is_beat = now >= self.beat_at;
         if is_beat {
             self.beat_at = now + BEAT;
+        }
+        for (&link, child) in self.neighbours.iter_mut().filter(|(_, it)| load == Load::Backlog && !it.upward) {
+            while self.network.room(link) > 0 {
+                self.network.send(link, child.next_message(now, PIECE_BYTES));
+            }
+            self.network.wake_on_room(link);
         }
         for (&link, neighbour) in self.neighbours.iter_mut().filter(|_| is_beat || load == Load::Bulk) {
             let room = self.network.room(link);

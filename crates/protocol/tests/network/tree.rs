@@ -6,11 +6,11 @@ use crate::node::Load;
 use driftline_protocol::identity::PeerId;
 
 /// Peers 0 to 9 are at the hubs.
-fn small() -> Vec<Site> {
+pub fn small() -> Vec<Site> {
     [vec![BASE; 2], vec![STATION; 4], vec![SHIP; 4]].concat()
 }
 
-fn children_of(fleet: &Fleet, site: usize) -> usize {
+pub fn children_of(fleet: &Fleet, site: usize) -> usize {
     fleet.crossings().iter().filter(|&&(_, parent)| parent == site).count()
 }
 

@@ -21,8 +21,13 @@ const IDLE_NEWS_BURST: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub enum News {
-    Above { lineage: Lineage, contact: Runs },
+    Above {
+        lineage: Lineage,
+        contact: Runs,
+    },
     Beneath(Runs),
+    /// The teller may answer this much later than a sound peer would.
+    Lag(Duration),
 }
 
 /// A set of peers as the lengths of its runs, absent and present by turns. Sites come and go whole, so there are few.

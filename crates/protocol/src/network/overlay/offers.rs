@@ -28,6 +28,8 @@ const DESERTION: Duration = Duration::from_secs(3);
 const AHEAD_OF_US: Duration = Duration::from_secs(1);
 /// It does not take us for a member, because its roster is older. That may change, and nobody else may be in reach.
 const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
+/// A parent that keeps running later than this is worth leaving for one that keeps time.
+const TOO_SLOW: Duration = Duration::from_secs(2);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
@@ -52,12 +54,13 @@ pub struct Offers {
 }
 
 impl Offers {
-    pub fn hear(&mut self, now: Time, key: Key, offer: Offer, rtt: Duration) {
+    /// `lag` is this peer's own: the offer must last until it gets round to it.
+    pub fn hear(&mut self, now: Time, key: Key, offer: Offer, rtt: Duration, lag: Duration) {
         self.heard.retain(|heard| now < heard.lapses_at);
         let earlier = self.heard.iter().position(|heard| heard.key == key).map(|at| self.heard.remove(at));
         if self.heard.len() < MAX_OFFERS {
             let first_at = earlier.map_or(now, |earlier| earlier.first_at);
-            self.heard.push(Heard { key, offer, rtt, first_at, lapses_at: now + (rtt + STANDS_FOR) });
+            self.heard.push(Heard { key, offer, rtt, first_at, lapses_at: now + (rtt + lag + STANDS_FOR) });
         }
     }
 
@@ -138,7 +141,8 @@ impl Offers {
         } else if lineage.tree.beats(ours) {
             let mut ancestors = lineage.path.iter().rev().skip(1);
             let is_through_lost = is_adrift && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
-            flaw(is_through_lost, THROUGH_THE_LOST) + flaw(!is_adrift && place.parent.is_some(), DESERTION)
+            let desertion = place.parent.filter(|_| !is_adrift).map(|parent| DESERTION + 2 * parent.session.lag());
+            flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
         } else {
             return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
         };
@@ -161,7 +165,8 @@ fn flaw(applies: bool, wait: Duration) -> Duration {
     if applies { wait } else { Duration::ZERO }
 }
 
-/// Within one tree only a gateway moves: beneath another gateway of its site, or to a site that the plan prefers.
+/// Within one tree only a gateway moves: beneath another gateway of its site, to a site that the plan prefers, or away
+/// from a slow parent.
 fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool {
     let atlas = place.atlas;
     let parent = place.parent.filter(|_| place.is_gateway());
@@ -171,5 +176,6 @@ fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool 
         let is_larger = |crew| (crew, atlas.rank()) > (place.crew(), member.rank);
         return place.lineage().path.contains(&member.id) || offer.crew.is_some_and(is_larger);
     }
-    offer.is_settled && !offer.is_full && atlas.member(&parent.key).is_none_or(|parent| atlas.prefers(member, parent))
+    let is_preferred = atlas.member(&parent.key).is_none_or(|parent| atlas.prefers(member, parent));
+    offer.is_settled && !offer.is_full && (is_preferred || parent.session.their_lag() > TOO_SLOW)
 }

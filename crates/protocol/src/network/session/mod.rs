@@ -33,6 +33,8 @@ const QUEUE_BYTES: (u64, u64) = (1200, 256 << 10);
 /// A probe carries bytes that are waiting only if it is cheap to lose: an outage swallows thousands.
 const TAIL_BYTES: u64 = 1200;
 const SWAMPED_BYTES: u64 = 512 << 10;
+/// No more than this much lag widens the window, since all of it may wait in the other end's socket.
+const WINDOW_LAG: Duration = Duration::from_secs(4);
 const HEADER_ROOM_BYTES: usize = 40;
 
 /// Whom a message is for.
@@ -77,6 +79,8 @@ pub struct Session {
     rtt: Rtt,
     pulse: Pulse,
     window_bytes: u64,
+    our_lag: Duration,
+    their_lag: Duration,
     /// Headers included.
     pub sent_bytes: u64,
     pub received_bytes: u64,
@@ -94,6 +98,8 @@ impl Session {
             rtt: Rtt::new(terms.rtt),
             pulse: Pulse::new(now, terms.dials, terms.local, terms.kbit),
             window_bytes: 0,
+            our_lag: Duration::ZERO,
+            their_lag: Duration::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
         };
@@ -102,8 +108,27 @@ impl Session {
     }
 
     fn size_window(&mut self) {
-        let window_bytes = self.pace.window_bytes(&self.rtt, ack_delay(self.local));
+        let window_bytes = self.pace.window_bytes(&self.rtt, ack_delay(self.local) + self.lag().min(WINDOW_LAG));
         self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
+    }
+
+    pub fn allow_for_our_lag(&mut self, lag: Duration) {
+        self.our_lag = lag;
+        self.pulse.allow_for(self.lag());
+    }
+
+    pub fn allow_for_their_lag(&mut self, lag: Duration) {
+        self.their_lag = lag;
+        self.pulse.allow_for(self.lag());
+    }
+
+    /// How much later than between sound peers an answer may be heard.
+    pub fn lag(&self) -> Duration {
+        self.our_lag + self.their_lag
+    }
+
+    pub fn their_lag(&self) -> Duration {
+        self.their_lag
     }
 
     pub fn id(&self) -> SessionId {
@@ -144,12 +169,12 @@ impl Session {
 
     /// If the other end could be reached at some moment, two probes would have been answered this long after it.
     pub fn patience(&self, now: Time) -> Duration {
-        self.rtt.longest() + 2 * self.pulse.probe_interval(now)
+        self.pulse.patience(now, &self.rtt)
     }
 
     /// Somebody else has missed the other end.
     pub fn doubt(&mut self, now: Time) {
-        if now - self.pulse.heard_at() > self.rtt.longest() {
+        if now - self.pulse.heard_at() > self.rtt.longest() + self.lag() {
             self.pulse.doubt(now);
         }
     }

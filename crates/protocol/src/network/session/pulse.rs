@@ -55,6 +55,8 @@ pub struct Pulse {
     dials: bool,
     keepalive: Duration,
     brisk_probe: Duration,
+    /// How much later than between sound peers an answer may be heard.
+    lag: Duration,
     heard_at: Time,
     mean_gap_micros: u64,
     /// A steady stream of packets has stopped. That is known a round trip before any acknowledgement is late.
@@ -73,6 +75,7 @@ impl Pulse {
             dials,
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
             brisk_probe: (PROBE_AT_ONE_KBIT / kbit.max(1)).clamp(BRISK_PROBE, STEADY_PROBE),
+            lag: Duration::ZERO,
             heard_at: now,
             mean_gap_micros: BUSY_GAP_MICROS / 2,
             is_hushed: false,
@@ -97,6 +100,10 @@ impl Pulse {
 
     pub fn is_busy(&self) -> bool {
         self.mean_gap_micros < BUSY_GAP_MICROS
+    }
+
+    pub fn allow_for(&mut self, lag: Duration) {
+        self.lag = lag;
     }
 
     pub fn expect_little(&mut self) {
@@ -164,13 +171,19 @@ impl Pulse {
             return Time::NEVER;
         }
         let silence = Duration::from_micros((SUSPICIOUS_GAPS * self.mean_gap_micros).max(SHORTEST_SILENCE_MICROS));
-        self.heard_at + if self.dials { silence.min(self.keepalive) } else { self.keepalive }
+        let silence = if self.dials { silence.min(self.keepalive) } else { self.keepalive };
+        self.heard_at + if is_streaming { silence + self.lag } else { silence }
+    }
+
+    /// If the other end could be reached at some moment, two probes would have been answered this long after it.
+    pub fn patience(&self, now: Time, rtt: &Rtt) -> Duration {
+        rtt.longest() + self.lag + 2 * self.probe_interval(now)
     }
 
     /// When [`Self::advance`] has work.
     pub fn deadline(&self) -> Time {
         self.quiet_at().min(match self.state {
-            State::Alive => self.overdue_at,
+            State::Alive => self.overdue_at + self.lag,
             State::Overdue { stalls_at } => stalls_at,
             State::Stalled { .. } => Time::NEVER,
         })
@@ -182,8 +195,8 @@ impl Pulse {
             self.probe_at = now;
         }
         match self.state {
-            State::Alive if now >= self.overdue_at => {
-                self.state = State::Overdue { stalls_at: now + rtt.longest() + 2 * self.probe_interval(now) };
+            State::Alive if now >= self.overdue_at + self.lag => {
+                self.state = State::Overdue { stalls_at: now + self.patience(now, rtt) };
                 self.probe_at = now;
                 Lapse::Overdue
             }
@@ -195,7 +208,12 @@ impl Pulse {
         }
     }
 
-    pub fn probe_interval(&self, now: Time) -> Duration {
+    /// A slow peer would only find the probes in a heap, and be slower for them.
+    fn probe_interval(&self, now: Time) -> Duration {
+        self.usual_probe_interval(now).max((self.lag / 4).min(STEADY_PROBE))
+    }
+
+    fn usual_probe_interval(&self, now: Time) -> Duration {
         let stalled_for = if let State::Stalled { since } = self.state { now - since } else { Duration::ZERO };
         if self.is_busy() && stalled_for < BRISK_FOR {
             // The dialler's probes start the flow that most people wait for.

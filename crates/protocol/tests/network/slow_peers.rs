@@ -1,0 +1,85 @@
+//! A peer that is overloaded costs time, and does not make more work for itself or for others.
+
+use crate::figures::PEAK;
+use crate::fleet::{BASE, Fleet, STATION, ms, secs};
+use crate::node::Load;
+use crate::tree::{children_of, small};
+use std::time::Duration;
+
+fn count(fleet: &Fleet, event: &str) -> u64 {
+    let counts = fleet.running().flat_map(|peer| fleet.node(peer).network.counts());
+    counts.filter(|&(name, _)| name == event).map(|(_, count)| count).sum()
+}
+
+/// Every peer has taken up to ten seconds over each turn, for long enough to know it.
+fn overloaded() -> Fleet {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.set_slow(0..50, secs(10));
+    fleet.run(secs(600));
+    fleet
+}
+
+fn time_to_replace_a_hub(mut fleet: Fleet) -> Duration {
+    fleet.kill(5..10);
+    fleet.run_until(secs(600), Fleet::is_one_tree)
+}
+
+#[test]
+fn slow_peers_keep_their_parents_and_their_links() {
+    let mut fleet = overloaded();
+    let churn = |fleet: &Fleet| (fleet.parents_taken(), count(fleet, "link stalled"));
+    let before = churn(&fleet);
+    fleet.run(secs(1800));
+    assert_eq!(churn(&fleet), before);
+    assert!(fleet.is_one_tree());
+}
+
+#[test]
+fn slow_peers_still_replace_a_dead_parent() {
+    let time = time_to_replace_a_hub(overloaded());
+    assert!(time < secs(240), "{time:?}");
+}
+
+#[test]
+fn failover_is_quick_again_once_the_overload_is_over() {
+    let mut fleet = overloaded();
+    fleet.set_slow(0..50, Duration::ZERO);
+    fleet.run(secs(1800));
+    let time = time_to_replace_a_hub(fleet);
+    assert!(time < ms(3500), "{time:?}");
+}
+
+#[test]
+fn one_pause_does_not_pass_for_slowness() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.set_paused(5, true);
+    fleet.run(secs(300));
+    fleet.set_paused(5, false);
+    fleet.run(secs(30));
+    assert_eq!(count(&fleet, "lag grew"), 0);
+}
+
+#[test]
+fn a_hub_that_is_slow_alone_is_left_until_it_keeps_time_again() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    fleet.run(secs(180));
+    let children = children_of(&fleet, 1);
+    fleet.set_slow(5..10, secs(5));
+    fleet.run(secs(600));
+    let moves = fleet.parents_taken();
+    fleet.run(secs(1800));
+    assert_eq!((children_of(&fleet, 1), fleet.parents_taken()), (0, moves));
+    fleet.set_slow(5..10, Duration::ZERO);
+    fleet.run_until(secs(1800), |fleet| children_of(fleet, 1) == children);
+}
+
+#[test]
+fn a_hub_with_slow_turns_still_fills_its_links() {
+    let mut fleet = Fleet::formed(1, &[vec![BASE.of(1)], vec![STATION.of(1); 24]].concat(), Load::Idle);
+    fleet.set_slow(0..1, ms(500));
+    fleet.set_load(Load::Backlog);
+    fleet.run(secs(60));
+    let kbit = (1..25).map(|peer| fleet.node(peer).received_bytes).min().unwrap() / 60 / 125;
+    assert!(kbit > 250, "{kbit}");
+    assert_eq!(fleet.fabric.traffic().overflows, 0);
+}

@@ -67,7 +67,7 @@ impl Election {
 
     /// Leaves another candidate time to win.
     pub fn stand_back(&mut self, turn: &mut Turn) {
-        self.stand_at = Some(self.slot(turn) + CAMPAIGN * (1 << self.failures.min(MAX_DOUBLINGS)));
+        self.stand_at = Some(self.slot(turn) + turn.patience(CAMPAIGN * (1 << self.failures.min(MAX_DOUBLINGS))));
     }
 
     /// Whether to campaign now.
@@ -100,7 +100,7 @@ impl Election {
                 turn.send(leader, Message::Nudge { holds_uncut });
             }
         }
-        self.asked_since.is_none_or(|since| turn.now < since + TIME_TO_ANSWER)
+        self.asked_since.is_none_or(|since| turn.now < since + turn.patience(TIME_TO_ANSWER))
     }
 
     fn slot(&self, turn: &mut Turn) -> Time {
@@ -108,6 +108,6 @@ impl Election {
         let rank = ahead.filter(|&&voter| turn.reaches(voter)).count() as u32;
         let alone = turn.ledger.voters().len() == 1;
         let jitter = if alone { 0 } else { turn.rng.random_range(100..500 << self.failures.min(MAX_DOUBLINGS)) };
-        turn.now + RANK_GAP * rank + Duration::from_millis(jitter)
+        turn.now + (RANK_GAP + turn.cx.lag) * rank + Duration::from_millis(jitter)
     }
 }

@@ -38,6 +38,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rows::Rows;
 use seat::Seat;
 use std::collections::VecDeque;
+use std::time::Duration;
 use turn::Turn;
 
 const LOG_SLOT: Slot = Kind::Council.slot(0);
@@ -62,6 +63,8 @@ pub struct Context<'a> {
     pub parent: Option<PeerId>,
     /// Who is in this tree.
     pub contact: &'a PeerSet,
+    /// How much later than usual a neighbour's answer may come, because peers are overloaded.
+    pub lag: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

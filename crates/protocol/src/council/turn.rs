@@ -7,6 +7,10 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Age, Ledger};
 use crate::time::Time;
 use rand::rngs::SmallRng;
+use std::time::Duration;
+
+/// Between two voters, usually.
+const HOPS: u32 = 3;
 
 pub(super) struct Turn<'a, 'cx> {
     pub now: Time,
@@ -44,6 +48,12 @@ impl Turn<'_, '_> {
             self.wake(at);
         }
         at <= self.now
+    }
+
+    /// How long to wait for an answer that usually comes within this time. If a slow leader were taken for a dead one,
+    /// an overloaded fleet would hold elections instead of making checkpoints.
+    pub fn patience(&self, usual: Duration) -> Duration {
+        usual + HOPS * self.cx.lag
     }
 
     pub fn reaches(&self, peer: PeerId) -> bool {

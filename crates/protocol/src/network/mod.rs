@@ -114,6 +114,8 @@ pub struct Network {
     offers: Offers,
     scout: Scout,
     lag: Lag,
+    /// The most on any link that answers.
+    neighbourhood_lag: Duration,
     is_behind: bool,
     /// The branch is out of date.
     is_reshaped: bool,
@@ -142,6 +144,7 @@ impl Network {
             offers: Offers::default(),
             scout: Scout::new(now, &mut rng),
             lag: Lag::new(now),
+            neighbourhood_lag: Duration::ZERO,
             is_behind: false,
             is_reshaped: true,
             think_at: now,
@@ -321,6 +324,11 @@ impl Network {
     /// The members in this peer's tree, itself included, and not counting those behind a silent link.
     pub fn contact(&self) -> &PeerSet {
         self.branch.contact()
+    }
+
+    /// How much later than in a sound fleet a neighbour's answer may be heard, because either end is overloaded.
+    pub fn lag(&self) -> Duration {
+        self.neighbourhood_lag
     }
 
     fn call(&mut self, key: Key, call: &Call) {

@@ -71,9 +71,14 @@ impl Network {
             self.counts.bump("lag grew");
         }
         if self.lag.allowance() != before {
-            self.note_reshaped();
-            self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
+            self.spread_lag();
         }
+    }
+
+    fn spread_lag(&mut self) {
+        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
+        let heard = self.links.iter().filter(|link| link.peer.is_some() && !link.session.is_stalled());
+        self.neighbourhood_lag = heard.map(|link| link.session.lag()).max().unwrap_or_default();
     }
 
     pub(super) fn think(&mut self, now: Time) {
@@ -125,7 +130,7 @@ impl Network {
     }
 
     fn spread_news(&mut self, now: Time) -> Time {
-        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
+        self.spread_lag();
         let mut next_at = Time::NEVER;
         // A guest has nobody beneath it, and no children to tell.
         for link in self.links.iter_mut().filter(|link| self.atlas.me().is_some() && !link.session.is_suspect()) {

@@ -318,8 +318,8 @@ impl Peer {
             claim.into_iter().for_each(|claim| self.submit_claim(claim));
 
             let (store, have) = self.library.store_and_have();
-            let (parent, contact) = (self.network.parent(), self.network.contact());
-            self.council.advance(now, Context { store, wall, have, read, parent, contact });
+            let (parent, contact, lag) = (self.network.parent(), self.network.contact(), self.network.lag());
+            self.council.advance(now, Context { store, wall, have, read, parent, contact, lag });
             while let Some((to, bytes)) = self.council.next_message() {
                 self.network.route(to, bytes);
             }

@@ -27,6 +27,8 @@ pub struct Fleet {
     pub decisions: BTreeMap<MotionId, Result<(), Denial>>,
     pub counts: BTreeMap<&'static str, u64>,
     pub loss: f64,
+    /// Every peer is overloaded, and knows it: a message is up to three times this late.
+    pub lag: Duration,
     /// Peers that are down still seem to be in contact.
     pub unobservant: bool,
     pub wall_error_seconds: i64,
@@ -54,6 +56,7 @@ impl Fleet {
             decisions: BTreeMap::new(),
             counts: BTreeMap::new(),
             loss: 0.02,
+            lag: Duration::ZERO,
             unobservant: false,
             wall_error_seconds: 0,
             refused_updates: Vec::new(),
@@ -292,8 +295,8 @@ impl Fleet {
             }
         }
         let wall = Wall { unix_seconds: (now.micros / 1_000_000).saturating_add_signed(self.wall_error_seconds) };
-        council
-            .advance(now, Context { store, wall, have: &library.have, read: library.read, parent, contact: &contact });
+        let (have, read, lag) = (&library.have, library.read, self.lag);
+        council.advance(now, Context { store, wall, have, read, parent, contact: &contact, lag });
         store.commit().unwrap();
         assert!(council.deadline() > now, "the council spins");
 
@@ -319,8 +322,10 @@ impl Fleet {
                 false if is_local => 1,
                 false => self.rng.random_range(700..1000),
             };
+            let late = if self.lag.is_zero() { self.lag } else { self.lag.mul_f64(self.rng.random_range(0.0..3.0)) };
             self.serial += 1;
-            self.packets.insert((self.now + Duration::from_millis(delay_ms), self.serial), (from, to, bytes.clone()));
+            self.packets
+                .insert((self.now + Duration::from_millis(delay_ms) + late, self.serial), (from, to, bytes.clone()));
         }
     }
 }

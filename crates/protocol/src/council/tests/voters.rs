@@ -25,6 +25,20 @@ fn a_lost_leader_is_replaced_within_half_a_minute_even_if_the_tree_does_not_noti
 }
 
 #[test]
+fn an_overloaded_council_keeps_its_leader_and_makes_checkpoints() {
+    let mut fleet = Fleet::led(1, &[3, 3, 3]);
+    fleet.run(MINUTE * 3);
+    fleet.lag = SECOND * 30;
+    let term = fleet.ledger().position().term;
+    for _ in 0..60 {
+        fleet.edit(8);
+        fleet.run(MINUTE);
+    }
+    assert_eq!(fleet.ledger().position().term, term);
+    fleet.within(MINUTE * 30, Fleet::is_clean);
+}
+
+#[test]
 fn absent_voters_are_replaced_one_after_another() {
     let mut fleet = Fleet::led(1, &[1; 9]);
     for lost in [[0, 1], [2, 3]] {
@@ -133,7 +147,10 @@ fn garbage_never_panics_a_voter() {
             running.council.handle(now, id(fleet.rng.random_range(0..4)), &bytes);
             let (store, have, contact) = (&mut running.store, &Default::default(), &(0..3).map(id).collect());
             let (wall, read) = (ledger.wall(), ledger.index());
-            running.council.advance(now, crate::council::Context { store, wall, have, read, parent: None, contact });
+            running.council.advance(
+                now,
+                crate::council::Context { store, wall, have, read, parent: None, contact, lag: Default::default() },
+            );
             ledger.clone_from(running.council.ledger().unwrap());
         }
     }

@@ -38,13 +38,15 @@ impl Store {
     }
 
     fn sync_frame(&mut self) -> Result<(), DiskError> {
+        let start = self.log_bytes;
         self.append_frame(false)?;
         if Rule::SyncFirst.holds() {
             self.disk.sync_log()?;
             self.synced_bytes = self.log_bytes;
         }
         if std::mem::take(&mut self.seal_wanted) {
-            self.append_frame(true)?;
+            // A commit that is answered with an error had better not show.
+            self.append_frame(true).inspect_err(|_| drop(self.disk.truncate_log(start)))?;
         }
         self.frame.clear();
         Ok(())

@@ -22,7 +22,8 @@ struct Platter {
     undo: (Vec<(u64, Option<Blob>)>, u32),
     syncs: u64,
     writes_until_crash: Option<u64>,
-    full: bool,
+    /// How many more writes fit.
+    writes_until_full: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -68,7 +69,7 @@ impl MemoryDisk {
 
     /// Another disk, holding what this one has synced.
     pub fn fork(&self) -> MemoryDisk {
-        let mut copy = Platter { writes_until_crash: None, full: false, ..self.platter().clone() };
+        let mut copy = Platter { writes_until_crash: None, writes_until_full: None, ..self.platter().clone() };
         copy.lose_power();
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
@@ -100,7 +101,11 @@ impl MemoryDisk {
     }
 
     pub fn set_full(&self, full: bool) {
-        self.platter().full = full;
+        self.fill_after(full.then_some(0));
+    }
+
+    pub fn fill_after(&self, writes: Option<u64>) {
+        self.platter().writes_until_full = writes;
     }
 
     /// Flips one bit of one blob.
@@ -127,7 +132,10 @@ impl MemoryDisk {
             Some(left) => *left -= 1,
             None => {}
         }
-        if grows && platter.full { Err(DiskError::Full) } else { Ok(platter) }
+        if let Some(left) = platter.writes_until_full.as_mut().filter(|_| grows) {
+            *left = left.checked_sub(1).ok_or(DiskError::Full)?;
+        }
+        Ok(platter)
     }
 }
 

@@ -97,6 +97,19 @@ fn flipped(at: usize) -> Option<MemoryDisk> {
 }
 
 #[test]
+fn a_commit_whose_seal_does_not_fit_is_taken_back() {
+    let disk = MemoryDisk::new();
+    let mut store = open(&disk).unwrap();
+    store.append(Kind::Journal.slot(0), b"wind");
+    store.commit().unwrap();
+    store.append(Kind::Journal.slot(0), b" 40 kn");
+    store.want_seal();
+    disk.fill_after(Some(1));
+    assert_eq!(store.commit(), Err(DiskError::Full));
+    assert_eq!(open(&disk.fork()).unwrap().read(Kind::Journal.slot(0)).unwrap(), b"wind");
+}
+
+#[test]
 fn damage_to_the_log_is_named_or_mended_and_never_costs_a_sealed_commit() {
     let mut outcomes = Vec::new();
     for disk in (0..).map_while(flipped) {

@@ -19,8 +19,6 @@ const LOCAL_KBIT: u32 = 90_000;
 /// An answer that took longer sat out a pause or an outage.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
 const JOIN_GAP: Duration = Duration::from_millis(300);
-/// A peer that runs later than this draws no children away from another parent.
-const SETTLED_LAG: Duration = Duration::from_secs(1);
 
 /// A join that has been neither welcomed nor refused.
 pub struct Joining {
@@ -94,7 +92,8 @@ impl Network {
             let offer = Offer {
                 lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
                 epoch: self.atlas.epoch(),
-                is_settled: self.branch.is_settled(now) && !self.is_behind && self.lag.allowance() <= SETTLED_LAG,
+                is_settled: self.branch.is_settled(now) && !self.is_behind,
+                lag: self.lag.allowance(),
                 is_full: self.is_full(),
                 crew: place.is_gateway().then(|| place.crew()),
             };

@@ -41,6 +41,17 @@ fn slow_peers_still_replace_a_dead_parent() {
 }
 
 #[test]
+fn a_hub_that_comes_back_to_a_slow_fleet_gets_its_children_back() {
+    let mut fleet = overloaded();
+    let children = children_of(&fleet, 1);
+    fleet.kill(5..10);
+    fleet.run(secs(300));
+    (5..10).for_each(|peer| fleet.start(peer));
+    fleet.run_until(secs(1800), |fleet| children_of(fleet, 1) == children);
+    assert!(children > 0);
+}
+
+#[test]
 fn failover_is_quick_again_once_the_overload_is_over() {
     let mut fleet = overloaded();
     fleet.set_slow(0..50, Duration::ZERO);

@@ -20,6 +20,7 @@ pub use scout::Scout;
 use super::session::Session;
 use crate::identity::{Key, PeerId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A longer path can only be a cycle.
 const MAX_DEPTH: usize = 128;
@@ -65,6 +66,8 @@ pub struct Offer {
     pub epoch: u64,
     /// It has been in the fleet for a while and has caught up, so edits would not wait at it.
     pub is_settled: bool,
+    /// How much later than a sound peer it may answer.
+    pub lag: Duration,
     /// Its uplink has as many children as it can feed.
     pub is_full: bool,
     /// If it is a gateway, how many of its site's peers it serves.

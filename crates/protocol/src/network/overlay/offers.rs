@@ -29,7 +29,8 @@ const AHEAD_OF_US: Duration = Duration::from_secs(1);
 /// It does not take us for a member, because its roster is older. That may change, and nobody else may be in reach.
 const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
 /// A parent that keeps running later than this is worth leaving for one that keeps time.
-const TOO_SLOW: Duration = Duration::from_secs(2);
+const TOO_SLOW: Duration = Duration::from_secs(4);
+const ON_TIME: Duration = Duration::from_secs(1);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
@@ -155,7 +156,7 @@ impl Offers {
             return MATE;
         }
         place.atlas.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
-            + flaw(!offer.is_settled, UNSETTLED)
+            + flaw(!offer.is_settled || offer.lag > ON_TIME, UNSETTLED)
             + flaw(offer.is_full, FULL)
             + flaw(self.has_senior_mate(place), OUT_OF_TURN)
     }
@@ -177,5 +178,8 @@ fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool 
         return place.lineage().path.contains(&member.id) || offer.crew.is_some_and(is_larger);
     }
     let is_preferred = atlas.member(&parent.key).is_none_or(|parent| atlas.prefers(member, parent));
-    offer.is_settled && !offer.is_full && (is_preferred || parent.session.their_lag() > TOO_SLOW)
+    // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
+    let lag = parent.session.their_lag();
+    let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };
+    offer.is_settled && !offer.is_full && is_better
 }

@@ -19,13 +19,15 @@ pub struct Log {
     /// The file's own length.
     room: u64,
     synced: u64,
+    /// It has not been synced since it was opened, and a process that was killed may have left its end unsynced.
+    is_inherited: bool,
 }
 
 impl Log {
     pub fn open(path: &Path) -> Result<Log, DiskError> {
         let file = File::options().read(true).write(true).open(path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();
-        Ok(Log { file, len, room: len, synced: len })
+        Ok(Log { file, len, room: len, synced: len, is_inherited: true })
     }
 
     pub fn len(&self) -> u64 {
@@ -51,7 +53,7 @@ impl Log {
 
     pub fn sync(&mut self) -> Result<(), DiskError> {
         self.file.sync_data().map_err(|error| self.fail(error))?;
-        self.synced = self.len;
+        (self.synced, self.is_inherited) = (self.len, false);
         Ok(())
     }
 
@@ -79,6 +81,10 @@ impl Log {
 
     fn fail(&mut self, error: io::Error) -> DiskError {
         self.take_back();
+        if self.is_inherited {
+            // Nobody knows how much of it to take back. Written again, it is at least tried again by the next sync.
+            let _ = self.read().map(|bytes| self.file.write_all_at(&bytes, 0));
+        }
         failure(error)
     }
 }

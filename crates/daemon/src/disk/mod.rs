@@ -110,7 +110,8 @@ pub fn has_room(data: &Path) -> bool {
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
 pub fn can_sync(data: &Path) -> bool {
-    LOGS.into_iter().chain([BLOBS]).all(|name| File::open(data.join(name)).and_then(|file| file.sync_data()).is_ok())
+    LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(|mut log| log.sync()).is_ok())
+        && File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok()
 }
 
 /// Renames, durably.

@@ -37,6 +37,8 @@ pub struct Thresholds {
     pub piece_bytes: usize,
     /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
+    /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its siding.
+    pub siding_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub hurried_docs: usize,
 }
@@ -51,6 +53,7 @@ impl Thresholds {
         many_markers: 250_000,
         piece_bytes: 2_500,
         batch_bytes: 6 << 10,
+        siding_bytes: 2_500,
         hurried_docs: 8,
     };
 
@@ -64,6 +67,7 @@ impl Thresholds {
         many_markers: 8,
         piece_bytes: 40,
         batch_bytes: 60,
+        siding_bytes: 1,
         hurried_docs: 1,
     };
 }

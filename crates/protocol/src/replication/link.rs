@@ -58,7 +58,7 @@ impl Link {
             syncing: false,
             their_read: None,
             wanted: BTreeSet::new(),
-            outbox: Outbox::new(id, local, cx.network.rate_kbit(id)),
+            outbox: Outbox::new(id, local, cx.network.rate_kbit(id), cx.library.thresholds),
             feed: None,
             intake: Intake::default(),
             changes: ChangeDecoder::new(),
@@ -113,7 +113,7 @@ impl Link {
 
     /// Whether the neighbour has confirmed that it has this change.
     pub fn has_delivered(&self, ids: Span, network: &Network) -> bool {
-        let quiet = self.outbox.batch_bytes() == 0 && network.is_delivered(self.id());
+        let quiet = self.outbox.is_empty() && network.is_delivered(self.id());
         self.syncing && quiet && self.feed.as_ref().is_some_and(|feed| feed.has(ids))
     }
 
@@ -151,17 +151,27 @@ impl Link {
         if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
             return;
         }
-        let (batched, full) = (self.outbox.batch_bytes(), self.outbox.full_batch(cx.library.thresholds.batch_bytes));
-        let limit = || self.outbox.capacity(cx.library.thresholds.batch_bytes, cx.network);
-        let has_room = batched < full || batched < limit() || (batched < limit() + full && self.wanted.contains(&doc));
+        let is_wanted = self.wanted.contains(&doc);
+        let may_wait = !is_wanted && !self.upward && self.feed.as_ref().is_some_and(|feed| !feed.has_backlog());
+        let sidetracks = self.outbox.sidetracks(doc, may_wait);
+        let (batched, full) = (self.outbox.batch_bytes(), self.outbox.full_batch());
+        let has_room = if sidetracks {
+            self.outbox.has_room_in_siding(cx.network)
+        } else {
+            batched < full || batched < self.outbox.capacity(cx.network) + if is_wanted { full } else { 0 }
+        };
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
         if !flows || !feed.announced {
-            return feed.owe(doc, cx.library.shown(doc), self.wanted.contains(&doc));
+            return feed.owe(doc, cx.library.shown(doc), is_wanted);
         }
         feed.note_change(span);
+        if sidetracks {
+            cx.library.counts.bump("change sidetracked");
+            return self.outbox.sidetrack(doc, cx.library.name(doc), change);
+        }
         self.outbox.push(doc, cx.library.name(doc), change);
-        if self.upward || self.wanted.contains(&doc) {
+        if self.upward || is_wanted {
             self.outbox.hurry();
         }
         if self.outbox.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
@@ -194,7 +204,7 @@ impl Link {
         if self.syncing && self.intake.stage == Stage::Unsubscribed && cx.network.is_alive(self.id()) {
             self.subscribe(cx);
         }
-        if self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
+        while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
         let (mut deadline, mut backlog) = (Time::NEVER, false);

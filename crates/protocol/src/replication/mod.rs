@@ -6,6 +6,7 @@ mod intake;
 mod link;
 mod message;
 mod outbox;
+mod siding;
 mod tell;
 mod transfer;
 

@@ -1,13 +1,16 @@
 //! The sending end of a link: its codecs, and the batch of changes that is gathering.
 
 use super::message::{CHANGES, Mention, Message};
+use super::siding::Siding;
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeEncoder, VersionEncoder};
+use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
 use crate::network::{LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
@@ -26,6 +29,8 @@ const FAST_LINK_BATCHES: usize = 32;
 /// The rate that carries a thin link's full batch in a second.
 const KBIT_PER_BATCH: u32 = 48;
 const MOST_THIN_BATCHES: u32 = 8;
+/// A change takes three times the room in a siding that it does on the link, so this is for some three seconds.
+const SIDING_CAPACITIES: usize = 10;
 const FAST_LINK_KBIT: u32 = 5_000;
 
 pub struct Outbox {
@@ -33,7 +38,10 @@ pub struct Outbox {
     /// Whether bytes are dear here, and worth spending time to save.
     pub thin: bool,
     pub local: bool,
+    thresholds: Thresholds,
     changes: ChangeEncoder,
+    /// None while it is empty.
+    siding: Option<Box<Siding>>,
     cuts: VersionEncoder,
     shared: VecDeque<Checkpoint>,
     last_batch: Time,
@@ -42,14 +50,16 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(link: LinkId, local: bool, rate_kbit: u32) -> Outbox {
+    pub fn new(link: LinkId, local: bool, rate_kbit: u32, thresholds: Thresholds) -> Outbox {
         let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
         let thin = !local && rate_kbit < FAST_LINK_KBIT;
         Outbox {
             link,
             thin,
             local,
+            thresholds,
             changes,
+            siding: None,
             cuts,
             shared: VecDeque::new(),
             last_batch: Time::default(),
@@ -61,22 +71,42 @@ impl Outbox {
         self.changes.push(doc, name, change);
     }
 
+    /// Whether this document's next change must go by the siding, or may if nobody is waiting for it.
+    pub fn sidetracks(&self, doc: DocId, may_wait: bool) -> bool {
+        match &self.siding {
+            Some(siding) => may_wait || siding.has_had(doc),
+            None => may_wait && self.thin && self.batch_bytes() >= self.thresholds.siding_bytes,
+        }
+    }
+
+    pub fn has_room_in_siding(&self, network: &Network) -> bool {
+        self.siding.as_ref().is_none_or(|siding| siding.bytes() < SIDING_CAPACITIES * self.capacity(network))
+    }
+
+    pub fn sidetrack(&mut self, doc: DocId, name: &Arc<str>, change: &Change) {
+        self.siding.get_or_insert_default().push(doc, name, change);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.siding.is_none()
+    }
+
     pub fn batch_bytes(&self) -> usize {
         if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
     }
 
-    /// The size at which a batch leaves without waiting for its time, given that for a thin link.
-    pub fn full_batch(&self, thin_bytes: usize) -> usize {
-        if self.thin { thin_bytes } else { thin_bytes * FAST_LINK_BATCHES }
+    /// The size at which a batch leaves without waiting for its time.
+    pub fn full_batch(&self) -> usize {
+        if self.thin { self.thresholds.batch_bytes } else { self.thresholds.batch_bytes * FAST_LINK_BATCHES }
     }
 
     /// How much may gather before documents become owed: about a second's worth.
     ///
     /// A relay that was held up gets seconds of changes at once. To owe them to every child, and read them back from the
     /// journals for each, would hold it up for longer.
-    pub fn capacity(&self, thin_bytes: usize, network: &Network) -> usize {
+    pub fn capacity(&self, network: &Network) -> usize {
         let batches = (network.rate_kbit(self.link) / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
-        if self.thin { thin_bytes * batches as usize } else { self.full_batch(thin_bytes) }
+        if self.thin { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 
     pub fn hurry(&mut self) {
@@ -86,6 +116,7 @@ impl Outbox {
     pub fn batch_due(&self) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match (self.thin, self.is_hurried) {
+            _ if self.siding.is_some() => self.last_batch,
             _ if self.changes.is_empty() => Time::NEVER,
             (true, true) if fills_a_packet => self.last_batch,
             (true, _) => self.last_batch + THIN_LINK_PACE,
@@ -95,15 +126,31 @@ impl Outbox {
         }
     }
 
+    /// Fills it up from the siding first.
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
+        while self.batch_bytes() < self.thresholds.piece_bytes
+            && let Some(siding) = &mut self.siding
+        {
+            if let Some((doc, name, change)) = siding.take() {
+                self.changes.push(doc, name, &change);
+            }
+            self.siding.take_if(|siding| siding.is_empty());
+        }
         if !self.changes.is_empty() {
             network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
             (self.last_batch, self.is_hurried) = (now, false);
         }
     }
 
+    pub fn clear_siding(&mut self, now: Time, network: &mut Network) {
+        while self.siding.is_some() {
+            self.send_batch(now, network);
+        }
+    }
+
     /// Sends it after the changes that came before it. Returns its size.
     pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
+        self.clear_siding(now, network);
         self.send_batch(now, network);
         let bytes = store::encode(message);
         let len = bytes.len();

@@ -35,6 +35,8 @@ impl Turn<'_, '_> {
 
 impl Feed {
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
+        // A document's replay must not pass its earlier changes.
+        turn.outbox.clear_siding(turn.cx.now, turn.cx.network);
         let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
         while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.outbox.link) > 0 {
             let urgent = self.transfers[Lane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();

@@ -26,8 +26,10 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 17 | `moved` for three inserts that had not, and `exact` for one that showed beyond its right neighbour (seeds 15274 and 17074). | [Each was judged against the wrong neighbours](placing-a-reissued-edit.md#while-the-council-is-away) after a refresh. | `a56e936` | Two tests of the text. | Cannot: they show only between two changes of one poll. |
 | 18 | An insert kept its neighbours, and ended beyond the text after them, with no report (seed 24924). | Its base was from before a swap in which those neighbours had moved. The swap's patches showed the *other* passage as moving, so the fix of 5 missed it. Now any change of order makes older bases a 409. | `0964110` | A test of the library. | Cannot: it holds an insert only to its two neighbours. |
 | 19 | The policy removed a member that had been at work again for 100 s (seed 26050). | A new leader, or one whose poll was stuck, judged silence from a stale table. | `c17e9ba` | A test of the council. | Cannot: its runs with a policy allow any removal. |
-| 20 | An insert, reported `moved`, passed a character six to its left that nobody ever deleted (seed 40049). Nothing was lost. | Not known. With the council out of reach, it was typed on from a shipmate's stranded insert, which that shipmate had issued again elsewhere. | Open | | |
-| 21 | A word that a query gave twice counted twice in `matches` (seed 40114). | The manual does not say which is right. | Open | | |
+| 20 | An insert, reported `moved`, passed a character six to its left that nobody ever deleted (seed 40049). | [The check was wrong](#in-the-check). It was typed into a passage that another carrier had put elsewhere, and stayed between its neighbours. Only tearing it out of its sentence would have passed. | `fa042ec`, `095481e` | A test of the text, and tests of the judge. | Nothing to find. |
+| 21 | A word that a query gave twice counted twice in `matches` (seed 40114). | Each word of the query was matched on its own. | `e76eac5` | A test of the search. | Cannot: the daemon searches. |
+| 22 | A peer that was catching up on a large document went back in time for two seconds: a shipmate's edits vanished, and came back (seeds 51005 and 51037). | A preview lacked the anchor of a change that was already shown. Only the peer's own changes were guarded against that. | `ef64577` | A test of the library. | Finds it now, in 4 of 3,000 seeds. |
+| 23 | With its disk failing or full, a peer showed edits that were gone after a power cut (seeds 51013, 51043 and 51073). | When a flush had failed, the next commit gave up between its append and its sync, and left its frame in the file for the stand-in to read. Two more ways to the same end were found by reading: a commit of the blobs whose last sync fails, and a start on a disk that cannot sync. | `17f6e2f`, `dce268e` | Two tests of the disk. The last way has only the check's starts on a bad disk. | Cannot: the stand-in and the kernel's cache are the daemon's. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.

@@ -85,11 +85,9 @@ Someone who had not written the store read it, and made it lose saved edits in f
 
 ## What is left
 
-The whole peak now passes on one machine, at 8.3 s, but its surge still fills the disk, and most sites fall behind for three minutes.
-The nine-minute replay was too kind: its documents had not gathered twenty minutes of markers. Each peer needs 108 MB of disk, where it
-needed 97. A flush is still 7 MB in a thousand writes, most of them single pages, and a sync waits behind them. Next we would try a lower
-priority for the flush's thread, and settling less often while the disk is busy. We do not know why sites that were behind paid off only
-three documents a second.
+The whole peak then passed on one machine, at 8.3 s, but its surge still filled the disk, and most sites fell behind for three minutes.
+The nine-minute replay was too kind: its documents had not gathered twenty minutes of markers. Each peer needed 108 MB of disk, where it
+had needed 97. [Long turns](long-turns.md) and [short entries](short-entries.md) take the story on.
 
 Late folds had a cost that we missed: they also put off the cleanup when the fleet fell quiet, and two of three runs of `peak-short` ended
 with markers left. They now apply only under load.

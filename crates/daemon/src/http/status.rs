@@ -96,7 +96,7 @@ pub(super) async fn status(extract::State(app): extract::State<App>, Query(detai
 
 impl Status {
     pub(super) fn of(scene: &mut Scene, with_members: bool) -> Status {
-        let reports = scene.peer.reports().len();
+        let reports = scene.peer.report_count();
         let (health, nothing) = (scene.peer.health(), Ledger::default());
         let ledger = scene.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&scene.profile.key);

@@ -12,7 +12,7 @@ use std::time::Duration;
 /// While anyone types, a council that works is heard from sooner than this.
 pub const SILENCE: Duration = Duration::from_secs(45);
 const EVERY: Duration = Duration::from_secs(3);
-/// Copying this much of a base costs about as much as moving one change.
+/// Copying this much of a document costs about as much as moving one change.
 const BYTES_PER_CHANGE: usize = 100;
 
 impl Library {
@@ -33,7 +33,12 @@ impl Library {
             if work >= STEP_CHANGES {
                 break;
             }
-            work += self.stranded[&doc].changes + self.entry(doc).base.bytes as usize / BYTES_PER_CHANGE;
+            // One that is more than a step by itself waits that much longer, or the peer would do little else.
+            let cost = self.cost_of_refreshing(doc);
+            if self.now - self.stranded[&doc].copied_at < EVERY * (cost / STEP_CHANGES) as u32 {
+                continue;
+            }
+            work += cost;
             let Some(copy) = self.fleet_copy(doc) else { continue };
             self.counts.bump("old copy refreshed");
             self.strand(doc, copy, Vec::new(), Cause::Private);
@@ -41,6 +46,13 @@ impl Library {
             self.witness_growth(doc);
         }
         self.claiming.refresh_at = self.now + EVERY;
+    }
+
+    /// In changes.
+    fn cost_of_refreshing(&self, doc: DocId) -> usize {
+        let (entry, stranded) = (self.entry(doc), &self.stranded[&doc]);
+        let typed_bytes = stranded.ids.spans().map(|span| span.len).sum::<u64>();
+        stranded.changes + (entry.base.bytes + entry.journal.bytes + typed_bytes) as usize / BYTES_PER_CHANGE
     }
 
     fn hides_news(&self, doc: DocId) -> bool {

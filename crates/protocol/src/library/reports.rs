@@ -22,6 +22,8 @@ pub struct Outcomes {
     /// What was last reported after a revocation, so that it is not written again at every checkpoint.
     refused: FxHashMap<DocId, Version>,
     handed_in: Version,
+    /// How many reports there are, unless more have come since they were counted.
+    count: Option<usize>,
 }
 
 impl Outcomes {
@@ -74,7 +76,13 @@ impl Library {
             }
             *earlier = report;
         }
+        self.outcomes.count = Some(reports.len());
         reports
+    }
+
+    /// Every status asks, and their texts can be megabytes.
+    pub fn report_count(&mut self) -> usize {
+        self.outcomes.count.unwrap_or_else(|| self.reports().len())
     }
 
     /// For changes that were stranded, and that `copy` holds again.
@@ -144,6 +152,7 @@ impl Library {
         outcome: impl Fn(&Outcomes, Span) -> Outcome,
     ) {
         changes.retain(|change| self.is_ours(change.span()));
+        self.outcomes.count.take_if(|_| !changes.is_empty());
         let receipts = self.receipts.of(&mut self.store, &changes.iter().map(Change::span).collect());
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
         for change in changes {

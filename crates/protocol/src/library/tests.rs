@@ -40,7 +40,9 @@ impl Shelf {
     }
 
     fn new() -> Shelf {
-        Shelf::on(MemoryDisk::new())
+        let mut shelf = Shelf::on(MemoryDisk::new());
+        assert_eq!(shelf.library.report_count(), 0);
+        shelf
     }
 
     fn append(&mut self, text: &str) -> Span {
@@ -81,7 +83,9 @@ impl Shelf {
     }
 
     fn outcomes(&mut self) -> Vec<(Span, Outcome)> {
-        self.library.reports().iter().map(|report| (report.ids, report.outcome)).collect()
+        let (count, reports) = (self.library.report_count(), self.library.reports());
+        assert_eq!(count, reports.len());
+        reports.iter().map(|report| (report.ids, report.outcome)).collect()
     }
 
     fn rescued(self, changes: usize) -> Shelf {
@@ -288,6 +292,25 @@ fn an_edit_is_judged_by_its_first_anchor_though_its_old_copy_was_refreshed() {
     assert_eq!(shelf.claim(true), None);
     assert_eq!(shelf.library.peek(LOG).unwrap(), "ice floe");
     assert_eq!(shelf.outcomes(), [(ours, Outcome::Exact)]);
+}
+
+#[test]
+fn a_large_old_copy_is_refreshed_less_often() {
+    let refreshes_with = |typed_bytes: usize| {
+        let mut shelf = Shelf::new();
+        let Ok(Reply::Saved { ids, .. }) = shelf.library.append(LOG, "id".into(), "x".repeat(typed_bytes)) else {
+            panic!()
+        };
+        shelf.kill(ids);
+        for counter in 0..120 {
+            shelf.receive(Id { stream: OTHER.stream(0), counter }, Some(2), "!");
+            shelf.library.now = shelf.library.now + Duration::from_secs(1);
+            shelf.library.advance_stranded(&shelf.ledger, |_| true, false);
+        }
+        shelf.library.counts.iter().find(|&(name, _)| name == "old copy refreshed").map_or(0, |(_, times)| times)
+    };
+    assert!(refreshes_with(5) > 20);
+    assert!((2..=6).contains(&refreshes_with(5_000_000)));
 }
 
 #[test]

@@ -191,6 +191,10 @@ impl Inspector<'_> {
         self.0.library.reports()
     }
 
+    pub fn report_count(&mut self) -> usize {
+        self.0.library.report_count()
+    }
+
     /// Each view's document, heap and live bytes.
     pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
         self.0.library.views().collect()

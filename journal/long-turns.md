@@ -41,4 +41,4 @@ We did not measure the three changes apart.
   hub that was idle half the time.
 - **That the disk was short of operations.** It did 34,000 a second at one moment and 20,000 at another, at the same megabytes. Most of our ideas
   for the flush saved operations.
-- **That the 157 MiB was a leak.** It was the backlog: each owed document riddles that link's version with holes.
+- **That the 157 MiB was a leak.** It came with the backlog, and without one no hub passed 76 MiB.

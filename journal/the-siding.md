@@ -3,7 +3,7 @@
 ## The problem
 
 When eight stations come back together they bring 40,000 edits, which is three seconds of every thin link in the fleet. Each site has about fifteen
-documents open, so it is waiting for one in fifty of them. But a link was first come, first served, and those waited behind a second's batch, or
+documents open, so it is waiting for a few in a hundred. But a link was first come, first served, and those waited behind a second's batch, or
 became owed. We saw it by sorting the slowest pairs by site: the first of a station's edits showed everywhere after 1.1 s, and the last after 4.
 
 ## Options

@@ -57,6 +57,14 @@ enum Happening {
     Arrival { from: usize, to: usize, bytes: Vec<u8> },
 }
 
+/// This share of a peer's turns take up to this long.
+#[derive(Clone, Copy, Default)]
+struct Slowness {
+    share: f64,
+    longest_turn: Duration,
+    free_at: Time,
+}
+
 pub struct Fleet {
     pub now: Time,
     pub fabric: Fabric,
@@ -71,8 +79,7 @@ pub struct Fleet {
     /// Peers from this one on are not in the roster.
     members: usize,
     paused: Vec<bool>,
-    /// The longest that each peer takes between turns, and when it will get round to its next.
-    slowness: Vec<(Duration, Time)>,
+    slowness: Vec<Slowness>,
     wake_at: Vec<Time>,
     /// When a packet last passed from a peer with no address to another. Only then can one pass the other way.
     dialled_at: BTreeMap<(usize, usize), Time>,
@@ -181,8 +188,8 @@ impl Fleet {
     }
 
     /// Packets wait for their turns, as in a socket.
-    pub fn set_slow(&mut self, peers: Range<usize>, longest_turn: Duration) {
-        self.slowness[peers].fill((longest_turn, self.now));
+    pub fn set_slow(&mut self, peers: Range<usize>, share: f64, longest_turn: Duration) {
+        self.slowness[peers].fill(Slowness { share, longest_turn, free_at: self.now });
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -236,11 +243,11 @@ impl Fleet {
     }
 
     fn poll(&mut self, peer: usize) {
-        let (longest_turn, free_at) = self.slowness[peer];
+        let Slowness { share, longest_turn, free_at } = self.slowness[peer];
         if self.now < free_at {
             return self.wake(peer, free_at);
-        } else if !longest_turn.is_zero() {
-            self.slowness[peer].1 = self.now + longest_turn.mul_f64(self.rng.random());
+        } else if share > 0.0 && self.rng.random_bool(share) {
+            self.slowness[peer].free_at = self.now + longest_turn.mul_f64(self.rng.random());
         }
         let Some(node) = self.nodes[peer].as_mut().filter(|_| !self.paused[peer]) else { return };
         let mut packets = Vec::new();

@@ -11,10 +11,10 @@ fn count(fleet: &Fleet, event: &str) -> u64 {
     counts.filter(|&(name, _)| name == event).map(|(_, count)| count).sum()
 }
 
-/// Every peer has taken up to ten seconds over each turn, for long enough to know it.
+/// Every peer has been stalling for up to ten seconds now and then, for long enough to know it.
 fn overloaded() -> Fleet {
     let mut fleet = Fleet::formed(1, &small(), PEAK);
-    fleet.set_slow(0..50, secs(10));
+    fleet.set_slow(0..50, 0.01, secs(10));
     fleet.run(secs(600));
     fleet
 }
@@ -54,7 +54,7 @@ fn a_hub_that_comes_back_to_a_slow_fleet_gets_its_children_back() {
 #[test]
 fn failover_is_quick_again_once_the_overload_is_over() {
     let mut fleet = overloaded();
-    fleet.set_slow(0..50, Duration::ZERO);
+    fleet.set_slow(0..50, 0.0, Duration::ZERO);
     fleet.run(secs(1800));
     let time = time_to_replace_a_hub(fleet);
     assert!(time < ms(3500), "{time:?}");
@@ -75,19 +75,19 @@ fn a_hub_that_is_slow_alone_is_left_until_it_keeps_time_again() {
     let mut fleet = Fleet::formed(1, &small(), PEAK);
     fleet.run(secs(180));
     let children = children_of(&fleet, 1);
-    fleet.set_slow(5..10, secs(5));
+    fleet.set_slow(5..10, 1.0, secs(5));
     fleet.run(secs(600));
     let moves = fleet.parents_taken();
     fleet.run(secs(1800));
     assert_eq!((children_of(&fleet, 1), fleet.parents_taken()), (0, moves));
-    fleet.set_slow(5..10, Duration::ZERO);
+    fleet.set_slow(5..10, 0.0, Duration::ZERO);
     fleet.run_until(secs(1800), |fleet| children_of(fleet, 1) == children);
 }
 
 #[test]
 fn a_hub_with_slow_turns_still_fills_its_links() {
     let mut fleet = Fleet::formed(1, &[vec![BASE.of(1)], vec![STATION.of(1); 24]].concat(), Load::Idle);
-    fleet.set_slow(0..1, ms(500));
+    fleet.set_slow(0..1, 1.0, ms(500));
     fleet.set_load(Load::Backlog);
     fleet.run(secs(60));
     let kbit = (1..25).map(|peer| fleet.node(peer).received_bytes).min().unwrap() / 60 / 125;

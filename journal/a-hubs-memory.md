@@ -24,7 +24,8 @@ A peer that knocks on a forgotten connection gets a reset and dials again, as af
 **That was not all of it.** In [the next three days](../docs/scale.md#three-days-on-120-machines), at twice the load, the largest
 hub still grew to about 90 MiB in the first day, and its peak was the same 122, while the fleet was split. It then stayed level,
 where it had gone on rising. Two other hubs had 18 to 26 MB of heap, with 220 to 410 connections under load. Those are in use:
-ships stall every few real seconds on that clock, and each time their peers knock. We did not look into the largest.
+ships stall every few real seconds on that clock, and each time their peers knock. The largest is the hub of
+the absent vessel: [a later run shows why](overload.md#where-the-memory-goes).
 
 ## Half a megabyte a link
 

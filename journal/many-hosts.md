@@ -67,7 +67,7 @@ These are `three-days.toml` cut to 11 or 12 hours, one run each:
 So the four hubs got four cores. A fast clock makes a machine that much slower: five peers on one core at 150 have 1/750
 of a core each. Such runs test the rules under days of history, and their delays mean nothing.
 
-They do show one weakness. A peer that is far too slow looks to its neighbours like a failed link. They probe it, which
+They did show one weakness, since cured. A peer that was far too slow looked to its neighbours like a failed link. They probed it, which
 doubled the packets in the second run, and the council could not get a removal agreed. Nothing was lost.
 
 ## The highest rate
@@ -84,6 +84,9 @@ real speed, with no faults:
 peer was removed at hour 25. By then the busy documents had a day's markers, so every peer that fell behind needed a costly
 net change, which made others look dead, whose neighbours moved and began again. One hub counted 28,552 resets, and one
 station's peers had each changed parent over 600 times. We stopped it at hour 39, so we do not know whether it would have
-recovered once the edits ended. [That weakness is not cured](overload.md#what-is-not-cured).
+recovered once the edits ended. We blamed the markers, but [the moves came first](overload.md#a-slow-peer-looked-dead).
 
-The same scenario and faults then passed at 6, which is the rate that the file now has. Nothing between 6 and 16 was run in full.
+The same scenario and faults then passed at 6. Once slow peers said so, **it passed at 16** (ce6d982), which is the rate that the file now
+has. Cleanup resumed within an hour of the removal, and the hub that we watched had counted at most 39 resets an hour. The machines were
+others, and the journals and the pacing had changed too, so that run alone does not tell their shares. The median machine was 76% busy, and
+we have not tried a higher rate.

@@ -39,8 +39,8 @@ impl Document {
     ///
     /// `old` is the old copy, with the stranded edits applied. An insert goes right after the nearest character on its
     /// left in `old` that is live here, so a passage reads as it did. One that others have seen also passes what they
-    /// have put there since. A character that another carrier has moved is followed only by what was typed after it.
-    /// A delete keeps the targets that are here, except those with a settled delete.
+    /// have put there since. A character that another carrier has moved is followed only by what was typed after it,
+    /// or after text that has gone since. A delete keeps the targets that are here, except those with a settled delete.
     ///
     /// Costs one pass over both documents, and then a logarithm for each edit.
     pub fn reanchor(
@@ -61,9 +61,9 @@ impl Document {
             match edit {
                 Edit::Insert { id, anchor, text, .. } => {
                     let rank = survivors.rank(*id).ok_or(Error::UnknownTarget(*id))?;
-                    let follows = anchor.filter(|&anchor| survivors.is_displaced(anchor));
+                    let follows = anchor.and_then(|anchor| survivors.displaced_at(anchor));
                     let has_anchor = anchor.is_none_or(|anchor| survivors.is_in_order(anchor));
-                    let anchor = follows.or(survivors.left_of(rank, seen.contains(*id)));
+                    let (had, anchor) = (*anchor, follows.or(survivors.left_of(rank, seen.contains(*id))));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
                     let right = neighbours.get(id).copied().unwrap_or_else(|| survivors.right_of(rank));
@@ -73,7 +73,7 @@ impl Document {
                     let has_passed = |right: Id| {
                         new.position_of(right) < new.position_of(*id) && !new.stretches_of(right.into()).is_empty()
                     };
-                    let exact = (has_anchor || follows.is_some()) && (*is_private || !right.is_some_and(has_passed));
+                    let exact = (has_anchor || follows == had) && (*is_private || !right.is_some_and(has_passed));
                     survivors.add(edit.span(), follows.is_some());
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }

@@ -80,8 +80,11 @@ impl Survivors {
         self.rank(id).is_some_and(|rank| self.in_order.contains(rank))
     }
 
-    pub fn is_displaced(&self, id: Id) -> bool {
-        self.rank(id).is_some_and(|rank| self.displaced.contains(rank))
+    /// The survivor that stands for this character, if it is displaced: itself, or else the nearest on its left.
+    pub fn displaced_at(&self, id: Id) -> Option<Id> {
+        let end = self.rank(id)? + 1;
+        let nearest = |set: &Ranked| set.below(end).and_then(|id| self.rank(id));
+        self.displaced.below(end).filter(|_| nearest(&self.displaced) > nearest(&self.in_order))
     }
 
     /// Where an insert of that rank belongs.

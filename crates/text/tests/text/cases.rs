@@ -222,6 +222,21 @@ fn an_insert_stays_inside_the_passage_that_it_was_typed_into() {
 }
 
 #[test]
+fn an_insert_whose_anchor_is_gone_stays_with_the_passage_before_that() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind ").unwrap();
+    let mut old = new.clone();
+    let passage = old.insert(id(2, 0), 5, "NW?").unwrap();
+    let stranded = [old.insert(id(3, 0), 8, " kn ").unwrap(), old.insert(id(4, 0), 7, " 40").unwrap()];
+
+    new.insert(passage.id(), 0, "NW?").unwrap();
+    new.delete(id(2, 3), 2, 1).unwrap();
+    let mut carrying = Carrying { carried: version(&[&passage]), ..Carrying::default() };
+    let reissued = new.reanchor(&old, &stranded, &mut carrying).unwrap();
+    assert_eq!((new.text(), reissued[0].1), ("NW 40 kn wind ".into(), Outcome::Moved));
+}
+
+#[test]
 fn an_insert_has_not_moved_if_its_anchor_has_passed_only_text_that_is_deleted() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "wind 40").unwrap();

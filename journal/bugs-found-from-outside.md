@@ -31,6 +31,7 @@ already broke a promise. [Every run is listed.](../docs/promise-runs.md)
 | 22 | A peer that was catching up on a large document went back in time for two seconds: a shipmate's edits vanished, and came back (seeds 51005 and 51037). | A preview lacked the anchor of a change that was already shown. Only the peer's own changes were guarded against that. | `ef64577` | A test of the library. | Finds it now, in 4 of 3,000 seeds. |
 | 23 | With its disk failing or full, a peer showed edits that were gone after a power cut (seeds 51013, 51043 and 51073). | When a flush had failed, the next commit gave up between its append and its sync, and left its frame in the file for the stand-in to read. Two more ways to the same end were found by reading: a commit of the blobs whose last sync fails, and a start on a disk that cannot sync. | `17f6e2f`, `dce268e` | Two tests of the disk. The last way has only the check's starts on a bad disk. | Cannot: the stand-in and the kernel's cache are the daemon's. |
 | 24 | With no council, five peers that held megabytes of stranded edits fell to one save a second, and a new client timed out (seed 50021, long). Nothing was lost. | Each refreshed its old copies every three seconds, whatever that cost, and each status read every report. We could not make the same run go that way again; in a like one, refreshing was a third of the peers' work. | `634a91c` | A test of the library. | Cannot: it charges nothing for time. |
+| 25 | For a while after a second withdrawal, one peer showed another's insert beyond its right neighbour, and both were reported `exact` (seed 50021, long). The last texts were right. | As far as the record shows: both were typed on from a passage that another carrier had put elsewhere. One followed it. The other's anchor had been deleted, so it went to the nearest character that had *not* moved. It came once, in one long run. | `3f6ffeb` | A test of the text. | Has not found it: it takes two carriers, a delete between two concurrent inserts, and a withdrawal halfway through the second carrier's changes. |
 
 3 and 6 took a second round: seeds 2142 and 2170 showed 3 again after its first fixes. The fuzzer had missed both,
 because its replica is fed the peers' own re-issued edits. Only what the author saw shows that a place is wrong.

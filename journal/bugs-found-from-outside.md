@@ -68,8 +68,10 @@ its insert had passed was not its neighbour, but the sixth to its left.
 | That a confirmed peer has all that all others had shown. | One of them showed it from an old copy, which it cannot pass on. | All but edits that were issued again. |
 | That a moved insert passes no character that every peer had. | Its carrier may know of a deletion that another peer has yet to see. | That it passes none that is never deleted. |
 | That `moved` lost the neighbour that it had when it was saved (seed 6016). | It was issued again, `exact`, behind new text. That version died in a second removal, and by then its new neighbour was deleted. | That, or, only after a report of `exact`, a neighbour from a text shown before that report. |
-| That an `exact` insert passes none of the six characters on each side (seed 26035). | It was typed on from a moved insert, and went along. What both seemed to pass had been deleted by a peer that was then revoked, and came back. | That, but for a character beyond its neighbours whose delete was refused, if both came before the move was reported. |
-| That `shown` is never false for an edit that the peer has shown (seed 31174). | Bits had flipped, and the document was being fetched again. No read was answered until it was whole. | That, but not from the flip until a document that is listed as damaged has been shown again. |
+| That an `exact` insert passes none of the six characters on each side (seed 26035). | It was typed on from a moved insert, and went along. What both seemed to pass had been deleted by a peer that was then revoked, and came back. | That, but for a character beyond its neighbours whose delete was refused, if both came before the move was reported, and only behind that insert. |
+| That `shown` is never false for an edit that the peer has shown (seed 31174). | Bits had flipped, and the document was being fetched again. No read was answered until it was whole. | That, but not from the flip until a document that is listed as damaged has left that list or been shown again. |
+| That a moved insert passes no character that is never deleted (seed 40049). | It stood right behind its anchor, as the design says. Another carrier had put that anchor beyond the character. | That, unless it went all the way with an anchor that is seen to have passed too. And now it must follow its anchor, and stay inside its passage. |
+| That a report's stretches in the heavy document end where blocks do (15 of seeds 51001 to 51047). | One stretch may end where the next begins, anywhere. The light documents had always been allowed that. | The same, of the stretches joined. |
 
 One went the other way. A unit test of the judge showed that a read which lacked part of an edit was not held to the rest
 of it, so a deleted character could have come back once unnoticed.
@@ -82,6 +84,9 @@ their first faults back, a new story keeps members silent for 150 s or more, and
 Seed 9510 met bug 14 by a race that came once in 1,800 runs. A story that aims at it failed three runs of three, and then
 nine of 150 on the first fix, while 320 ordinary runs there passed. Bugs 16 to 18 all came from that story.
 
+The planted missing report was once caught only as `one-order`, because its peer lost its disk later in the run, and that excused all
+its reports. They are now due before such a loss, if the peer was back by then. That same record now fails as `reported`.
+
 ## The design of the check
 
 **Every character is typed once.** The alternative was a reference CRDT fed with the peers' own edits, as in the lab. That
@@ -90,6 +95,14 @@ The cost is that the load is not prose, so it says nothing of compression.
 
 **Memory per peer, rather than a set of edits that must survive.** Working out which edits a lost disk may take with it
 needs to know who held what, which a client cannot. But "no peer forgets what it showed" and "all end alike" imply it.
+
+**Heavy runs.** After 6,500 runs the check had hardly seen a flush. One takes over a megabyte, which an ordinary run never writes, and a long
+one takes five minutes. More edits would have cost processors, and the judge's memory. Instead one document's characters each stand for a block of
+8 KiB that packs to nearly nothing on the links, and the clients translate. So the judge is unchanged, and a store flushes every few seconds.
+To see that it bites, we made syncs of a `blobs.redb` over 1 MB do nothing: three heavy runs of three failed, and none of three light ones.
+The first dozen heavy runs of a sweep found bugs 22 and 23, on code that had just passed 60 ordinary runs and 8 long ones.
+
+**Wrong guess:** that long runs covered the store. It was not the length that was missing, but bytes, and faults aimed at the flush.
 
 **Wrong guess:** that power cuts and lost voters would find the bugs. No run lost a saved insert, or forked the history.
 Six of the first eight lie in the last steps of a rejoin, and the other two came from flipped bits.

@@ -43,7 +43,7 @@ pub fn search(peer: &Peer, query: &str, record: &Record) -> Option<()> {
 /// and a word of another text.
 pub fn queries(texts: &[String]) -> Vec<String> {
     let word = |text: &str, fifth: usize| text.chars().skip(text.chars().count() * fifth / 5).take(2).collect();
-    let mut queries = Vec::from(["MÉTÉO", ".Md", "ice PLANS", "nowhere"].map(String::from));
+    let mut queries = Vec::from(["MÉTÉO", ".Md", "ice PLANS", "Scans", "nowhere"].map(String::from));
     for (text, next) in texts.iter().zip(texts.iter().cycle().skip(1)).filter(|(text, _)| !text.is_empty()) {
         let words: [String; 5] = std::array::from_fn(|fifth| word(text, fifth));
         let [first, _, middle, ..] = &words;

@@ -41,6 +41,7 @@ pub(super) struct Client {
     pub unheard: Option<(Index, Time, Version)>,
     /// What each document last showed.
     pub shown: BTreeMap<Arc<str>, Version>,
+    pub withdrawn: Version,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,
 }
@@ -79,7 +80,11 @@ impl Client {
 
     /// The peer's process has gone.
     pub fn disconnect(&mut self) {
-        *self = Client { sent: std::mem::take(&mut self.sent), ..Client::default() };
+        *self = Client {
+            sent: std::mem::take(&mut self.sent),
+            withdrawn: std::mem::take(&mut self.withdrawn),
+            ..Client::default()
+        };
     }
 }
 

@@ -3,9 +3,10 @@
 use super::{Fleet, Machine};
 use crate::host::Charter;
 use driftline_protocol::api::{Output, State, Witness};
-use driftline_protocol::ledger::Event;
+use driftline_protocol::identity::PeerId;
+use driftline_protocol::ledger::{Event, Standing};
 use driftline_protocol::{Inspector, Transcript};
-use driftline_text::Version;
+use driftline_text::{Span, Version};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -78,17 +79,25 @@ impl Fleet {
     fn check_previews(&mut self, peer: usize, outputs: &[Output]) {
         let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         for output in outputs {
-            if let Output::Witness(Witness::Withdrawn { doc, .. }) = output {
+            if let Output::Witness(Witness::Withdrawn { doc, ids }) = output {
                 client.shown.remove(doc);
+                client.withdrawn.merge(ids);
             }
         }
+        let withdrawn = &client.withdrawn;
         for output in outputs.iter().filter(|_| !*is_damaged) {
             let Output::Witness(Witness::Grew { doc }) = output else { continue };
             let taken_back = host.inspect(|inspector| {
                 let changes = self.changes.get(doc)?.iter().copied();
                 let shown = Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids)));
                 let before = client.shown.insert(doc.clone(), shown.clone())?;
-                before.without(&shown).spans().next().filter(|_| inspector.is_preview(doc))
+                // A revoked author's dead changes go with the old copy, whatever takes its place.
+                let is_refused = |ids: Span| {
+                    let author = inspector.ledger().and_then(|it| it.roster().get(PeerId::author_of(ids.start.stream)));
+                    author.is_some_and(|author| author.standing == Standing::Revoked) && withdrawn.covers(ids)
+                };
+                let gone = before.without(&shown);
+                gone.spans().find(|&ids| !is_refused(ids)).filter(|_| inspector.is_preview(doc))
             });
             if let Some(Some(ids)) = taken_back {
                 host.record.fail(self.now, format!("showed {ids:?}, and its preview of {doc} does not"));

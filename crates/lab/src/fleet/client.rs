@@ -41,6 +41,7 @@ pub(super) struct Client {
     pub unheard: Option<(Index, Time, Version)>,
     /// What each document last showed.
     pub shown: BTreeMap<Arc<str>, Version>,
+    /// What the peer has withdrawn, and nobody has issued again.
     pub withdrawn: Version,
     /// The watched text as the latest of its own edits left it. Other changes may follow in the same commit.
     after_own_edit: Option<String>,

@@ -84,6 +84,12 @@ impl Fleet {
                 client.withdrawn.merge(ids);
             }
         }
+        if !client.withdrawn.is_empty() {
+            host.inspect(|inspector| {
+                let cut = inspector.ledger().map(|ledger| ledger.newest().cut.clone()).unwrap_or_default();
+                client.withdrawn = client.withdrawn.without(inspector.have()).without(&cut);
+            });
+        }
         let withdrawn = &client.withdrawn;
         for output in outputs.iter().filter(|_| !*is_damaged) {
             let Output::Witness(Witness::Grew { doc }) = output else { continue };

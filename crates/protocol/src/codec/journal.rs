@@ -63,7 +63,7 @@ impl JournalWriter {
     }
 
     /// It can be read whatever is lost before it, and nothing after it can be mistaken for its stream's.
-    pub fn write_alone(&self, out: &mut Vec<u8>, record: &Record) {
+    pub fn write_alone(out: &mut Vec<u8>, record: &Record) {
         out.push(ALONE);
         record.write(out);
     }

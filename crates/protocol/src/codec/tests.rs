@@ -123,7 +123,7 @@ fn journal_entries(changes: &[Change]) -> Vec<Vec<u8>> {
             writer = JournalWriter::default();
         }
         if at % 10 == 9 {
-            writer.write_alone(&mut entry, &record)
+            JournalWriter::write_alone(&mut entry, &record)
         } else {
             writer.write(&mut entry, &record)
         }

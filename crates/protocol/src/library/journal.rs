@@ -124,21 +124,16 @@ impl Library {
 
     /// The same, one at a time. Decoded, a change takes five times the room.
     pub(super) fn for_each_change(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
-        self.scan_journal(doc, |record| {
+        self.scan_journal_while(doc, |_, record| {
             if wanted(record.span) {
                 record.read().into_iter().for_each(&mut visit);
             }
-        });
-    }
-
-    /// Visits each change, still encoded.
-    fn scan_journal(&mut self, doc: DocId, mut visit: impl FnMut(Record)) {
-        self.scan_journal_while(doc, |_, record| {
-            visit(record);
             true
         });
     }
 
+    /// Visits each change, still encoded.
+    ///
     /// While no checkpoint comes nothing is folded, so a journal can be days long, and it is read a part at a time.
     /// `visit` must not write to the store.
     fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, Record) -> bool) {
@@ -233,5 +228,5 @@ impl Library {
 
 /// An own change may be the only copy, so it must be possible to rescue it from a log that has lost others.
 fn write_entry(writer: &mut JournalWriter, out: &mut Vec<u8>, record: &Record, is_ours: bool) {
-    if is_ours { writer.write_alone(out, record) } else { writer.write(out, record) }
+    if is_ours { JournalWriter::write_alone(out, record) } else { writer.write(out, record) }
 }

@@ -71,6 +71,8 @@ test("where the council has lost its majority, the fleet view says so", async ()
   const operator = await visit(station, "#/fleet");
   link.isCut = true;
   await comesToSay(operator, "Cleanup is waiting for the council");
+  await comesToSay(operator, "the council needs most of its voters, and there is no contact with bo");
+  await comesToSay(operator, "driftline restore-council");
   link.isCut = false;
   await comesToSay(operator, "Nobody is holding up cleanup");
 });

@@ -1,5 +1,6 @@
 //! What a peer is told at each start. Unlike its disk, this is assumed to survive.
 
+use crate::change::Index;
 use crate::identity::{Invitation, Key, Profile};
 
 #[derive(Clone, Debug)]
@@ -9,6 +10,8 @@ pub struct Config {
     pub contacts: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
     pub invitation: Option<Invitation>,
+    /// A member that has read the ledger this far has heard of the invitation.
+    pub invited_at: Index,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
     pub birthmark: u64,
     /// What documents that nobody is using may take in memory before they are put away.
@@ -81,6 +84,7 @@ impl Config {
             profile,
             contacts: Vec::new(),
             invitation: None,
+            invited_at: Index(0),
             birthmark: 0,
             memory_budget_bytes,
             witness: false,

@@ -16,6 +16,7 @@ mod peer;
 mod replication;
 pub mod store;
 pub mod time;
+pub mod wait;
 
 pub use chore::Chore;
 pub use library::{Transcript, rescue};

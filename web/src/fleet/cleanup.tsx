@@ -1,34 +1,26 @@
 import { bytes, count, duration, names, utc } from "../format";
 import { Some } from "../parts/some";
-import { secondsSince } from "../peer/status";
+import { secondsSince, status } from "../peer/status";
 import type { Fleet } from "../peer/types";
 
 /** Who holds up cleanup, since when, and at what cost. */
 export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: string[]) => void }) {
   const { blockers, cost } = fleet;
-  const voters = fleet.members.filter(({ voter }) => voter);
-  const absent = voters.filter(({ in_contact }) => !in_contact);
+  const waits = status.value?.waits ?? [];
+  const isCouncilStuck = waits.some(({ what }) => what.includes("council"));
   const price = (
     <>
       this laptop keeps <b>{count(cost.markers, "marker")}</b> of deleted text, about <b>{bytes(cost.bytes)}</b>.
       Editing is not affected.
     </>
   );
-  if (absent.length > 0 && 2 * absent.length >= voters.length) {
+  if (isCouncilStuck || (blockers.length === 0 && waits.some(({ what }) => what.includes("cleanup")))) {
     return (
       <section class="card cleanup waiting">
         <h2>
-          <span class="dot waiting" /> Cleanup is waiting for the council
+          <span class="dot waiting" /> Cleanup is waiting{isCouncilStuck && " for the council"}
         </h2>
-        <p>
-          Cleanup, invitations and removals need most of its {voters.length} voters, and this laptop is out of contact
-          with{" "}
-          {names(
-            absent.map(({ name, site }) => `${name} at ${site}`),
-            5,
-          )}
-          . Meanwhile {price}
-        </p>
+        <p>Meanwhile {price}</p>
       </section>
     );
   }

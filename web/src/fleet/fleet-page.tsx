@@ -6,6 +6,7 @@ import { useTitle } from "../parts/hooks";
 import { usePolled } from "../peer/polling";
 import { status } from "../peer/status";
 import type { Fleet, Sample } from "../peer/types";
+import { Waits } from "../status/waits";
 import { Cleanup } from "./cleanup";
 import { InviteDialog, RemoveDialog } from "./dialogs";
 import { Plot } from "./plot";
@@ -40,6 +41,7 @@ export function FleetPage() {
         {peer.operator && <button onClick={() => setInviting(true)}>Invite</button>}
       </div>
       <Cleanup fleet={fleet} onRemove={onRemove} />
+      <Waits />
       <dl class="tiles">
         {tile("Members in contact", number(present.length), `of ${number(members.length)}`)}
         {tile("Sites in contact", siteCount(present), `of ${siteCount(members)}`)}

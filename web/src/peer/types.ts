@@ -55,6 +55,16 @@ export interface Report {
   stretches: [start: number, end: number][];
 }
 
+export interface Wait {
+  what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "council")[];
+  whom: string[];
+  since: number;
+  reason: string;
+  advice: string;
+  remedy: string;
+  problem: boolean;
+}
+
 export interface Status {
   name: string;
   site: string;
@@ -73,6 +83,7 @@ export interface Status {
   member_count: number;
   blockers: string[];
   removal: { by: string | null; reason: string; at: number } | null;
+  waits: Wait[];
   problem: string | null;
   refused: boolean;
   damaged: string[];

@@ -6,6 +6,7 @@ import { status } from "../peer/status";
 import type { Status } from "../peer/types";
 import { reportsRead } from "../report/reading";
 import { route } from "../route";
+import { isRoutine, Sentence } from "./waits";
 
 export function Notices() {
   const peer = status.value;
@@ -14,7 +15,11 @@ export function Notices() {
   const isBack = peer.state === "member" && peer.stranded === 0;
   return (
     <aside class="notices" aria-label="Notices" aria-live="polite">
-      {peer.problem && <Notice tone="grave">{peer.problem}</Notice>}
+      {peer.problem && (
+        <Notice tone="grave">
+          <Sentence text={`There is a problem: ${peer.problem}.`} />
+        </Notice>
+      )}
       {peer.damaged.length > 0 && (
         <Notice tone="waiting">
           This laptop’s disk damaged {names(peer.damaged)}. A good copy is being fetched from other members.
@@ -38,6 +43,13 @@ export function Notices() {
           {peer.stranded > 0 && `${count(peer.stranded, "edit")} will be put in place once this laptop has caught up.`}
         </Notice>
       )}
+      {peer.waits
+        .filter((wait) => !wait.problem && !isRoutine(wait))
+        .map(({ reason, advice }) => (
+          <Notice key={reason} tone="waiting">
+            <Sentence text={`${reason} ${advice}`} />
+          </Notice>
+        ))}
       {isBack && unread > 0 && route.value.path !== "/report" && (
         <Notice tone="calm">
           <b>You are back in the fleet.</b> <a href="#/report">See what became of your edits</a>

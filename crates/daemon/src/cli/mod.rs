@@ -6,7 +6,7 @@ mod run;
 mod setup;
 mod status;
 mod transfer;
-mod words;
+pub mod words;
 
 use crate::demo::Demo;
 use crate::http::search;

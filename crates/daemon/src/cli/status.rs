@@ -9,6 +9,7 @@ use crate::http::status::Status;
 use anyhow::{Result, bail};
 use clap::Args;
 use driftline_protocol::api::{Reach, State};
+use driftline_protocol::wait::Work;
 use std::time::Duration;
 
 #[derive(Args)]
@@ -33,10 +34,9 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
         lines.extend(links(&fleet).into_iter().map(|link| ("", link)));
         lines.push(("Documents", documents(&status)));
         lines.extend(cleanup(peer, &status, &fleet).await?);
-        if !fleet.council.waiting_for.is_empty() {
-            let voters = list(&fleet.council.waiting_for);
-            lines.push(("Council", format!("Out of contact with {voters}, so cleanup, joining and removal wait.")));
-        }
+    }
+    for wait in status.waits.iter().filter(|wait| !wait.problem) {
+        lines.extend([("Waiting", wait.reason.clone()), ("", wait.advice.clone())]);
     }
     let lines = lines.iter().map(|(label, text)| format!("{label:12}{}\n", harmless(text)));
     ask.format.print(&status, |_| lines.collect())
@@ -55,7 +55,10 @@ async fn wait(peer: &Client) -> Result<()> {
                 bar.set_length(catch_up.total as u64);
                 bar.set_position((catch_up.total - catch_up.left) as u64);
             }
-            (None, _, problem) => bar.set_message(problem.clone().unwrap_or("Waiting for contact".into())),
+            (None, _, problem) => {
+                let reason = status.waits.first().map(|wait| wait.reason.clone());
+                bar.set_message(problem.clone().or(reason).unwrap_or("Waiting for contact".into()));
+            }
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
@@ -148,7 +151,9 @@ fn documents(status: &Status) -> String {
 async fn cleanup(peer: &Client, status: &Status, fleet: &Fleet) -> Result<Vec<(&'static str, String)>> {
     let kept = count(status.markers, "marker");
     let Some(first) = fleet.blockers.first() else {
-        return Ok(vec![("Cleanup", format!("Nobody is known to hold it up. Deleted text has left {kept} here."))]);
+        let is_waiting = status.waits.iter().any(|wait| wait.what.contains(&Work::Cleanup));
+        let state = if is_waiting { "It is waiting" } else { "Nobody is known to hold it up" };
+        return Ok(vec![("Cleanup", format!("{state}. Deleted text has left {kept} here."))]);
     };
     let held_up = format!("Held up by {}, since {} ({}).", list(&status.blockers), date(first.since), ago(first.since));
     let mut lines =

@@ -6,6 +6,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::Health;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::time::Wall;
+use driftline_protocol::wait::Watch;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ pub struct Sample {
 pub struct History {
     pub samples: Vec<Sample>,
     pub last_contact: FxHashMap<PeerId, Wall>,
+    pub waits: Watch,
     pub deadline: Instant,
     period: Duration,
     /// A sample is kept once in this many periods. It doubles whenever the samples are thinned.
@@ -44,6 +46,7 @@ impl History {
         History {
             samples: Vec::new(),
             last_contact: FxHashMap::default(),
+            waits: Watch::default(),
             deadline: now,
             period: PERIOD.div_f64(clock_scale).clamp(Duration::from_secs(1), PERIOD),
             stride: 1,

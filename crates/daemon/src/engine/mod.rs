@@ -30,9 +30,11 @@ use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
 use driftline_protocol::api::{Output, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{PeerId, Profile};
 use driftline_protocol::store::DiskError;
+use driftline_protocol::wait::{Cause, Wait, Work};
 use driftline_protocol::{Inspector, Peer};
 use handle::{Command, Inspection};
 use history::History;
@@ -75,6 +77,8 @@ pub struct Scene<'a> {
     pub contacts: &'a Contacts,
     pub traffic: Traffic,
     pub trouble: Option<String>,
+    /// The peer is a stand-in, which only serves reads.
+    disk_has_failed: bool,
     pub connections: usize,
     pub followers: usize,
     pub saved_edits: u64,
@@ -82,6 +86,11 @@ pub struct Scene<'a> {
 }
 
 impl Scene<'_> {
+    /// Those that are worth a word, each with how long it has lasted in the protocol's time.
+    pub fn waits(&self) -> Vec<(Wait, Duration)> {
+        self.history.waits.lasting(self.clock.now(), all_waits(&self.peer, self.disk_has_failed))
+    }
+
     pub fn names_of(&self, ids: &[PeerId]) -> Vec<String> {
         ids.iter().map(|id| self.name_of(*id)).collect()
     }
@@ -90,6 +99,10 @@ impl Scene<'_> {
         let member = self.peer.ledger().and_then(|ledger| ledger.roster().get(id));
         member.map(|member| member.profile.name.clone()).unwrap_or_default()
     }
+}
+
+fn all_waits(peer: &Inspector, disk_has_failed: bool) -> Vec<Wait> {
+    if disk_has_failed { vec![Wait { work: Work::Delivery, reason: Cause::DiskFailed.into() }] } else { peer.waits() }
 }
 
 impl Engine {
@@ -109,6 +122,7 @@ impl Engine {
         let config = Config {
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
+            invited_at: Index(directory.contacts.as_of),
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
             witness: witness.is_some(),
             ..Config::new(settings.profile(secret.key(), socket.local_addr()?))
@@ -281,7 +295,7 @@ impl Engine {
         let now = Instant::now();
         let period_ended = self.history.tick(now);
         let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };
-        let disk_failures = self.host.failures;
+        let (disk_failures, disk_has_failed) = (self.host.failures, self.host.working().is_err());
         let Some(peer) = self.host.inspect()? else {
             let problem = self.host.working().err().expect("a working peer can be inspected");
             self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
@@ -290,6 +304,7 @@ impl Engine {
         self.clients.followers.review(now, &peer, stirred);
         if period_ended {
             self.history.record(now, self.clock.wall(), &peer, &peer.health(), self.wire.traffic);
+            self.history.waits.observe(self.clock.now(), &all_waits(&peer, disk_has_failed));
             heap::trim();
         }
         let mut scene = Scene {
@@ -300,6 +315,7 @@ impl Engine {
             contacts: &self.directory.contacts,
             traffic: self.wire.traffic,
             trouble,
+            disk_has_failed,
             connections: self.wire.transport.connection_count(),
             followers: self.clients.followers.len(),
             saved_edits: self.clients.saved_edits,

@@ -8,15 +8,11 @@ use std::time::Duration;
 /// After a start, everyone is out of contact for a moment.
 const TIME_TO_CONNECT: Duration = Duration::from_secs(15);
 
-/// The voters that are out of contact, if the council cannot decide without them. A lone voter waits for every member.
+/// The peers that are out of contact, if the council cannot decide without them.
 pub fn awaited_voters(scene: &Scene, ledger: &Ledger) -> Vec<PeerId> {
-    let council = scene.peer.council().status();
-    let is_stuck = !council.quorum || (council.voter && !council.confirmed);
-    let is_absent =
-        |voter: &PeerId| !scene.peer.network().contact().contains(*voter) && Some(*voter) != scene.peer.me();
-    let is_needed = |peer: &PeerId| ledger.voters().contains(peer) || (council.voter && ledger.voters().len() == 1);
-    let members = ledger.roster().members().map(|member| member.id);
-    members.filter(|peer| is_stuck && is_needed(peer) && is_absent(peer)).collect()
+    let whom = scene.peer.council().obstacle().map(|reason| reason.whom).unwrap_or_default();
+    let awaited = whom.iter().filter_map(|key| ledger.roster().by_key(key)).filter(|peer| peer.is_member());
+    awaited.map(|peer| peer.id).filter(|&peer| !scene.peer.network().contact().contains(peer)).collect()
 }
 
 /// The longest silent first.

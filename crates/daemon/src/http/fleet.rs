@@ -7,6 +7,7 @@ use crate::problem::Problem;
 use axum::{Json, extract::State};
 use driftline_protocol::api::Rejection;
 use driftline_protocol::ledger::{self, Event, Ledger, Standing};
+use driftline_protocol::wait::Work;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -174,6 +175,7 @@ pub(super) fn ledger<'a>(scene: &'a Scene) -> Result<&'a Ledger, Problem> {
 impl Fleet {
     fn of(scene: &Scene, ledger: &Ledger) -> Fleet {
         let (members, blockers) = (members(scene, ledger), blockers(scene, ledger));
+        let is_waiting = scene.waits().iter().any(|(wait, _)| wait.work == Work::Cleanup);
         let history = ledger.history().iter().map(|epoch| Epoch {
             epoch: epoch.number,
             event: epoch.event,
@@ -189,7 +191,7 @@ impl Fleet {
             sites: sites(&members, &blockers),
             links: links(scene),
             traffic: Traffic::of(scene),
-            cost: Cost::of(if blockers.is_empty() { 0 } else { scene.peer.health().markers }),
+            cost: Cost::of(if blockers.is_empty() && !is_waiting { 0 } else { scene.peer.health().markers }),
             history: history.collect(),
             council: Council {
                 voters: scene.names_of(ledger.voters()),

@@ -12,7 +12,7 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
-mod trouble;
+pub mod waits;
 
 pub use guard::{Guard, admit};
 pub use server::{Limits, serve};

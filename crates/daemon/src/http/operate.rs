@@ -1,7 +1,8 @@
 //! What operators ask of the council. It is the ledger that judges who may ask, not this.
 
 use super::fleet::{Cost, Policy, ledger};
-use super::{Answer, App, Body, cleanup, trouble};
+use super::waits::waits;
+use super::{Answer, App, Body, cleanup};
 use crate::engine::Scene;
 use crate::folder::Contact;
 use crate::problem::{Code, Problem};
@@ -11,6 +12,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use driftline_protocol::identity::{Invitation, PeerId};
 use driftline_protocol::ledger::{Ledger, Motion, Standing};
+use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -32,15 +34,13 @@ pub struct Agreed {}
 
 async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
     let seconds = wait.unwrap_or(60);
-    if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), app.engine.submit(motion)).await {
+    let mut decision = std::pin::pin!(app.engine.submit(motion));
+    if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
         return decision.map(|()| Json(Agreed {}));
     }
-    let why = app.engine.inspect(|scene| {
-        let awaited = scene.names_of(&cleanup::awaited_voters(scene, ledger(scene)?)).join(", ");
-        let waits = (!awaited.is_empty()).then(|| format!("it waits for peers that are out of contact: {awaited}"));
-        Ok(trouble::with_the_ledger(scene).or(waits).unwrap_or("ask again".into()))
-    });
-    let why = why.await?;
+    let waits = app.engine.inspect(|scene| Ok(waits(scene))).await?;
+    let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
+    let why = why.map_or("ask again".into(), |wait| wait.clause());
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
 }
 

@@ -1,6 +1,7 @@
 //! How this peer is doing.
 
-use super::{Answer, App, Body, cleanup, trouble};
+use super::waits::{Wait, waits};
+use super::{Answer, App, Body, cleanup};
 use crate::engine::{Sample, Scene};
 use crate::ids::Ids;
 use crate::{heap, hex};
@@ -8,6 +9,7 @@ use axum::Json;
 use axum::extract::{self, Query};
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
+use driftline_protocol::wait::Remedy;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -48,6 +50,8 @@ pub struct Status {
     /// The members that hold up cleanup.
     pub blockers: Vec<String>,
     pub removal: Option<Removal>,
+    /// Whatever is waiting: for what or whom, and what to do.
+    pub waits: Vec<Wait>,
     /// Something that its user should know, in a sentence.
     pub problem: Option<String>,
     /// The fleet will not let this peer in as things are, and `problem` says why.
@@ -106,8 +110,9 @@ impl Status {
             site: member.profile.site.clone(),
             acked: ledger.row(member.id).0,
         });
-        let problem =
-            scene.trouble.clone().or_else(|| trouble::with_joining(scene)).or_else(|| trouble::with_the_ledger(scene));
+        let waits = waits(scene);
+        let problems = waits.iter().filter(|wait| wait.problem && wait.remedy != Remedy::MendDisk).map(Wait::clause);
+        let problem = scene.trouble.iter().cloned().chain(problems).reduce(|all, next| format!("{all}; also, {next}"));
         Status {
             name: scene.profile.name.clone(),
             site: scene.profile.site.clone(),
@@ -142,7 +147,8 @@ impl Status {
                 at: epoch.wall.unix_seconds,
             }),
             problem,
-            refused: trouble::refusal(scene).is_some(),
+            refused: waits.iter().any(|wait| wait.remedy == Remedy::JoinAgain),
+            waits,
             damaged: health.damaged.iter().map(ToString::to_string).collect(),
             heap_bytes: heap::bytes(),
             disk_bytes: health.disk_bytes,

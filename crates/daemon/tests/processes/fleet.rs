@@ -148,7 +148,7 @@ async fn a_silent_voter_is_named_even_when_the_council_waits_for_it() {
     bo.start().await;
     ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 3, ""]]})).await.unwrap();
     assert_eq!(ada.reaches("the ship alone is named", |status| status.blockers == ["ship"]).await.markers, 3);
-    assert!(ada.says("status").contains("Out of contact with ship"));
+    assert!(ada.says("status").contains("must hear from ship before it votes"));
     ship.start().await;
     ada.reaches("the markers are gone", |status| status.markers == 0 && status.blockers.is_empty()).await;
 }
@@ -162,7 +162,7 @@ async fn a_lost_council_is_restored_and_cleanup_still_waits_for_everyone() {
     cy.kill();
     ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "2", "patches": [[4, 6, ""]]})).await.unwrap();
     ada.reaches("it misses them", |status| status.in_contact == 1).await;
-    ada.refuses("revoke bo cy --wait 1s", "out of contact: bo, cy");
+    ada.refuses("revoke bo cy --wait 1s", "no contact with bo and cy");
     ada.refuses("restore-council --reason fire", "--yes");
     ada.says("restore-council --reason fire --yes");
     assert_eq!(ada.reaches("they are named", |status| status.blockers.len() == 2).await.markers, 6);

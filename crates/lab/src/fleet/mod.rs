@@ -8,6 +8,7 @@ mod faults;
 mod scrutiny;
 mod trace;
 mod verdict;
+mod waits;
 
 pub use client::Reading;
 pub use faults::{Crash, Weather};

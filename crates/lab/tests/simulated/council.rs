@@ -4,6 +4,7 @@ use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::{Denial, Standing};
+use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -132,8 +133,7 @@ fn a_newcomer_that_comes_before_the_record_of_its_ticket_is_let_in_without_a_res
     let [base, newcomer] = [0, 2];
     fleet.start(newcomer);
     fleet.settle();
-    let denied = fleet.inspect(newcomer, |inspector| inspector.denied()).flatten();
-    assert_eq!(denied.map(|(denial, _)| denial), Some(Denial::BadTicket));
+    assert_eq!(fleet.waits(newcomer, Work::Join), [(Cause::Refused(Denial::BadTicket), vec![])]);
     fleet.agree(base, Order::Invite(newcomer));
     fleet.run_for(Duration::from_secs(30));
     assert_eq!(fleet.state(newcomer), Some(State::Member));

@@ -8,3 +8,4 @@ mod promises;
 mod rules;
 mod scenarios;
 mod shipmates;
+mod waits;

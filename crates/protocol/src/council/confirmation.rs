@@ -16,6 +16,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::{Member, Position, Standing};
 use crate::time::Time;
+use crate::wait::{Cause, Reason};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -64,8 +65,6 @@ pub(super) struct Confirmation {
     hopeful_since: Option<Time>,
     answers: BTreeMap<PeerId, Answer>,
     asked: BTreeMap<PeerId, Time>,
-    /// No answers would be enough.
-    is_hopeless: bool,
 }
 
 impl Confirmation {
@@ -77,12 +76,7 @@ impl Confirmation {
             hopeful_since: None,
             answers: BTreeMap::new(),
             asked: BTreeMap::new(),
-            is_hopeless: false,
         }
-    }
-
-    pub fn is_hopeless(&self) -> bool {
-        self.is_hopeless
     }
 
     pub fn receive(&mut self, from: PeerId, answer: Answer) {
@@ -94,19 +88,16 @@ impl Confirmation {
     }
 
     /// The fence and the floor, once both rounds are done.
-    pub fn advance(&mut self, turn: &mut Turn, log: &Log) -> Option<(u64, Position)> {
+    pub fn advance(&mut self, turn: &mut Turn, log: &Log) -> Result<(u64, Position), Reason> {
         if self.voters != turn.ledger.voters_index() {
             *self = Confirmation::begin(turn);
         }
         loop {
             let witnesses = self.witnesses(turn, log);
-            if !self.has_enough(turn, log, &witnesses) {
-                self.repeat(turn, &witnesses);
-                return None;
-            }
+            self.has_enough(turn, log, &witnesses).inspect_err(|_| self.repeat(turn, &witnesses))?;
             let answers = std::mem::take(&mut self.answers).into_values();
             if let Some(fence) = self.ask.fence {
-                return Some((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
+                return Ok((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
             }
             let highest = answers.map(|answer| answer.term).fold(log.term.max(log.sounded), u64::max);
             let leap = if turn.other_voters().is_empty() { turn.rng.random_range(1..LONE_LEAP) } else { 1 };
@@ -129,43 +120,54 @@ impl Confirmation {
         turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
     }
 
-    fn has_enough(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> bool {
+    fn has_enough(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> Result<(), Reason> {
         let others = turn.other_voters();
         if others.is_empty() {
             return self.has_enough_alone(turn, log, witnesses);
         }
         if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
-            return true;
+            return Ok(());
         }
         let answers = others.iter().filter_map(|voter| self.answers.get(voter));
         let at_least = |memory| answers.clone().filter(|answer| answer.memory >= memory).count();
         // A majority that included this voter left out at most `others - (majority - 1)` of the others.
         let overlap = others.len() + 2 - turn.majority();
-        at_least(Memory::Sure) >= overlap || (at_least(Memory::Doubtful) >= overlap && self.has_waited(turn))
+        let overlaps =
+            at_least(Memory::Sure) >= overlap || (at_least(Memory::Doubtful) >= overlap && self.has_waited(turn));
+        if overlaps { Ok(()) } else { Err(self.unanswered(turn, witnesses)) }
     }
 
     /// A council of one has no majority to overlap, so anyone may have read what its disk lacks. Every member must
     /// answer, unless an operator has just given them up. Removed peers cannot, and only get time to bring a newer
     /// ledger. That will do for the disk that it last decided on. An empty one needs every answer, and for a copy even
     /// that is too little: the configuration may be a copy too, and lack those who joined later.
-    fn has_enough_alone(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> bool {
+    fn has_enough_alone(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> Result<(), Reason> {
         // It could otherwise agree to remove the last member that has the documents.
         let lacks_the_cut = log.birthmark.is_none() && !turn.cx.have.includes(&turn.ledger.newest().cut);
         if lacks_the_cut {
             turn.wake(turn.now + FIRST_REPEAT);
         }
         let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
-        self.is_hopeless = match log.birthmark {
+        let is_hopeless = match log.birthmark {
             Some(birthmark) => birthmark != turn.birthmark,
             None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
         };
         let is_restored = ledger.voters_index() == ledger.restored() && log.birthmark.is_some();
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
-        !self.is_hopeless
-            && !lacks_the_cut
-            && turn.knows_every_contact()
-            && (silent.is_empty() || (may_go_without && self.has_waited(turn)))
+        if is_hopeless {
+            return Err(Cause::CopiedDisk.into());
+        } else if lacks_the_cut {
+            return Err(Cause::LacksCut.into());
+        }
+        turn.knows_every_contact()?;
+        let has_all = silent.is_empty() || (may_go_without && self.has_waited(turn));
+        if has_all { Ok(()) } else { Err(self.unanswered(turn, witnesses)) }
+    }
+
+    fn unanswered(&self, turn: &Turn, witnesses: &[PeerId]) -> Reason {
+        let silent = witnesses.iter().copied().filter(|witness| !self.answers.contains_key(witness));
+        Cause::Unconfirmed.about_peers(turn.ledger.roster(), silent)
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {

@@ -14,6 +14,7 @@ use super::waiting::Waiting;
 use crate::identity::PeerId;
 use crate::ledger::{Entry, Ledger, Position, Record};
 use crate::store::Store;
+use crate::wait::{Cause, Reason};
 use driftline_rules::Rule;
 
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
@@ -26,6 +27,8 @@ pub(super) struct Seat {
     saved: Option<Log>,
     /// Until this is done, the voter only bears witness for others.
     confirmation: Option<Confirmation>,
+    /// Why that is not done.
+    obstacle: Option<Reason>,
     /// It found a log on its disk, and so has contacts that a roster gave it. It waits until its roster has them all.
     has_sat_before: bool,
     floor: Position,
@@ -55,6 +58,7 @@ impl Seat {
             consensus: Consensus::new(turn.me, log),
             saved: None,
             confirmation: None,
+            obstacle: None,
             has_sat_before: false,
             floor: Position::default(),
             election: Election::default(),
@@ -90,7 +94,11 @@ impl Seat {
     }
 
     pub fn needs_restoring(&self) -> bool {
-        self.confirmation.as_ref().is_some_and(Confirmation::is_hopeless)
+        self.obstacle().is_some_and(|reason| reason.cause == Cause::CopiedDisk)
+    }
+
+    pub fn obstacle(&self) -> Option<&Reason> {
+        self.obstacle.as_ref()
     }
 
     pub fn leader(&self) -> Option<PeerId> {
@@ -126,7 +134,7 @@ impl Seat {
 
     pub fn advance(&mut self, turn: &mut Turn) {
         self.presence.update(turn);
-        self.confirm(turn);
+        self.obstacle = self.confirm(turn).err();
         if self.is_confirmed() {
             if !self.consensus.is_leader() && self.election.advance(turn, self.consensus.log().term) {
                 self.campaign(turn);
@@ -161,15 +169,16 @@ impl Seat {
         }
     }
 
-    fn confirm(&mut self, turn: &mut Turn) {
-        let Some(confirmation) = &mut self.confirmation else { return };
-        if self.has_sat_before && turn.ledger.voters().len() > 1 && !turn.knows_every_contact() {
-            return;
+    fn confirm(&mut self, turn: &mut Turn) -> Result<(), Reason> {
+        let Some(confirmation) = &mut self.confirmation else { return Ok(()) };
+        if self.has_sat_before && turn.ledger.voters().len() > 1 {
+            turn.knows_every_contact()?;
         }
-        let Some((fence, floor)) = confirmation.advance(turn, self.consensus.log()) else { return };
+        let (fence, floor) = confirmation.advance(turn, self.consensus.log())?;
         (self.confirmation, self.floor) = (None, floor);
         self.consensus.rewrite(|log| log.enter(fence));
         turn.counts.bump(if floor > self.consensus.log().last() { "voter-below-floor" } else { "voter-confirmed" });
+        Ok(())
     }
 
     fn bear_witness(&mut self, turn: &mut Turn, from: PeerId, ask: Ask) {

@@ -6,6 +6,7 @@ use crate::counts::Counts;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Age, Ledger};
 use crate::time::Time;
+use crate::wait::{Cause, Reason};
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
@@ -61,8 +62,10 @@ impl Turn<'_, '_> {
     }
 
     /// If not, this ledger is older than one that this peer once had.
-    pub fn knows_every_contact(&self) -> bool {
-        self.known.iter().all(|key| self.ledger.roster().by_key(key).is_some())
+    pub fn knows_every_contact(&self) -> Result<(), Reason> {
+        let unknown = self.known.iter().copied().filter(|key| self.ledger.roster().by_key(key).is_none());
+        let reason = Cause::OldRoster.about(unknown);
+        if reason.whom.is_empty() { Ok(()) } else { Err(reason) }
     }
 
     pub fn other_voters(&self) -> Vec<PeerId> {

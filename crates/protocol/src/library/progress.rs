@@ -76,6 +76,11 @@ impl Library {
         self.progress.read
     }
 
+    /// The newest checkpoint whose markers may go.
+    pub fn purged(&self) -> &Checkpoint {
+        &self.progress.purge
+    }
+
     /// The invariant: a change with a basis older than stable is dead, unless the newest cut has it.
     pub(super) fn is_late(&self, basis: Index, span: Span) -> bool {
         basis < self.progress.stable && !self.progress.newest.cut.covers(span)

@@ -2,10 +2,9 @@
 
 use super::{Peer, freshness};
 use crate::api::{Health, Listing, Reach, Rejection, Report, Revision, State};
-use crate::change::Index;
 use crate::council::Council;
 use crate::identity::{Key, PeerId};
-use crate::ledger::{Denial, Ledger, Standing};
+use crate::ledger::{Ledger, Standing};
 use crate::library::Transcript;
 use crate::network::Network;
 use driftline_text::{Id, Span, Version};
@@ -29,12 +28,6 @@ impl Inspector<'_> {
 
     pub fn me(&self) -> Option<PeerId> {
         self.0.library.me()
-    }
-
-    /// Why the fleet would not admit this peer, if a member has said, and how far that one had read the ledger. It
-    /// thinks again about a ticket whenever it reads more.
-    pub fn denied(&self) -> Option<(Denial, Index)> {
-        self.0.denied.filter(|_| !self.0.me().is_some_and(|me| me.is_member()))
     }
 
     /// A neighbour whose ledger has another history than this peer's, so that nothing can pass between them.

@@ -9,6 +9,7 @@ mod motions;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 pub use founding::{Founding, found};
 pub use inspector::Inspector;

@@ -9,7 +9,8 @@ use crate::ledger::{Claim, Denial, Motion};
 use crate::network::LinkId;
 use crate::replication::Surroundings;
 use crate::time::Time;
-use std::collections::BTreeMap;
+use crate::wait::Work;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -25,6 +26,20 @@ pub struct Motions {
     pending: BTreeMap<u64, Purpose>,
     made: u64,
     applicants: BTreeMap<LinkId, Applicant>,
+}
+
+impl Motions {
+    /// What waits for the council's decisions. A claim is left out: it is its stranded edits that wait.
+    pub(super) fn pending_work(&self) -> BTreeSet<Work> {
+        let work = |purpose: &Purpose| match purpose {
+            Purpose::Client(_) | Purpose::Profile => Some(Work::Motion),
+            // Only those who ask to join are kept as applicants once their request has been passed on.
+            Purpose::Guest(link) if self.applicants.contains_key(link) => Some(Work::Join),
+            Purpose::Guest(_) => Some(Work::Return),
+            Purpose::Claim => None,
+        };
+        self.pending.values().filter_map(work).collect()
+    }
 }
 
 /// A guest that has asked to be let in.

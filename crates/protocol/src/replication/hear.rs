@@ -38,6 +38,7 @@ impl Link {
         let fed = self.intake.stage == Stage::Fed;
         match postcard::from_bytes(bytes).map_err(|_| Garbage)? {
             Message::Hello { read, term } => {
+                self.first_read = Some(read);
                 self.note_read(read);
                 return Ok(self.trusted.then_some(Ask::Compare(Position { term, index: read })));
             }

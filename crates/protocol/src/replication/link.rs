@@ -12,6 +12,7 @@ use crate::ledger::{Checkpoint, Denial, Ledger, Standing};
 use crate::library::{Library, News};
 use crate::network::{LinkId, Network};
 use crate::time::Time;
+use crate::wait::Cause;
 use driftline_rules::Rule;
 use driftline_text::Span;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,8 @@ pub struct Link {
     syncing: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
+    /// How far it had read when it greeted this peer.
+    pub(super) first_read: Option<Index>,
     pub(super) wanted: BTreeSet<DocId>,
 
     pub(super) outbox: Outbox,
@@ -57,6 +60,7 @@ impl Link {
             trusted: false,
             syncing: false,
             their_read: None,
+            first_read: None,
             wanted: BTreeSet::new(),
             outbox: Outbox::new(id, local, cx.network.rate_kbit(id), cx.library.thresholds),
             feed: None,
@@ -109,6 +113,16 @@ impl Link {
     /// None unless the neighbour is a member that can be heard.
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
         (self.syncing && network.is_alive(self.id())).then_some(&self.intake.freshness)
+    }
+
+    /// Why no documents pass, if one end has not read of the other. This peer was `admitted` there, and has `read` so far.
+    pub fn obstacle(&self, read: Index, admitted: Index) -> Option<Cause> {
+        let first_read = self.first_read?;
+        if !self.known {
+            return (first_read > read).then_some(Cause::UnknownNeighbour);
+        }
+        let has_subscribed = self.feed.is_some();
+        (self.syncing && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)
     }
 
     /// Whether the neighbour has confirmed that it has this change.

@@ -1,0 +1,149 @@
+//! The protocol's waits, in words. The command line and the page show these sentences as they are.
+
+use crate::cli::words::{count, list};
+use crate::engine::Scene;
+use driftline_protocol::identity::Key;
+use driftline_protocol::wait::{Cause, Reason, Remedy, Work};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use utoipa::ToSchema;
+
+/// One reason, and all that waits for it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Wait {
+    /// Any of `delivery`, `cleanup`, `join`, `return`, `motion` and `council`.
+    #[schema(value_type = Vec<String>)]
+    pub what: Vec<Work>,
+    /// The peers that it waits for.
+    pub whom: Vec<String>,
+    /// When this peer first saw it, since its start.
+    pub since: u64,
+    /// What waits and why, in a sentence.
+    pub reason: String,
+    /// What to do, in a sentence.
+    pub advice: String,
+    /// The advice as a word for scripts, such as `patience` or `connect-or-remove`.
+    #[schema(value_type = String)]
+    pub remedy: Remedy,
+    /// It is worth an alarm.
+    pub problem: bool,
+}
+
+/// The problems first.
+pub fn waits(scene: &Scene) -> Vec<Wait> {
+    let mut groups: Vec<(Reason, Vec<Work>, Duration)> = Vec::new();
+    for (wait, lasted) in scene.waits() {
+        match groups.iter_mut().find(|(reason, ..)| *reason == wait.reason) {
+            Some((_, what, _)) if what.contains(&wait.work) => {}
+            Some((_, what, _)) => what.push(wait.work),
+            None => groups.push((wait.reason, vec![wait.work], lasted)),
+        }
+    }
+    groups.sort_by_key(|(reason, ..)| !reason.cause.is_problem());
+    groups.into_iter().map(|(reason, what, lasted)| Wait::of(scene, &reason, what, lasted)).collect()
+}
+
+impl Wait {
+    fn of(scene: &Scene, Reason { cause, whom }: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
+        let whom: Vec<String> = whom.iter().map(|key| name_of(scene, key)).collect();
+        let them = if whom.is_empty() { "the other members".into() } else { list(&whom) };
+        Wait {
+            since: scene.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(scene.clock.scale).as_secs()),
+            reason: format!("{}: {}.", subject(&what), reason(*cause, &them)),
+            advice: advice(cause.remedy(), &them),
+            remedy: cause.remedy(),
+            problem: cause.is_problem(),
+            what,
+            whom,
+        }
+    }
+
+    /// Reason and advice as one clause, to go inside another sentence.
+    pub fn clause(&self) -> String {
+        let lower = |sentence: &str| {
+            let (first, rest) = sentence.split_at(1);
+            first.to_lowercase() + rest.trim_end_matches('.')
+        };
+        format!("{}; {}", lower(&self.reason), lower(&self.advice))
+    }
+}
+
+fn name_of(scene: &Scene, key: &Key) -> String {
+    let member = scene.peer.ledger().and_then(|ledger| ledger.roster().by_key(key)).map(|it| &it.profile.name);
+    let contact = || scene.contacts.peers.iter().find(|contact| contact.key == *key).map(|it| &it.name);
+    member.or_else(contact).cloned().unwrap_or_else(|| format!("the peer with key {key:?}"))
+}
+
+/// "Delivery and cleanup wait".
+fn subject(what: &[Work]) -> String {
+    let nouns = what.iter().map(|work| match work {
+        Work::Delivery => "delivery",
+        Work::Cleanup => "cleanup",
+        Work::Join => "joining",
+        Work::Return => "the return to the fleet",
+        Work::Motion => "a request to the council",
+        Work::Council => "any change of members",
+    });
+    let nouns = list(&nouns.map(String::from).collect::<Vec<_>>());
+    let (first, rest) = nouns.split_at(1);
+    format!("{}{rest} {}", first.to_uppercase(), if what.len() == 1 { "waits" } else { "wait" })
+}
+
+fn reason(cause: Cause, them: &str) -> String {
+    match cause {
+        Cause::OutOfContact => format!("there is no contact with {them}"),
+        Cause::NoMemberInReach => "no member can be reached".into(),
+        Cause::NobodyToAsk => "this peer has no data, and knows nobody to ask".into(),
+        Cause::UnknownToNeighbour => {
+            format!("the link to {them} works, but news that this peer joined has not come there from anyone it trusts")
+        }
+        Cause::UnknownNeighbour => {
+            format!(
+                "the link to {them} works, but if it is a member, it joined after this peer last heard of the fleet"
+            )
+        }
+        Cause::Fork => format!("the fleet has forked, so nothing passes between this peer and {them}"),
+        Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
+        Cause::Damaged => "documents are damaged on this disk, and no good copy has come yet".into(),
+        Cause::DiskFailed => "this peer cannot write to its disk".into(),
+        Cause::Sponsored => format!("this peer has asked the council through {them}, and has no answer yet"),
+        Cause::TicketUnheard => "the member in contact has not heard of the ticket yet".into(),
+        Cause::Refused(denial) => format!("the fleet refused this peer: {denial}"),
+        Cause::NoQuorum => format!("the council needs most of its voters, and there is no contact with {them}"),
+        Cause::Unconfirmed => {
+            format!("this voter may have forgotten what it decided, and must hear from {them} before it votes")
+        }
+        Cause::OldRoster => {
+            format!("this voter's contacts.json names {them}, whom its roster lacks, so it takes its data to be old")
+        }
+        Cause::LacksCut => "this peer is the only voter, and has not got back all the edits that it lost".into(),
+        Cause::CopiedDisk => {
+            "this peer is the only voter, and its data is a copy or was lost, so it may lack what it once decided"
+                .into()
+        }
+        Cause::Silent => format!("the newest edits have not been acknowledged by {them}, out of contact"),
+        Cause::Behind => format!("the newest edits have not been acknowledged by {them}, though in contact"),
+        Cause::UnderWay { .. } => "nothing has moved for minutes, and this peer cannot see why".into(),
+    }
+}
+
+fn advice(remedy: Remedy, them: &str) -> String {
+    let connect = format!("It goes on once there is contact with {them}");
+    match remedy {
+        Remedy::Patience => "It goes on by itself.".into(),
+        Remedy::Connect => format!("{connect}. If there should be, check the link, and that Driftline runs there."),
+        Remedy::ConnectOrRemove => format!("{connect}. To stop waiting, an operator can run `driftline remove`."),
+        Remedy::ConnectOrRestore => {
+            format!("{connect}. Only if that can never be, an operator should run `driftline restore-council`.")
+        }
+        Remedy::ConnectToFleet => "It goes on once there is contact with the rest of the fleet.".into(),
+        Remedy::AskThem => format!("Run `driftline status` on {them} to see what holds it up there."),
+        Remedy::RestoreCouncil => {
+            "Let it catch up with any other peers, and if this notice stays, run `driftline restore-council`.".into()
+        }
+        Remedy::RestoreBackup => "Restore a backup.".into(),
+        Remedy::MendDisk => "Make room on the disk, or mend it. The peer then goes on by itself.".into(),
+        Remedy::JoinAgain => "Stop this peer, and run `driftline join` again with another ticket or name.".into(),
+        Remedy::AbandonOneSide => "Export the smaller side's documents, and join its peers anew.".into(),
+    }
+}

@@ -1,0 +1,143 @@
+//! What this peer is waiting for. Each kind of work is judged by its outcome, and then must be given a reason.
+
+use super::{Inspector, freshness};
+use crate::api::State;
+use crate::identity::{Key, PeerId};
+use crate::ledger::{Denial, Ledger};
+use crate::wait::{Cause, Reason, Wait, Work};
+
+impl Inspector<'_> {
+    /// As of this moment. A [`Watch`](crate::wait::Watch) tells those that last from those that pass.
+    pub fn waits(&self) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        let mut add =
+            |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
+        let fork = Vec::from_iter(self.0.forked_from.map(|key| Cause::Fork.about([key])));
+        add(Work::Delivery, fork);
+        match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
+            (State::Revoked, _) => {}
+            (State::Removed, _) => add(Work::Return, vec![self.why_not_admitted()]),
+            (_, None) => add(Work::Join, vec![self.why_not_admitted()]),
+            (state, Some(ledger)) => {
+                match state {
+                    State::Joining => add(Work::Join, vec![self.why_behind(ledger)]),
+                    State::Rejoining => add(Work::Return, vec![self.why_stranded(ledger)]),
+                    _ if self.0.library.stranded_count() > 0 => add(Work::Delivery, vec![self.why_stranded(ledger)]),
+                    _ => {}
+                }
+                add(Work::Delivery, self.why_undelivered(ledger));
+                add(Work::Cleanup, self.why_not_clean(ledger));
+                for work in self.0.motions.pending_work() {
+                    add(work, vec![self.why_undecided(ledger, 0)]);
+                }
+                add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
+            }
+        }
+        waits
+    }
+
+    fn why_not_admitted(&self) -> Reason {
+        let peer = &*self.0;
+        let hosts = peer.links.iter().filter(|link| link.upward && peer.network.is_alive(link.id()));
+        let hosts: Vec<Key> = hosts.map(|link| link.key).collect();
+        let members = self.ledger().into_iter().flat_map(|ledger| ledger.roster().members());
+        let mut known: Vec<Key> = members.map(|member| member.profile.key).collect();
+        if known.is_empty() {
+            known.clone_from(&peer.config.contacts);
+        }
+        match peer.denied {
+            // A member thinks again about a ticket whenever it reads more.
+            Some((Denial::BadTicket, read)) if read < peer.config.invited_at => Cause::TicketUnheard.about(hosts),
+            Some((denial, _)) => Cause::Refused(denial).into(),
+            None if known.is_empty() => Cause::NobodyToAsk.into(),
+            None if hosts.is_empty() => Cause::NoMemberInReach.about(known),
+            None => Cause::Sponsored.about(hosts),
+        }
+    }
+
+    /// Why it does not hold the newest checkpoint.
+    fn why_behind(&self, ledger: &Ledger) -> Reason {
+        match freshness(&self.0.links, &self.0.network) {
+            None => Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger)),
+            Some(_) => self.catching_up().unwrap_or_else(|| {
+                Cause::UnderWay { progress: self.0.library.held().index.0 }.about(self.feeding_neighbours())
+            }),
+        }
+    }
+
+    fn why_stranded(&self, ledger: &Ledger) -> Reason {
+        let library = &self.0.library;
+        match self.catching_up() {
+            Some(reason) => reason,
+            None if library.held().index < ledger.stable().index => self.why_behind(ledger),
+            None => self.why_undecided(ledger, library.stranded_count() as u64),
+        }
+    }
+
+    fn why_undelivered(&self, ledger: &Ledger) -> Vec<Reason> {
+        let peer = &*self.0;
+        let mut reasons: Vec<Reason> = Vec::new();
+        let admitted = peer.me().map(|me| me.admitted).unwrap_or_default();
+        for link in peer.links.iter().filter(|link| peer.network.is_alive(link.id())) {
+            let Some(cause) = link.obstacle(ledger.index(), admitted) else { continue };
+            match reasons.iter_mut().find(|reason| reason.cause == cause) {
+                Some(reason) => reason.whom.push(link.key),
+                None => reasons.push(cause.about([link.key])),
+            }
+        }
+        let mut absent = Cause::OutOfContact.about_peers(ledger.roster(), self.absent(ledger));
+        absent.whom.retain(|key| reasons.iter().all(|reason| !reason.whom.contains(key)));
+        reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
+        reasons.extend(self.catching_up());
+        reasons.extend(peer.library.damaged_docs().next().map(|_| Cause::Damaged.into()));
+        reasons
+    }
+
+    /// Cleanup is done when all that this peer holds is stable, and it may discard those markers.
+    fn why_not_clean(&self, ledger: &Ledger) -> Vec<Reason> {
+        let (library, roster) = (&self.0.library, ledger.roster());
+        let purged = library.purged();
+        if purged.cut.includes(library.have()) && purged.cut.includes(&ledger.newest().cut) {
+            return Vec::new();
+        }
+        let mut reasons = Vec::from_iter(self.0.council.obstacle());
+        let blockers =
+            ledger.blockers().into_iter().map(|blocker| blocker.peer).filter(|&peer| Some(peer) != self.me());
+        let (behind, silent): (Vec<_>, Vec<_>) = blockers.partition(|&peer| self.0.network.contact().contains(peer));
+        if !silent.is_empty() {
+            reasons.push(Cause::Silent.about_peers(roster, silent));
+        }
+        // With no council to record it, a member that has answered would be taken for one that has not.
+        if !behind.is_empty() && self.0.council.obstacle().is_none() {
+            reasons.push(Cause::Behind.about_peers(roster, behind));
+        }
+        if reasons.is_empty() {
+            let holds_all = library.held().index >= ledger.newest().index;
+            reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });
+        }
+        reasons
+    }
+
+    fn why_undecided(&self, ledger: &Ledger, progress: u64) -> Reason {
+        let voters = ledger.voters().iter().copied().filter(|&voter| self.0.network.contact().contains(voter));
+        let under_way = || Cause::UnderWay { progress }.about_peers(ledger.roster(), voters);
+        self.0.council.obstacle().unwrap_or_else(under_way)
+    }
+
+    fn catching_up(&self) -> Option<Reason> {
+        let documents = freshness(&self.0.links, &self.0.network)?.behind();
+        (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
+    }
+
+    fn feeding_neighbours(&self) -> impl Iterator<Item = Key> {
+        let is_feeding = |link: &&crate::replication::Link| {
+            link.freshness(&self.0.network).is_some_and(|freshness| link.upward || freshness.behind() > 0)
+        };
+        self.0.links.iter().filter(is_feeding).map(|link| link.key)
+    }
+
+    fn absent(&self, ledger: &Ledger) -> Vec<PeerId> {
+        let members = ledger.roster().members().map(|member| member.id);
+        members.filter(|&peer| !self.0.network.contact().contains(peer) && Some(peer) != self.me()).collect()
+    }
+}

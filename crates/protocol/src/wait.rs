@@ -1,0 +1,205 @@
+//! Whatever waits says for what or whom, and what to do.
+//!
+//! Three things keep a wait from being silent.
+//!
+//! - A check that holds work up fails with a [`Reason`], and every [`Cause`] has a [`Remedy`].
+//! - Whether work is waiting is judged by its outcome, not by those checks: an edit that is not stable, a motion with no
+//!   decision. If no check owns up, the cause is [`Cause::UnderWay`].
+//! - That cause is only good while the work advances. A [`Watch`] shows it once it has not, and the fuzzer fails on it.
+
+use crate::identity::{Key, PeerId};
+use crate::ledger::{Denial, Roster};
+use crate::time::Time;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wait {
+    pub work: Work,
+    pub reason: Reason,
+}
+
+/// What is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Work {
+    /// Of edits, to this peer or from it.
+    Delivery,
+    Cleanup,
+    /// This peer's, or that of a neighbour which asked it.
+    Join,
+    /// The same, after a removal. It lasts until the stranded edits are issued again.
+    Return,
+    /// One that a client of this peer has put to the council.
+    Motion,
+    /// Whatever the council might be asked next.
+    Council,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reason {
+    pub cause: Cause,
+    /// The peers that the cause and its remedy speak of.
+    pub whom: Vec<Key>,
+}
+
+/// "They" are the peers in [`Reason::whom`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// They cannot be reached.
+    OutOfContact,
+    /// No member can be reached. They are the ones to look for.
+    NoMemberInReach,
+    /// This peer has neither data nor contacts.
+    NobodyToAsk,
+    /// They can be heard, but have not read that this peer joined, and so do not believe it.
+    UnknownToNeighbour,
+    /// They say that they have read further, but this peer's roster lacks them.
+    UnknownNeighbour,
+    /// Their ledger has another history.
+    Fork,
+    /// They have this many documents still to send.
+    CatchingUp { documents: u32 },
+    /// Documents are damaged here, and no neighbour has sent a good copy.
+    Damaged,
+    /// Nothing can be saved. Only the driver knows this, since it drops a peer whose disk fails.
+    DiskFailed,
+
+    /// They have been asked to put this peer's request to the council.
+    Sponsored,
+    /// They have not read of this peer's ticket.
+    TicketUnheard,
+    /// The fleet will not let this peer in.
+    Refused(Denial),
+
+    /// They are voters, out of contact, and those in contact are no majority.
+    NoQuorum,
+    /// This voter may have forgotten what it decided, and does not vote until they have answered.
+    Unconfirmed,
+    /// This voter's contacts include them, and its roster does not. So it does not vote until it reads a newer one.
+    OldRoster,
+    /// This is the only voter, it has lost its disk, and it does not hold the newest cut yet.
+    LacksCut,
+    /// This is the only voter, and nobody can tell it what its disk may lack.
+    CopiedDisk,
+
+    /// They are out of contact, and have not acknowledged the newest edits.
+    Silent,
+    /// They are in contact, and have not acknowledged the newest edits.
+    Behind,
+
+    /// Nothing is known to stand in the way, and the next step is theirs. `progress` changes as the work advances.
+    UnderWay { progress: u64 },
+}
+
+/// What ends a wait. "Them" are the peers in [`Reason::whom`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Remedy {
+    /// It ends by itself.
+    Patience,
+    /// Start them, or mend the link to them.
+    Connect,
+    /// The same, or else remove them.
+    ConnectOrRemove,
+    /// The same, or else restore the council.
+    ConnectOrRestore,
+    /// Bring this peer and them into contact with the rest of the fleet.
+    ConnectToFleet,
+    /// Their own status says more.
+    AskThem,
+    RestoreCouncil,
+    RestoreBackup,
+    /// Make room on the disk, or mend it.
+    MendDisk,
+    /// With another ticket or name.
+    JoinAgain,
+    /// Export the smaller side's documents, and join its peers anew.
+    AbandonOneSide,
+}
+
+impl Cause {
+    pub fn remedy(self) -> Remedy {
+        match self {
+            Cause::CatchingUp { .. } => Remedy::Patience,
+            Cause::OutOfContact | Cause::NoMemberInReach => Remedy::Connect,
+            Cause::Silent => Remedy::ConnectOrRemove,
+            Cause::NoQuorum | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
+            Cause::UnknownToNeighbour
+            | Cause::UnknownNeighbour
+            | Cause::TicketUnheard
+            | Cause::Damaged
+            | Cause::LacksCut => Remedy::ConnectToFleet,
+            Cause::Sponsored | Cause::Behind | Cause::UnderWay { .. } => Remedy::AskThem,
+            Cause::CopiedDisk => Remedy::RestoreCouncil,
+            Cause::NobodyToAsk => Remedy::RestoreBackup,
+            Cause::DiskFailed => Remedy::MendDisk,
+            Cause::Refused(_) => Remedy::JoinAgain,
+            Cause::Fork => Remedy::AbandonOneSide,
+        }
+    }
+
+    /// Whether it is worth an alarm. Peers that are out of contact are not: somebody always is.
+    pub fn is_problem(self) -> bool {
+        let is_routine = matches!(
+            self.remedy(),
+            Remedy::Patience
+                | Remedy::Connect
+                | Remedy::ConnectOrRemove
+                | Remedy::ConnectOrRestore
+                | Remedy::ConnectToFleet
+                | Remedy::AskThem
+        );
+        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard)
+    }
+
+    /// How long it may last in a healthy fleet, and is not worth a word.
+    fn grace(self) -> Duration {
+        Duration::from_secs(match self {
+            Cause::UnderWay { .. } => 120,
+            Cause::OldRoster => 60,
+            Cause::UnknownToNeighbour | Cause::UnknownNeighbour => 10,
+            _ => 0,
+        })
+    }
+
+    pub fn about(self, whom: impl IntoIterator<Item = Key>) -> Reason {
+        Reason { cause: self, whom: whom.into_iter().collect() }
+    }
+
+    pub fn about_peers(self, roster: &Roster, whom: impl IntoIterator<Item = PeerId>) -> Reason {
+        self.about(whom.into_iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)))
+    }
+}
+
+impl From<Cause> for Reason {
+    fn from(cause: Cause) -> Reason {
+        cause.about([])
+    }
+}
+
+/// Since when each wait has lasted. A driver shows it the waits every few seconds, which keeps this out of the polls.
+#[derive(Default)]
+pub struct Watch {
+    seen: Vec<(Work, Cause, Time)>,
+}
+
+impl Watch {
+    pub fn observe(&mut self, now: Time, waits: &[Wait]) {
+        self.seen = waits.iter().map(|wait| (wait.work, wait.reason.cause, self.since(now, wait))).collect();
+    }
+
+    /// The waits that are worth a word, each with how long it has lasted.
+    pub fn lasting(&self, now: Time, waits: Vec<Wait>) -> Vec<(Wait, Duration)> {
+        let timed = waits.into_iter().map(|wait| (now - self.since(now, &wait), wait));
+        timed
+            .filter(|(lasted, wait)| *lasted >= wait.reason.cause.grace())
+            .map(|(lasted, wait)| (wait, lasted))
+            .collect()
+    }
+
+    fn since(&self, now: Time, wait: &Wait) -> Time {
+        let seen = self.seen.iter().find(|&&(work, cause, _)| (work, cause) == (wait.work, wait.reason.cause));
+        seen.map_or(now, |&(.., since)| since)
+    }
+}

@@ -66,7 +66,7 @@ pub enum Rejection {
     TooLarge,
     #[error("the base version is too old; read the document again")]
     BaseTooOld,
-    #[error("this peer's key is revoked")]
+    #[error("this peer's key is retired or revoked")]
     Revoked,
     #[error("the document is damaged on this disk, and is being fetched again from other peers")]
     Damaged,
@@ -150,6 +150,7 @@ pub enum State {
     Member,
     Removed,
     Rejoining,
+    Retired,
     Revoked,
 }
 

@@ -54,6 +54,7 @@ fn role(member: &Member) -> String {
     match member.standing {
         Standing::Member => format!("member{}", offices.concat()),
         Standing::Removed => "removed".into(),
+        Standing::Retired => "retired".into(),
         Standing::Revoked => "revoked".into(),
     }
 }
@@ -103,7 +104,7 @@ pub struct Expel {
     wait: Wait,
 }
 
-/// `verb` is "remove" or "revoke".
+/// `verb` is "remove", "retire" or "revoke".
 pub async fn expel(peer: &Client, Expel { names, sites, reason, preview, wait }: Expel, verb: &str) -> Result<()> {
     let done: Expelled = peer.post(&wait.path(verb), &operate::Expel { names, sites, reason, preview }).await?;
     let (who, frees) = (list(&done.names), count(done.frees.markers, "marker"));
@@ -202,6 +203,6 @@ pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> R
         "{warning}. Editing and delivery work without a council. Read \"A lost council\" in docs/operating.md, and add --yes"
     );
     peer.post::<Agreed>(&wait.path("restore"), &operate::Restore { reason }).await?;
-    let next = (!missing.is_empty()).then(|| format!(" Next, revoke those that are lost: {}.", list(&missing)));
+    let next = (!missing.is_empty()).then(|| format!(" Next, retire those that are lost: {}.", list(&missing)));
     say(format!("This peer has begun a new council. Nobody was removed.{}", next.unwrap_or_default()))
 }

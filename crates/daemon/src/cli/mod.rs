@@ -75,7 +75,9 @@ enum Command {
     Invite(fleet::Invite),
     /// Stop waiting for members; they return by themselves when next in contact
     Remove(fleet::Expel),
-    /// Shut members' keys out for good
+    /// Free the names of broken or sold laptops; their edits are still carried home
+    Retire(fleet::Expel),
+    /// Shut stolen laptops out, with whatever they wrote that no checkpoint holds
     Revoke(fleet::Expel),
     /// Show or choose the council's voters
     Voters(fleet::Voters),
@@ -135,6 +137,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,
+        Command::Retire(expel) => fleet::expel(&peer.await?, expel, "retire").await,
         Command::Revoke(expel) => fleet::expel(&peer.await?, expel, "revoke").await,
         Command::Voters(voters) => fleet::voters(&peer.await?, voters).await,
         Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,

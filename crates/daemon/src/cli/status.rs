@@ -48,7 +48,7 @@ async fn wait(peer: &Client) -> Result<()> {
         let status: Status = peer.get("/v1/status?members=false").await?;
         match (&status.catch_up, status.state, &status.problem) {
             (None, State::Member, _) if status.confirmed => break,
-            (_, State::Revoked, _) => bail!("{}", standing(&status)),
+            (_, State::Retired | State::Revoked, _) => bail!("{}", standing(&status)),
             (.., Some(problem)) if status.refused => bail!("{problem}"),
             (Some(catch_up), ..) => {
                 bar.set_message("Catching up");
@@ -78,6 +78,7 @@ fn standing(status: &Status) -> String {
         State::Member => format!("is a member, in epoch {}", status.epoch),
         State::Removed => format!("was removed{how}. It returns by itself once in contact, and you can go on writing"),
         State::Rejoining => "is returning to the fleet. You can go on writing".into(),
+        State::Retired => format!("was retired{how}. It cannot return; `driftline export` saves what it holds"),
         State::Revoked => format!("was revoked{how}. It cannot return; `driftline export` saves what it holds"),
     };
     format!("{} at {} {what}.", status.name, status.site)
@@ -98,6 +99,7 @@ fn warnings(status: &Status) -> Vec<String> {
 
 fn edits(status: &Status, fleet: &Fleet) -> String {
     let reach = match status.reach {
+        _ if matches!(status.state, State::Retired | State::Revoked) => "The fleet takes no more of them".into(),
         _ if status.stranded > 0 => format!("{} will be sent again after catching up", count(status.stranded, "edit")),
         _ if status.member_count == 1 => "There is no other member to send them to".into(),
         Reach::ThisPeer if fleet.sites.len() == 1 => "Not every member has confirmed the newest yet".into(),

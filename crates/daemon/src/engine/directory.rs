@@ -3,7 +3,7 @@
 use crate::folder::{Contact, Contacts, Folder};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
-use driftline_protocol::ledger::{Ledger, Standing};
+use driftline_protocol::ledger::Ledger;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ pub struct Directory {
     pub contacts: Contacts,
     /// From the settings, by name.
     overrides: BTreeMap<String, String>,
-    /// Everyone in the roster but the revoked. Those that may return are not strangers.
+    /// Everyone in the roster but the retired and the revoked. Those that may return are not strangers.
     roster: Vec<Contact>,
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
@@ -43,8 +43,7 @@ impl Directory {
         }
         let roster = ledger.roster();
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
-        self.roster =
-            roster.iter().filter(|it| it.standing != Standing::Revoked).map(|it| (&it.profile).into()).collect();
+        self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let members = roster.members().map(|member| &member.profile);
         let contacts = Contacts { invitation, as_of: ledger.roster_index().0, ..Contacts::among(me, members) };

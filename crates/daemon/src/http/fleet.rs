@@ -21,7 +21,7 @@ pub struct Fleet {
     pub epoch: u64,
     pub checkpoint: u64,
     pub stable: u64,
-    /// The removed and revoked too.
+    /// The removed, retired and revoked too.
     pub members: Vec<Member>,
     pub sites: Vec<Site>,
     /// This peer's own.
@@ -44,7 +44,7 @@ pub struct Member {
     pub address: Option<String>,
     pub up_kbit: u32,
     pub down_kbit: u32,
-    /// `member`, `removed` or `revoked`.
+    /// `member`, `removed`, `retired` or `revoked`.
     #[schema(value_type = String)]
     pub standing: Standing,
     pub operator: bool,
@@ -109,7 +109,7 @@ pub struct Cost {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Epoch {
     pub epoch: u64,
-    /// `founded`, `joined`, `returned`, `removed`, `revoked` or `restored`.
+    /// `founded`, `joined`, `returned`, `removed`, `retired`, `revoked` or `restored`.
     #[schema(value_type = String)]
     pub event: Event,
     pub names: Vec<String>,
@@ -246,7 +246,7 @@ fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
 
 fn sites(members: &[Member], blockers: &[Blocker]) -> Vec<Site> {
     let mut sites = BTreeMap::<&str, Site>::new();
-    for member in members.iter().filter(|member| member.standing != Standing::Revoked) {
+    for member in members.iter().filter(|member| !member.standing.is_final()) {
         let site = sites.entry(&member.site).or_insert_with(|| Site { name: member.site.clone(), ..Site::default() });
         site.members += usize::from(member.standing == Standing::Member);
         site.in_contact += usize::from(member.standing == Standing::Member && member.in_contact);

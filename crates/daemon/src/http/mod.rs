@@ -84,6 +84,7 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(fleet::fleet))
         .routes(routes!(operate::invite))
         .routes(routes!(operate::remove))
+        .routes(routes!(operate::retire))
         .routes(routes!(operate::revoke))
         .routes(routes!(operate::set_voters))
         .routes(routes!(operate::set_policy))

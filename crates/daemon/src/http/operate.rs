@@ -11,7 +11,7 @@ use crate::ticket::Ticket;
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_protocol::identity::{Invitation, PeerId};
-use driftline_protocol::ledger::{Ledger, Motion, Standing};
+use driftline_protocol::ledger::{Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -125,7 +125,19 @@ pub(super) async fn remove(
     expel(app, wait, it, |peers, reason| Motion::Remove { peers, reason }).await
 }
 
-/// Shut keys out for good
+/// Free the names of broken or sold laptops. Their keys never return, but their edits are still carried home
+#[utoipa::path(
+    post, path = "/v1/fleet/retire", params(Wait), request_body = Expel, responses((status = OK, body = Expelled))
+)]
+pub(super) async fn retire(
+    State(app): State<App>,
+    Query(wait): Query<Wait>,
+    Body(it): Body<Expel>,
+) -> Answer<Expelled> {
+    expel(app, wait, it, |peers, reason| Motion::Retire { peers, reason }).await
+}
+
+/// Shut the keys of stolen laptops out for good, with whatever they wrote that no checkpoint holds
 #[utoipa::path(
     post, path = "/v1/fleet/revoke", params(Wait), request_body = Expel, responses((status = OK, body = Expelled))
 )]
@@ -179,7 +191,7 @@ fn find(ledger: &Ledger, names: &[String], sites: &[String]) -> Result<Vec<PeerI
         peers.push(ledger.roster().by_name(name).ok_or_else(|| unknown("member", name))?.id);
     }
     for site in sites {
-        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && it.standing != Standing::Revoked);
+        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && !it.standing.is_final());
         let mut there = there.map(|member| member.id).peekable();
         there.peek().ok_or_else(|| unknown("site", site))?;
         peers.extend(there);

@@ -23,7 +23,7 @@ pub struct Status {
     pub uptime_seconds: u64,
     /// This peer's wall clock, which its other moments are to be compared with.
     pub now: u64,
-    /// `joining`, `member`, `removed`, `rejoining` or `revoked`.
+    /// `joining`, `member`, `removed`, `rejoining`, `retired` or `revoked`.
     #[schema(value_type = String)]
     pub state: State,
     /// False from a start until this peer has caught up with another member.

@@ -72,11 +72,12 @@ impl Fleet {
         self.machines.iter().any(|machine| machine.host.record.has_failed())
     }
 
-    /// The awake peers that no roster shows as revoked.
+    /// The awake peers that no roster shows as retired or revoked.
     pub fn in_good_standing(&mut self) -> Vec<usize> {
-        let is_revoked =
-            |fleet: &mut Fleet, peer| fleet.peers().any(|via| fleet.standing(via, peer) == Some(Standing::Revoked));
-        self.peers().filter(|&peer| self.is_awake(peer) && !is_revoked(self, peer)).collect()
+        let is_out = |fleet: &mut Fleet, peer| {
+            fleet.peers().any(|via| fleet.standing(via, peer).is_some_and(Standing::is_final))
+        };
+        self.peers().filter(|&peer| self.is_awake(peer) && !is_out(self, peer)).collect()
     }
 
     /// Whether all of those are members that hold and have read the same, with no markers and nothing stranded.

@@ -31,7 +31,7 @@ fn removals(ledger: &Ledger) -> Vec<String> {
     let removed = ledger
         .history()
         .iter()
-        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Revoked))
+        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
         .flat_map(|epoch| &epoch.peers);
     removed.filter_map(|&id| Some(ledger.roster().get(id)?.profile.name.clone())).collect()
 }
@@ -44,7 +44,7 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
         for peer in named.map(|member| Charter::peer_of(&member.profile.key)) {
             match epoch.event {
                 Event::Founded | Event::Joined | Event::Returned => _ = members.insert(peer, epoch.index),
-                Event::Removed | Event::Revoked => _ = members.remove(&peer),
+                Event::Removed | Event::Retired | Event::Revoked => _ = members.remove(&peer),
                 Event::Restored => {}
             }
         }

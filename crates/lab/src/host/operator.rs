@@ -12,6 +12,7 @@ const REASON: &str = "the test says so";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
     Remove(Vec<usize>),
+    Retire(Vec<usize>),
     Revoke(Vec<usize>),
     Invite(usize),
     SetVoters(Vec<usize>),
@@ -22,7 +23,7 @@ pub enum Order {
 impl Order {
     fn removes(&self) -> &[usize] {
         match self {
-            Order::Remove(peers) | Order::Revoke(peers) => peers,
+            Order::Remove(peers) | Order::Retire(peers) | Order::Revoke(peers) => peers,
             Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil => &[],
         }
     }
@@ -33,6 +34,7 @@ impl Order {
         let ids = |peers: &[usize]| peers.iter().map(id).collect::<Option<Vec<_>>>();
         Some(match self {
             Order::Remove(peers) => Motion::Remove { peers: ids(peers)?, reason: REASON.into() },
+            Order::Retire(peers) => Motion::Retire { peers: ids(peers)?, reason: REASON.into() },
             Order::Revoke(peers) => Motion::Revoke { peers: ids(peers)?, reason: REASON.into() },
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),

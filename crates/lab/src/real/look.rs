@@ -101,7 +101,7 @@ async fn reports(client: &Client) -> Result<Vec<Report>> {
 async fn removals(client: &Client) -> Result<Vec<String>> {
     let history = client.get::<Fleet>("/v1/fleet").await?.history.into_iter();
     Ok(history
-        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Revoked))
+        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
         .flat_map(|epoch| epoch.names)
         .collect())
 }

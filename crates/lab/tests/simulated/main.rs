@@ -5,6 +5,7 @@ mod checker;
 mod council;
 mod fuzzer;
 mod promises;
+mod retiring;
 mod rules;
 mod scenarios;
 mod shipmates;

@@ -15,6 +15,7 @@ pub enum Event {
     Joined,
     Returned,
     Removed,
+    Retired,
     Revoked,
     /// An operator gave up on the council, and began a new one. Nobody's standing changed.
     Restored,
@@ -59,6 +60,7 @@ impl Ledger {
         let standing = match event {
             Event::Founded | Event::Joined | Event::Returned => Some(Standing::Member),
             Event::Removed => Some(Standing::Removed),
+            Event::Retired => Some(Standing::Retired),
             Event::Revoked => Some(Standing::Revoked),
             Event::Restored => None,
         };

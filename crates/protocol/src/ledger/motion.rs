@@ -37,7 +37,12 @@ pub enum Motion {
         peers: Vec<PeerId>,
         reason: String,
     },
-    /// Operators only. A revoked key never returns.
+    /// Operators only. A retired key never returns, but what others hold of its edits is still carried home.
+    Retire {
+        peers: Vec<PeerId>,
+        reason: String,
+    },
+    /// Operators only. A revoked key never returns, and its edits that no cut holds are dead.
     Revoke {
         peers: Vec<PeerId>,
         reason: String,
@@ -57,7 +62,7 @@ pub enum Motion {
 impl Motion {
     fn expels(&self) -> &[PeerId] {
         match self {
-            Motion::Remove { peers, .. } | Motion::Revoke { peers, .. } => peers,
+            Motion::Remove { peers, .. } | Motion::Retire { peers, .. } | Motion::Revoke { peers, .. } => peers,
             _ => &[],
         }
     }
@@ -76,7 +81,7 @@ pub enum Denial {
     NameTaken,
     #[error("there is no such member")]
     NoSuchPeer,
-    #[error("that peer's key is revoked")]
+    #[error("that peer's key is retired or revoked")]
     Revoked,
     #[error("a name, a reason or a number in the request is out of bounds")]
     Invalid,
@@ -135,7 +140,7 @@ impl Ledger {
         self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
     }
 
-    /// The peers that a petition would remove or revoke. Voters among them must give up their seats first: removed
+    /// The peers that a petition would remove, retire or revoke. Voters among them must give up their seats first: removed
     /// peers are cut off from the rest, so removing them outright could cost the council its majority.
     pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
         let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
@@ -171,7 +176,7 @@ impl Ledger {
         match motion {
             Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
             Motion::Join { profile, invitation } => match self.roster.by_key(&profile.key) {
-                Some(known) => require(known.standing != Standing::Revoked, Denial::Revoked),
+                Some(known) => require(!known.standing.is_final(), Denial::Revoked),
                 None => {
                     self.ticket(invitation).ok_or(Denial::BadTicket)?;
                     require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
@@ -180,15 +185,15 @@ impl Ledger {
             },
             Motion::Return => {
                 let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
-                require(peer.standing != Standing::Revoked, Denial::Revoked)
+                require(!peer.standing.is_final(), Denial::Revoked)
             }
             Motion::SetProfile(profile) => {
                 require(profile.key == sender.profile.key, Denial::Invalid).and(self.check_profile(profile))
             }
             Motion::Remove { peers, reason } => operator.and(self.check_removal(peers, reason)),
-            Motion::Revoke { peers, reason } => {
+            Motion::Retire { peers, reason } | Motion::Revoke { peers, reason } => {
                 operator.and(self.check_removal(peers, reason))?;
-                let stays = |peer: &Member| peer.standing != Standing::Revoked && !peers.contains(&peer.id);
+                let stays = |peer: &Member| !peer.standing.is_final() && !peers.contains(&peer.id);
                 require(self.roster.iter().any(|peer| peer.operator && stays(peer)), Denial::LastOperator)
             }
             Motion::SetVoters(voters) => {
@@ -205,7 +210,7 @@ impl Ledger {
         let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address);
         let mut texts = texts.map(|text| (text.len(), text.chars().any(char::is_control)));
         require(texts.all(|(len, control)| (1..=MAX_NAME_BYTES).contains(&len) && !control), Denial::Invalid)?;
-        let bearer = self.roster.by_name(&profile.name).filter(|bearer| bearer.standing != Standing::Revoked);
+        let bearer = self.roster.by_name(&profile.name).filter(|bearer| !bearer.standing.is_final());
         require(bearer.is_none_or(|bearer| bearer.profile.key == profile.key), Denial::NameTaken)
     }
 
@@ -252,6 +257,7 @@ impl Ledger {
             Motion::Return => self.readmit(on_behalf_of, follows),
             Motion::SetProfile(profile) => self.roster.change(from, index).profile = profile,
             Motion::Remove { peers, reason } => self.expel(Event::Removed, &peers, Some(from), reason, follows),
+            Motion::Retire { peers, reason } => self.expel(Event::Retired, &peers, Some(from), reason, follows),
             Motion::Revoke { peers, reason } => self.expel(Event::Revoked, &peers, Some(from), reason, follows),
             Motion::SetVoters(mut voters) => {
                 voters.sort_unstable();
@@ -284,7 +290,8 @@ impl Ledger {
     pub(super) fn expel(&mut self, event: Event, peers: &[PeerId], by: Option<PeerId>, reason: String, follows: Index) {
         let changes = |peer: &&Member| match peer.standing {
             Standing::Member => true,
-            Standing::Removed => event == Event::Revoked,
+            Standing::Removed => event != Event::Removed,
+            Standing::Retired => event == Event::Revoked,
             Standing::Revoked => false,
         };
         let named = self.roster.iter().filter(|peer| peers.contains(&peer.id));

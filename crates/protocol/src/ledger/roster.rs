@@ -18,7 +18,17 @@ pub enum Standing {
     Member,
     /// It is admitted again when it asks.
     Removed,
+    /// The laptop is broken or sold. What others hold of its edits is still carried home.
+    Retired,
+    /// The laptop is stolen. Its edits that no cut holds are dead.
     Revoked,
+}
+
+impl Standing {
+    /// The key never returns, nothing that it says is believed, and its name is free.
+    pub fn is_final(self) -> bool {
+        matches!(self, Standing::Retired | Standing::Revoked)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,13 +68,13 @@ impl Roster {
         self.get(*self.keys.get(key)?)
     }
 
-    /// A revoked peer's name may be given out again, so this finds its newest bearer.
+    /// A retired or revoked peer's name may be given out again, so this finds its newest bearer.
     pub fn by_name(&self, name: &str) -> Option<&Member> {
         let bearers = self.peers.iter().filter(|peer| peer.profile.name == name);
-        bearers.max_by_key(|peer| peer.standing != Standing::Revoked)
+        bearers.max_by_key(|peer| !peer.standing.is_final())
     }
 
-    /// Members, removed and revoked peers alike, by number.
+    /// Everyone, whatever their standing, by number.
     pub fn iter(&self) -> std::slice::Iter<'_, Member> {
         self.peers.iter()
     }
@@ -77,7 +87,7 @@ impl Roster {
         self.get(peer).is_some_and(Member::is_member)
     }
 
-    /// Counts removed and revoked peers too.
+    /// Counts former members too.
     pub fn len(&self) -> usize {
         self.peers.len()
     }

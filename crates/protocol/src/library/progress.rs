@@ -96,7 +96,7 @@ impl Library {
         self.withdraw_dead(ledger);
         let member = me.and_then(|me| ledger.roster().get(me));
         let removal = member.and_then(|member| first_removal(ledger, member.id, before.1));
-        if let Some(removal) = removal.filter(|_| member.is_some_and(|member| member.standing == Standing::Revoked)) {
+        if let Some(removal) = removal.filter(|_| member.is_some_and(|member| member.standing.is_final())) {
             self.report_handed_in(ledger.newest().cut.without(&removal.held));
         }
         if let Some(member) = member.filter(|member| member.admitted > before.1) {

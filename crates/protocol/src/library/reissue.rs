@@ -62,7 +62,7 @@ impl Library {
         let me = self.me.and_then(|me| ledger.roster().get(me))?;
         let (mut unclaimed, mut issued) = (Vec::new(), 0);
         for doc in self.stranded.keys().copied().collect::<Vec<_>>() {
-            if me.standing == Standing::Revoked {
+            if me.standing.is_final() {
                 self.report_refused(doc, &ledger.newest().cut);
                 continue;
             }

@@ -45,6 +45,7 @@ impl Inspector<'_> {
         let passed_by = self.ledger().is_some_and(|ledger| library.held().index < ledger.stable().index);
         match peer.me().map(|me| me.standing) {
             Some(Standing::Revoked) => State::Revoked,
+            Some(Standing::Retired) => State::Retired,
             Some(Standing::Removed) => State::Removed,
             _ if peer.is_joining() => State::Joining,
             _ if passed_by || library.has_any_stranded_own() => State::Rejoining,

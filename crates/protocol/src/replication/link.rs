@@ -30,7 +30,7 @@ pub struct Link {
     pub local: bool,
     /// The neighbour is in the roster or is a contact, so it may be told the ledger.
     known: bool,
-    /// It is known and not revoked, so it may be believed. Whoever holds a revoked key may lie.
+    /// It is known and neither retired nor revoked, so it may be believed. Whoever holds such a key now may lie.
     pub(super) trusted: bool,
     /// It sent a ledger update before it was trusted, and believes that this peer has read it.
     pub(super) ignored_update: bool,
@@ -88,7 +88,7 @@ impl Link {
         let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
         let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
-        self.trusted = self.known && theirs != Some(Standing::Revoked);
+        self.trusted = self.known && !theirs.is_some_and(Standing::is_final);
         if self.trusted && std::mem::take(&mut self.ignored_update) {
             // Only a new greeting makes it send that again.
             return cx.network.drop_link(cx.now, self.id());

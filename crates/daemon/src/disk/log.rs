@@ -1,14 +1,15 @@
-//! The file that every commit is appended to. A write that failed is never read back.
+//! The file that every commit is appended to, and its copy. A write that failed is never read back.
 //!
-//! It grows by a stretch of zeros at a time. That spares a sync the writing of the file's new length and blocks.
+//! The log grows by a stretch of zeros at a time. That spares a sync the writing of the file's new length and blocks.
 //! After a crash the zeros are one more torn tail.
 
 use super::failure;
+use super::sectors::read_what_is_readable;
 use driftline_protocol::store::DiskError;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const PAGE_BYTES: usize = 4096;
 const STRETCH_BYTES: u64 = 256 << 10;
@@ -21,23 +22,37 @@ pub struct Log {
     synced: u64,
     /// It has not been synced since it was opened, and a process that was killed may have left its end unsynced.
     is_inherited: bool,
+    copy: File,
+    copy_len: u64,
 }
 
 impl Log {
+    /// A file that is missing is made anew, since the other has its frames.
     pub fn open(path: &Path) -> Result<Log, DiskError> {
-        let file = File::options().read(true).write(true).open(path).map_err(failure)?;
-        let len = file.metadata().map_err(failure)?.len();
-        Ok(Log { file, len, room: len, synced: len, is_inherited: true })
+        let [(file, len), (copy, copy_len)] = [open_or_create(path)?, open_or_create(&copy_of(path))?];
+        Ok(Log { file, len, room: len, synced: len, is_inherited: true, copy, copy_len })
     }
 
-    pub fn len(&self) -> u64 {
-        self.len
+    pub fn used_bytes(&self) -> u64 {
+        self.len + self.copy_len
     }
 
-    pub fn read(&self) -> Result<Vec<u8>, DiskError> {
-        let mut bytes = vec![0; self.len as usize];
-        self.file.read_exact_at(&mut bytes, 0).map_err(failure)?;
-        Ok(bytes)
+    pub fn read(&self) -> Vec<u8> {
+        read_what_is_readable(&self.file, self.len)
+    }
+
+    pub fn read_copy(&self) -> Vec<u8> {
+        read_what_is_readable(&self.copy, self.copy_len)
+    }
+
+    pub fn append_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.copy.write_all_at(bytes, self.copy_len).map_err(failure)?;
+        self.copy_len += bytes.len() as u64;
+        Ok(())
+    }
+
+    pub fn sync_copy(&self) -> Result<(), DiskError> {
+        self.copy.sync_data().map_err(failure)
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -58,6 +73,12 @@ impl Log {
     }
 
     pub fn truncate(&mut self, len: u64) -> Result<(), DiskError> {
+        // The file is asked, since an append that failed may have left some of its bytes.
+        if self.copy.metadata().map_err(failure)?.len() > len {
+            self.copy.set_len(len).map_err(failure)?;
+            self.copy_len = len;
+            self.sync_copy()?;
+        }
         self.file.set_len(len).map_err(failure)?;
         (self.len, self.room, self.synced) = (len, len, self.synced.min(len));
         self.sync()
@@ -83,8 +104,19 @@ impl Log {
         self.take_back();
         if self.is_inherited {
             // Nobody knows how much of it to take back. Written again, it is at least tried again by the next sync.
-            let _ = self.read().map(|bytes| self.file.write_all_at(&bytes, 0));
+            let _ = self.file.write_all_at(&self.read(), 0);
         }
         failure(error)
     }
+}
+
+pub fn copy_of(log: &Path) -> PathBuf {
+    log.with_extension("copy")
+}
+
+/// Gives its length too.
+fn open_or_create(path: &Path) -> Result<(File, u64), DiskError> {
+    let file = super::open_or_create(path).map_err(failure)?;
+    let len = file.metadata().map_err(failure)?.len();
+    Ok((file, len))
 }

@@ -3,6 +3,7 @@
 mod blobs;
 mod log;
 mod scratch;
+mod sectors;
 
 pub use scratch::ScratchDisk;
 
@@ -20,7 +21,7 @@ pub(crate) const BLOBS: &str = "blobs.redb";
 const RESCUED: &str = "rescued";
 pub(crate) const FORMAT_FILE: &str = "format";
 /// How the files are laid out. What the protocol writes in them has a version of its own.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 pub struct FileDisk {
     logs: [Log; 2],
@@ -114,6 +115,18 @@ pub fn can_sync(data: &Path) -> bool {
         && File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok()
 }
 
+/// If it has to be made, that is durable.
+fn open_or_create(path: &Path) -> io::Result<File> {
+    match File::options().read(true).write(true).open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let file = File::options().read(true).write(true).create_new(true).open(path)?;
+            File::open(path.parent().unwrap_or(path))?.sync_all()?;
+            Ok(file)
+        }
+        opened => opened,
+    }
+}
+
 /// Renames, durably.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
@@ -133,7 +146,7 @@ impl Disk for FileDisk {
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        self.logs[self.chosen].read()
+        Ok(self.logs[self.chosen].read())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -147,6 +160,18 @@ impl Disk for FileDisk {
             self.blobs.sync().inspect_err(|_| log.take_back())?;
         }
         log.sync()
+    }
+
+    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
+        Ok(self.logs[self.chosen].read_copy())
+    }
+
+    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.logs[self.chosen].append_copy(bytes)
+    }
+
+    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
+        self.logs[self.chosen].sync_copy()
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
@@ -174,7 +199,7 @@ impl Disk for FileDisk {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.logs.iter().map(Log::len).sum::<u64>() + self.blobs.used_bytes()
+        self.logs.iter().map(Log::used_bytes).sum::<u64>() + self.blobs.used_bytes()
     }
 }
 

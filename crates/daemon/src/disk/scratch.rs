@@ -4,10 +4,12 @@
 //! and let no packet in or out.
 
 use super::blobs::Blobs;
+use super::log::copy_of;
+use super::sectors::read_what_is_readable;
 use super::{BLOBS, LOGS, check, failure};
 use driftline_protocol::store::{Blob, Disk, DiskError};
 use redb::{BackendError, StorageBackend};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -15,6 +17,7 @@ use std::sync::{Mutex, MutexGuard};
 
 pub struct ScratchDisk {
     logs: [Vec<u8>; 2],
+    copies: [Vec<u8>; 2],
     chosen: usize,
     blobs: Blobs,
 }
@@ -31,11 +34,17 @@ impl ScratchDisk {
         let file = File::open(&path).map_err(failure)?;
         let len = file.metadata().map_err(failure)?.len();
         let overlay = Overlay { file, changes: Mutex::new(Changes { len, file_len: len, writes: Vec::new() }) };
-        let [first, second] = LOGS.map(|name| match fs::read(data.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            read => read.map_err(failure),
-        });
-        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, blobs: Blobs::open_on(&path, overlay)? })
+        let [first, second] = LOGS.map(|name| read_log(&data.join(name)));
+        let [first_copy, second_copy] = LOGS.map(|name| read_log(&copy_of(&data.join(name))));
+        let (logs, copies) = ([first?, second?], [first_copy?, second_copy?]);
+        Ok(ScratchDisk { logs, copies, chosen: 0, blobs: Blobs::open_on(&path, overlay)? })
+    }
+}
+
+fn read_log(path: &Path) -> Result<Vec<u8>, DiskError> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        file => file.and_then(|file| Ok(read_what_is_readable(&file, file.metadata()?.len()))).map_err(failure),
     }
 }
 
@@ -57,7 +66,20 @@ impl Disk for ScratchDisk {
         Ok(())
     }
 
+    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
+        Ok(self.copies[self.chosen].clone())
+    }
+
+    fn append_log_copy(&mut self, _: &[u8]) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
+        self.copies[self.chosen].truncate(len as usize);
         self.logs[self.chosen].truncate(len as usize);
         Ok(())
     }

@@ -33,6 +33,18 @@ impl Disk for Apart {
         uncharged(|| self.0.sync_log())
     }
 
+    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
+        read(|| self.0.read_log_copy(), Vec::clone)
+    }
+
+    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        uncharged(|| self.0.append_log_copy(bytes))
+    }
+
+    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
+        uncharged(|| self.0.sync_log_copy())
+    }
+
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
         uncharged(|| self.0.truncate_log(len))
     }

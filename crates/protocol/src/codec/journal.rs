@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A keystroke takes about 7 bytes, where a record takes 17. A writer may forget its seats at any time, and what it writes
-//! from then on leans on nothing before.
+//! from then on leans on nothing before. It does so every few kilobytes, so that a hole in a journal spoils little after it.
 
 use super::Malformed;
 use super::bytes::take_byte;
@@ -18,6 +18,7 @@ use driftline_text::{Id, StreamId};
 const ALONE: u8 = 0;
 const SEATED: u8 = 1;
 const SEATS: u8 = 0x80;
+const FORGET_AFTER_BYTES: usize = 4 << 10;
 
 /// Where a stream's last change ended.
 #[derive(Clone, Copy)]
@@ -44,13 +45,20 @@ fn seat_of(stream: StreamId) -> u8 {
 }
 
 #[derive(Default)]
-pub struct JournalWriter(Vec<Seat>);
+pub struct JournalWriter {
+    seats: Vec<Seat>,
+    written_bytes: usize,
+}
 
 impl JournalWriter {
     pub fn write(&mut self, out: &mut Vec<u8>, record: &Record) {
+        if self.written_bytes >= FORGET_AFTER_BYTES {
+            *self = JournalWriter::default();
+        }
+        let before = out.len();
         let (start, number) = (record.span.start, seat_of(record.span.start.stream));
-        let at = self.0.iter().position(|seat| seat_of(seat.next.stream) == number);
-        let earlier = at.map(|at| self.0.swap_remove(at));
+        let at = self.seats.iter().position(|seat| seat_of(seat.next.stream) == number);
+        let earlier = at.map(|at| self.seats.swap_remove(at));
         if earlier.is_some_and(|seat| seat.basis == record.basis && seat.next_with(start.counter as u8) == Some(start))
         {
             out.extend([SEATS + number, start.counter as u8]);
@@ -59,7 +67,8 @@ impl JournalWriter {
             out.push(SEATED);
             record.write(out);
         }
-        self.0.push(Seat::after(record));
+        self.seats.push(Seat::after(record));
+        self.written_bytes += out.len() - before;
     }
 
     /// It can be read whatever is lost before it, and nothing after it can be mistaken for its stream's.

@@ -4,7 +4,7 @@ use super::Library;
 use crate::api::Witness;
 use crate::change::{Change, DocId};
 use crate::codec::{JournalReader, JournalWriter, Record, read_change};
-use crate::store::{self, Kind};
+use crate::store::{self, Cursor, Kind, Part, Store};
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashSet;
 
@@ -137,22 +137,23 @@ impl Library {
     /// While no checkpoint comes nothing is folded, so a journal can be days long, and it is read a part at a time.
     /// `visit` must not write to the store.
     fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, Record) -> bool) {
-        let (slot, mut bytes, mut part) = (Kind::Journal.slot(doc.0), Vec::new(), 0);
+        let (slot, mut bytes, mut cursor) = (Kind::Journal.slot(doc.0), Vec::new(), Cursor::default());
         let (mut reader, mut is_whole) = (JournalReader::default(), true);
-        while self.store.read_part(slot, part, &mut bytes) {
-            let (mut rest, mut after) = (&bytes[..], &bytes[..]);
-            // A change that goes on in the next part looks malformed until then.
-            while let Ok(record) = reader.take(&mut after) {
+        while let part @ (Part::Entries | Part::Hole) = self.store.read_part(slot, &mut cursor, &mut bytes) {
+            if part == Part::Hole {
+                (reader, is_whole) = (JournalReader::default(), false);
+            }
+            let mut rest = &bytes[..];
+            while !rest.is_empty() {
+                let record = reader.take(&mut rest).inspect_err(|_| rest = &[]).ok().flatten();
                 is_whole &= record.is_some();
                 if record.is_some_and(|record| !visit(self, record)) {
                     return;
                 }
-                rest = after;
             }
-            bytes.drain(..bytes.len() - rest.len());
-            part += 1;
+            bytes.clear();
         }
-        if !is_whole || !bytes.is_empty() {
+        if !is_whole {
             self.store.fail(store::damaged(slot))
         }
     }
@@ -186,7 +187,8 @@ impl Library {
         let (record, is_ours) = (Record::of(change, &mut edits), self.is_ours(change.span()));
         entry.clear();
         write_entry(&mut self.entry_mut(doc).journal.writer, &mut entry, &record, is_ours);
-        self.store.append(Kind::Journal.slot(doc.0), &entry);
+        let append = if is_ours { Store::append } else { Store::append_packed };
+        append(&mut self.store, Kind::Journal.slot(doc.0), &entry);
         self.index_change(doc, change, &record);
         self.entry_mut(doc).changed = self.wall;
         self.witness_growth(doc);

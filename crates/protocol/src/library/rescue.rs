@@ -14,7 +14,7 @@ use driftline_text::{Document, Edit};
 
 /// Returns how many changes it moved to `empty`. Nothing is written to `damaged`.
 pub fn rescue(damaged: Box<dyn Disk>, empty: Box<dyn Disk>, config: &Config) -> Result<usize, DiskError> {
-    let mut old = Library::open(Store::open_damaged(damaged)?, config, 0, Time::default(), Wall::default());
+    let mut old = Library::open(Store::open(damaged)?, config, 0, Time::default(), Wall::default());
     old.me = old.receipts.author();
     for doc in old.docs().collect::<Vec<_>>() {
         old.strand_own_changes(doc);

@@ -4,7 +4,7 @@ use super::*;
 use crate::api::{Outcome, Rejection, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
-use crate::store::{Disk, MemoryDisk};
+use crate::store::MemoryDisk;
 use driftline_text::{Document, Edit, Splice};
 use std::time::Duration;
 
@@ -326,35 +326,6 @@ fn a_rescued_edit_that_the_fleet_had_all_along_is_not_called_moved() {
     assert_eq!(shelf.claim(true), None);
     assert_eq!(shelf.library.peek(LOG).unwrap(), "thin ice floe");
     assert_eq!(shelf.outcomes(), edits.map(|ids| (ids, Outcome::Exact)));
-}
-
-#[test]
-fn whichever_byte_of_the_log_is_damaged_the_edit_is_rescued_and_the_patchwork_is_never_shown() {
-    let mut shelf = Shelf::new();
-    shelf.library.store.commit().unwrap();
-    let passage = shelf.receive(Id { stream: OTHER.stream(0), counter: 0 }, None, "pack ");
-    shelf.library.store.commit().unwrap();
-    let (next, ice) = (passage.end(), Span::new(PeerId(0).stream(0), 0..3));
-    let delete = Edit::Delete { id: next, targets: [ice].into() };
-    let insert =
-        Edit::Insert { id: next.plus(1), anchor: Some(passage.start.plus(4)), clock: 200, text: "snow".into() };
-    let replacement = Change { basis: shelf.ledger.index(), edits: [delete, insert].into_iter().collect() };
-    assert_eq!(shelf.library.receive(LOG, &replacement), Arrival::New);
-    shelf.library.store.commit().unwrap();
-    shelf.insert(0, "!");
-    shelf.library.store.commit().unwrap();
-
-    let log = shelf.disk.read_log().unwrap();
-    let rescue_with = |damaged_byte: usize| {
-        let (mut disk, mut log, empty) = (shelf.disk.fork(), log.clone(), MemoryDisk::new());
-        log[damaged_byte] ^= 1;
-        disk.truncate_log(0).and_then(|()| disk.append_log(&log)).unwrap();
-        assert_eq!(rescue(Box::new(disk), Box::new(empty.clone()), &config()), Ok(1));
-        let mut library = Shelf::on(empty).library;
-        assert_eq!(library.peek(LOG), Err(Rejection::Damaged));
-        assert!(library.old_copy(LOG).text().starts_with('!'));
-    };
-    (0..log.len()).for_each(rescue_with);
 }
 
 #[test]

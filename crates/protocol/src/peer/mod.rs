@@ -88,6 +88,9 @@ impl Peer {
             synced: Vec::new(),
             witness_sink: None,
         };
+        if peer.library.store.loss().is_some() {
+            return Err(DiskError::Damaged("the log or the table of blobs".into()));
+        }
         peer.library.store.check()?;
         peer.read_ledger(None);
         peer.library.store.check()?;
@@ -124,6 +127,8 @@ impl Peer {
         while let Some(event) = self.network.next_event() {
             self.handle_event(event);
         }
+        self.library.store.is_cut_off = !self.links.iter().any(|link| self.network.is_alive(link.id()));
+        self.library.store.scrub(now);
         self.resume();
         self.advance_fleet();
         self.speak();
@@ -144,7 +149,8 @@ impl Peer {
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.library.now;
         }
-        self.links_deadline.min(self.network.deadline()).min(self.council.deadline()).min(self.library.deadline())
+        let others = [self.network.deadline(), self.council.deadline(), self.library.deadline()];
+        others.into_iter().fold(self.links_deadline, Time::min).min(self.library.store.scrub_deadline())
     }
 
     /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.

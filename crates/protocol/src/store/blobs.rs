@@ -1,21 +1,34 @@
-//! Slots as checksummed blobs. One that grows by appends spills into further **extents**, so that a flush costs what was
+//! Slots as blobs. One that grows by appends spills into further **extents**, so that a flush costs what was
 //! added, however long the slot has become.
 
-use super::{Blob, Disk, DiskError};
-use rustc_hash::FxHashMap;
+use super::block::HOLE;
+use super::spare::{original_of, spare_of};
+use super::{Blob, Disk, DiskError, Slot};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// An extent this large is left alone.
 const FULL_EXTENT_BYTES: usize = if cfg!(test) { 50 } else { 8 << 10 };
-/// A slot of many megabytes is cut up, so that it is never copied whole. The checksum still fits a power of two.
+/// A slot of many megabytes is cut up, so that it is never copied whole. It leaves room for a disk's own header.
 pub const LARGEST_EXTENT_BYTES: usize = if cfg!(test) { 120 } else { (1 << 20) - 256 };
 /// A slot's key takes this many bits, and the extent's number goes above them.
 const KEY_BITS: u32 = 40;
 
 /// What a slot has been given since the last flush.
-pub enum Unflushed {
-    Replaced(Vec<u8>),
-    Appended(Vec<u8>),
+#[derive(Clone)]
+pub enum Change<T> {
+    Replaced(T),
+    Appended(T),
     Deleted,
+}
+
+impl<T> Change<T> {
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Change<U> {
+        match self {
+            Change::Replaced(contents) => Change::Replaced(convert(contents)),
+            Change::Appended(contents) => Change::Appended(convert(contents)),
+            Change::Deleted => Change::Deleted,
+        }
+    }
 }
 
 /// How many extents each slot on the disk has.
@@ -35,8 +48,16 @@ impl Blobs {
         self.0.keys().copied()
     }
 
-    pub fn read(&self, disk: &mut dyn Disk, key: u64) -> Result<Option<Vec<u8>>, DiskError> {
-        let Some(&count) = self.0.get(&key) else { return Ok(None) };
+    /// Checksums find a blob that has changed, but not one that has vanished. This changes if a slot has lost its last.
+    pub fn fingerprint(&self) -> u64 {
+        let is_counted = |key: &u64| Slot::from_key(*key).is_none_or(|slot| !slot.kind.is_the_stores_own());
+        let slots: FxHashSet<_> = self.keys().map(original_of).filter(is_counted).collect();
+        let ends = slots.into_iter().map(|key| extent(key, self.extents(key).max(self.extents(spare_of(key)))));
+        ends.map(|end| u64::from(crc32fast::hash(&end.to_le_bytes())).pow(2)).fold(0, u64::wrapping_add)
+    }
+
+    pub fn read(&self, disk: &mut dyn Disk, key: u64) -> Result<Vec<u8>, DiskError> {
+        let count = self.extents(key);
         let mut bytes = Vec::new();
         for number in 0..count {
             read_extent(disk, extent(key, number), &mut bytes)?;
@@ -45,7 +66,7 @@ impl Blobs {
                 bytes.reserve_exact(bytes.len().min((count - number - 1) as usize * LARGEST_EXTENT_BYTES));
             }
         }
-        Ok(Some(bytes))
+        Ok(bytes)
     }
 
     pub fn extents(&self, key: u64) -> u64 {
@@ -56,20 +77,20 @@ impl Blobs {
     pub fn cut_up(
         &mut self,
         disk: &mut dyn Disk,
-        slots: Vec<(u64, Unflushed)>,
+        slots: Vec<(u64, Change<Vec<u8>>)>,
     ) -> Result<Vec<(u64, Option<Blob>)>, DiskError> {
         let mut blobs = Vec::with_capacity(slots.len());
         for (key, slot) in slots {
             let before = self.0.remove(&key).unwrap_or(0);
             let rest = match slot {
-                Unflushed::Appended(more) if before > 0 => {
+                Change::Appended(more) if before > 0 => {
                     let mut bytes = Vec::new();
                     read_extent(disk, extent(key, before - 1), &mut bytes)?;
                     let is_full = bytes.len() >= FULL_EXTENT_BYTES;
                     Some(if is_full { (before, more) } else { (before - 1, [bytes, more].concat()) })
                 }
-                Unflushed::Appended(bytes) | Unflushed::Replaced(bytes) => Some((0, bytes)),
-                Unflushed::Deleted => None,
+                Change::Appended(bytes) | Change::Replaced(bytes) => Some((0, bytes)),
+                Change::Deleted => None,
             };
             let after = rest.as_ref().map_or(0, |(first, bytes)| first + extents_for(bytes.len()));
             blobs.extend((after..before).map(|number| (extent(key, number), None)));
@@ -78,9 +99,9 @@ impl Blobs {
             for number in (first + 1..after).rev() {
                 let last = bytes.split_off((number - first) as usize * LARGEST_EXTENT_BYTES);
                 bytes.shrink_to_fit();
-                blobs.push((extent(key, number), Some(with_checksum(extent(key, number), last))));
+                blobs.push((extent(key, number), Some(last.into())));
             }
-            blobs.push((extent(key, first), Some(with_checksum(extent(key, first), bytes))));
+            blobs.push((extent(key, first), Some(bytes.into())));
             self.0.insert(key, after);
         }
         Ok(blobs)
@@ -95,24 +116,15 @@ pub fn extent(key: u64, number: u64) -> u64 {
     number << KEY_BITS | key
 }
 
-/// Covers the key too, so that a blob under the wrong name is caught.
-fn checksum(key: u64, bytes: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&key.to_le_bytes());
-    hasher.update(bytes);
-    hasher.finalize().to_le_bytes()
-}
-
-fn with_checksum(key: u64, mut bytes: Vec<u8>) -> Blob {
-    bytes.reserve_exact(4);
-    bytes.extend(checksum(key, &bytes));
-    bytes.into()
+/// None if it is missing, or the disk cannot read it.
+pub fn read_blob(disk: &mut dyn Disk, key: u64) -> Result<Option<Blob>, DiskError> {
+    match disk.read_blob(key) {
+        Err(DiskError::Damaged(_)) => Ok(None),
+        read => read,
+    }
 }
 
 pub fn read_extent(disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
-    let blob = disk.read_blob(key)?;
-    let sound = blob.as_deref().and_then(<[u8]>::split_last_chunk).filter(|(bytes, sum)| **sum == checksum(key, bytes));
-    let (bytes, _) = sound.ok_or_else(|| DiskError::Damaged(format!("blob {key:#x}")))?;
-    out.extend_from_slice(bytes);
+    out.extend_from_slice(read_blob(disk, key)?.as_deref().unwrap_or(HOLE));
     Ok(())
 }

@@ -4,8 +4,10 @@
 //! so that neither the log nor the memory grows without bound. Usually nobody waits for that: later commits go to the
 //! other log meanwhile.
 
+use super::blobs::Change;
 use super::layers::Writes;
-use super::recovery::{FORMAT, HEADS, Head};
+use super::recovery::{FORMAT, HEAD, Head};
+use super::spare::with_spare;
 use super::{DiskError, Store, encode};
 use driftline_rules::Rule;
 
@@ -25,7 +27,7 @@ impl Store {
         (self.flush_wanted, self.settle_wanted) = (true, true);
     }
 
-    /// Has the next commit written twice, because it holds something that no other peer has yet.
+    /// The next commit holds something that no other peer has yet. If none can be reached, it waits for the log's copy too.
     pub fn want_seal(&mut self) {
         self.seal_wanted = true;
     }
@@ -38,24 +40,20 @@ impl Store {
     }
 
     fn sync_frame(&mut self) -> Result<(), DiskError> {
-        let start = self.log_bytes;
-        self.append_frame(false)?;
+        let (start, frame) = (self.log_bytes, self.frame.finish(self.generation, self.synced_bytes));
+        self.disk.append_log(frame)?;
+        self.log_bytes += frame.len() as u64;
         if Rule::SyncFirst.holds() {
             self.disk.sync_log()?;
             self.synced_bytes = self.log_bytes;
-        }
-        if std::mem::take(&mut self.seal_wanted) {
+            let mut copied = self.disk.append_log_copy(frame);
+            if std::mem::take(&mut self.seal_wanted) && self.is_cut_off {
+                copied = copied.and_then(|()| self.disk.sync_log_copy());
+            }
             // A commit that is answered with an error had better not show.
-            self.append_frame(true).inspect_err(|_| drop(self.disk.truncate_log(start)))?;
+            copied.inspect_err(|_| drop(self.disk.truncate_log(start)))?;
         }
         self.frame.clear();
-        Ok(())
-    }
-
-    fn append_frame(&mut self, is_seal: bool) -> Result<(), DiskError> {
-        let bytes = self.frame.finish(self.generation, self.synced_bytes, is_seal);
-        self.disk.append_log(bytes)?;
-        self.log_bytes += bytes.len() as u64;
         Ok(())
     }
 
@@ -100,12 +98,16 @@ impl Store {
 
     fn write_blobs(&mut self) -> Result<(), DiskError> {
         self.generation += 1;
-        let head = Head { format: FORMAT, generation: self.generation, log: self.log };
-        HEADS.into_iter().for_each(|slot| self.rearrange(slot, encode(&head)));
-        let unflushed = std::mem::take(&mut self.unflushed).into_iter().collect();
+        let unflushed = std::mem::take(&mut self.unflushed).into_iter();
+        let blocks = unflushed.flat_map(|(key, change)| with_spare(key, change)).collect();
         self.unflushed_bytes = 0;
-        let Writes { slots, mut sheets } = self.layers.lay(&mut *self.disk, unflushed, self.settle_wanted)?;
-        sheets.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
-        self.disk.write_blobs(sheets)
+        let Writes { slots, sheets: mut blobs } = self.layers.lay(&mut *self.disk, blocks, self.settle_wanted)?;
+        blobs.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
+
+        let fingerprint = self.blobs.fingerprint();
+        let head = Head { format: FORMAT, generation: self.generation, log: self.log, fingerprint };
+        let heads = with_spare(HEAD.key(), Change::Replaced(encode(&(head, &self.layers)).into()));
+        blobs.extend(self.blobs.cut_up(&mut *self.disk, heads.collect())?);
+        self.disk.write_blobs(blobs)
     }
 }

@@ -1,4 +1,5 @@
-//! All that the protocol asks of a disk: two logs, which are appended to by turns, and a table of blobs that changes atomically.
+//! All that the protocol asks of a disk: two logs, which are appended to by turns, a copy of each, and a table of blobs
+//! that changes atomically.
 
 use std::sync::Arc;
 
@@ -19,10 +20,10 @@ pub enum DiskError {
 
 /// Checksums are the caller's business.
 pub trait Disk: Send {
-    /// Makes this log, 0 or 1, the one that the next four calls mean.
+    /// Makes this log, 0 or 1, the one that the calls about a log mean.
     fn choose_log(&mut self, which: usize);
 
-    /// Everything in the log, which may end in a torn write.
+    /// Everything in the log, which may end in a torn write. What cannot be read comes as zeros.
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError>;
 
     /// Adds to the log. Until the next sync, a crash may lose or tear this.
@@ -30,9 +31,17 @@ pub trait Disk: Send {
 
     fn sync_log(&mut self) -> Result<(), DiskError>;
 
-    /// Shortens the log, durably.
+    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError>;
+
+    /// Adds to the copy what the log has just synced. A power cut may lose this.
+    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
+
+    fn sync_log_copy(&mut self) -> Result<(), DiskError>;
+
+    /// Shortens the copy and then the log, durably.
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError>;
 
+    /// [`DiskError::Damaged`] from this call means only that this blob cannot be read.
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError>;
 
     /// The keys of all blobs, in any order.

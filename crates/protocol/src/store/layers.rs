@@ -5,8 +5,9 @@
 //! followed by its **pieces** of the last few layers. Each flush **settles** a share of the slots, by moving their pieces
 //! to their blobs. So every layer empties in time, and is dropped whole.
 
-use super::blobs::{Blobs, Unflushed, extent};
-use super::{Blob, Disk, DiskError, Kind, encode};
+use super::blobs::{Change, extent, read_blob};
+use super::spare::is_kept_twice;
+use super::{Blob, Disk, DiskError, Kind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,16 +15,12 @@ use std::collections::BTreeMap;
 const LAYERS: u64 = if cfg!(test) { 3 } else { 8 };
 /// A layer is cut into blobs of this size, since a blob is read whole. It leaves room for a disk's own header.
 const SHEET_BYTES: usize = if cfg!(test) { 16 } else { (16 << 10) - 32 };
-/// The list of pieces is kept twice, because so many slots depend on it.
-const COPIES: [u32; 2] = [0, 1];
 
 #[derive(Serialize, Deserialize)]
 struct Piece {
     layer: u32,
     start: u32,
     len: u32,
-    /// Its own, so that a flipped bit costs one slot and not all that share the sheet.
-    checksum: u32,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,19 +32,16 @@ pub struct Layers {
     pieces: BTreeMap<u64, Vec<Piece>>,
 }
 
-/// What one flush writes: slots, for [`Blobs`], and sheets.
+/// What one flush writes: slots, for the blobs, and sheets.
 pub struct Writes {
-    pub slots: Vec<(u64, Unflushed)>,
+    pub slots: Vec<(u64, Change<Vec<u8>>)>,
     pub sheets: Vec<(u64, Option<Blob>)>,
 }
 
 impl Layers {
-    pub fn open(disk: &mut dyn Disk, blobs: &Blobs) -> Result<Layers, DiskError> {
-        let [first, second] = COPIES.map(|copy| match blobs.read(disk, Kind::Pieces.slot(copy).key())? {
-            Some(bytes) => postcard::from_bytes(&bytes).map_err(|_| DiskError::Damaged("the list of pieces".into())),
-            None => Ok(Layers::default()),
-        });
-        first.or(second)
+    /// With no pieces, and numbered on from a layer that is being given up.
+    pub fn after(layer: u32) -> Layers {
+        Layers { newest: layer, ..Layers::default() }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = u64> + '_ {
@@ -58,19 +52,18 @@ impl Layers {
         self.pieces.contains_key(&key)
     }
 
-    /// Adds all of a slot's pieces to `out`.
+    /// Adds all of a slot's pieces to `out`, with zeros for what cannot be read.
     pub fn read(&self, disk: &mut dyn Disk, key: u64, out: &mut Vec<u8>) -> Result<(), DiskError> {
         for piece in self.pieces.get(&key).into_iter().flatten() {
-            let damaged = || DiskError::Damaged(format!("layer {}", piece.layer));
-            let (before, mut at, end) = (out.len(), piece.start as usize, (piece.start + piece.len) as usize);
+            let (mut at, end) = (piece.start as usize, (piece.start + piece.len) as usize);
             while at < end {
-                let sheet = disk.read_blob(sheet_key(piece.layer, (at / SHEET_BYTES) as u64))?.ok_or_else(damaged)?;
+                let sheet = read_blob(disk, sheet_key(piece.layer, (at / SHEET_BYTES) as u64))?.unwrap_or_default();
                 let len = (end - at).min(SHEET_BYTES - at % SHEET_BYTES);
-                out.extend_from_slice(sheet.get(at % SHEET_BYTES..at % SHEET_BYTES + len).ok_or_else(damaged)?);
+                match sheet.get(at % SHEET_BYTES..at % SHEET_BYTES + len) {
+                    Some(bytes) => out.extend_from_slice(bytes),
+                    None => out.resize(out.len() + len, 0),
+                }
                 at += len;
-            }
-            if crc32fast::hash(&out[before..]) != piece.checksum {
-                return Err(damaged());
             }
         }
         Ok(())
@@ -80,21 +73,22 @@ impl Layers {
     pub fn lay(
         &mut self,
         disk: &mut dyn Disk,
-        mut unflushed: BTreeMap<u64, Unflushed>,
+        mut unflushed: BTreeMap<u64, Change<Vec<u8>>>,
         settle_all: bool,
     ) -> Result<Writes, DiskError> {
         self.newest += 1;
         let newest = self.newest;
         let is_due = |key: u64| settle_all || key % LAYERS == u64::from(newest) % LAYERS;
         for key in self.keys().filter(|&key| is_due(key)) {
-            unflushed.entry(key).or_insert(Unflushed::Appended(Vec::new()));
+            unflushed.entry(key).or_insert(Change::Appended(Vec::new()));
         }
         let (mut slots, mut layer) = (Vec::new(), Vec::new());
         for (key, mut slot) in unflushed {
-            if let Unflushed::Appended(more) = &mut slot {
-                if !is_due(key) && more.len() < SHEET_BYTES {
-                    let (start, len, checksum) = (layer.len() as u32, more.len() as u32, crc32fast::hash(more));
-                    self.pieces.entry(key).or_default().push(Piece { layer: newest, start, len, checksum });
+            if let Change::Appended(more) = &mut slot {
+                // Two copies in one sheet would share their fate.
+                if !is_due(key) && !is_kept_twice(key) && more.len() < SHEET_BYTES {
+                    let (start, len) = (layer.len() as u32, more.len() as u32);
+                    self.pieces.entry(key).or_default().push(Piece { layer: newest, start, len });
                     layer.append(more);
                     continue;
                 }
@@ -105,10 +99,7 @@ impl Layers {
             self.pieces.remove(&key);
             slots.push((key, slot));
         }
-        let sheets = self.cut(&layer);
-        let list = encode(self);
-        slots.extend(COPIES.map(|copy| (Kind::Pieces.slot(copy).key(), Unflushed::Replaced(list.clone()))));
-        Ok(Writes { slots, sheets })
+        Ok(Writes { slots, sheets: self.cut(&layer) })
     }
 
     /// The sheets of the newest layer, and the deletion of those whose layer is empty.

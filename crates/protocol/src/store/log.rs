@@ -1,23 +1,23 @@
 //! The log's format. Each commit is one checksummed frame, so a crash leaves all of it or none.
 //!
-//! A frame also says how much of the log had been synced before it was written. That tells a torn tail, which never was
-//! confirmed and may be dropped, from damage to data that was. A commit that holds something irreplaceable is
-//! followed by a **seal**: the same frame again, which both vouches for it and can stand in for it.
+//! Once a frame is synced it is added to the log's **copy**, at the same offset, where it stands in for the original if
+//! that is damaged. Nobody waits for the copy to be synced, so it costs the disk little, and may be behind after a power cut.
+//!
+//! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
+//! the copy, and that each frame says how much of the log had been synced before it was written.
 
-use super::DiskError;
 use driftline_text::coding::{put_varint, take_varint};
 
 const HEADER_BYTES: usize = 24;
 /// A write begins with one byte: the slot's kind, above these bits.
 const WRITE_BITS: u32 = 2;
-/// The top bit of the synced length.
-const SEAL: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
     Put,
     Append,
     Delete,
+    AppendPacked,
 }
 
 /// The frame being filled.
@@ -39,11 +39,11 @@ impl Frame {
         self.0.extend_from_slice(bytes);
     }
 
-    pub fn finish(&mut self, generation: u32, synced: u64, is_seal: bool) -> &[u8] {
+    pub fn finish(&mut self, generation: u32, synced: u64) -> &[u8] {
         let (header, body) = self.0.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&generation.to_le_bytes());
         header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[8..16].copy_from_slice(&(synced | if is_seal { SEAL } else { 0 }).to_le_bytes());
+        header[8..16].copy_from_slice(&synced.to_le_bytes());
         header[16..20].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
         let checksum = crc32fast::hash(&header[..20]);
         header[20..].copy_from_slice(&checksum.to_le_bytes());
@@ -56,41 +56,53 @@ impl Frame {
     }
 }
 
-pub struct Replayed {
-    /// Where the last sound frame before any torn tail ends.
-    pub len: u64,
-    /// Where a frame that had been confirmed was lost. Later frames were replayed all the same.
-    pub damage: Option<DiskError>,
+/// A log and its copy, as a start finds them.
+pub struct Found {
+    pub log: Vec<u8>,
+    pub copy: Vec<u8>,
 }
 
-/// Hands over the writes of every whole frame, unless the log is older than this generation.
-pub fn replay(log: &[u8], expected: u32, mut apply: impl FnMut(Write, u64, &[u8])) -> Replayed {
-    // An old log is not searched for frames. It is full of text that users chose, and that could be made to look like one.
-    let generation = header(log).map_or(expected, |header| field(header, 0));
-    if generation < expected {
-        return Replayed { len: 0, damage: None };
+pub enum Replayed<'a> {
+    Write(Write, u64, &'a [u8]),
+    /// At least one confirmed commit is sound in neither file.
+    Lost,
+}
+
+impl Found {
+    /// Of its frames, if it has any.
+    pub fn generation(&self) -> Option<u32> {
+        // Only the copy is searched. The log may end in a torn frame, whose text could be made to look like a header.
+        let in_copy = || (0..self.copy.len()).find_map(|at| header(&self.copy[at..]));
+        header(&self.log).or_else(in_copy).map(|header| field(header, 0))
     }
-    let found = |at: usize| frame(&log[at..], generation);
-    let mut damage =
-        (generation > expected).then(|| DiskError::Damaged("the table of blobs, which is behind the log,".into()));
-    let (mut at, mut last_len) = (0, 0);
-    while let Some((start, (synced, mut body))) = (at..log.len()).find_map(|start| Some((start, found(start)?))) {
-        let (gap, len, is_seal) = (start - at, HEADER_BYTES + body.len(), synced & SEAL != 0);
-        let vouches = |later: usize| found(later).is_some_and(|(synced, _)| synced & !SEAL > at as u64);
-        if gap > 0 && !(start..log.len()).any(vouches) {
-            break;
+
+    /// Hands over the writes of every whole frame. Returns where the last one before any torn tail ends.
+    pub fn replay(&self, generation: u32, mut apply: impl FnMut(Replayed)) -> usize {
+        let found = |at: usize| [&self.log, &self.copy].into_iter().find_map(|file| frame(file.get(at..)?, generation));
+        let (mut at, end) = (0, self.log.len().max(self.copy.len()));
+        while let Some((start, (_, mut body))) = (at..end).find_map(|start| Some((start, found(start)?))) {
+            if start > at {
+                let vouches = |later: usize| found(later).is_some_and(|(synced, _)| synced > at as u64);
+                if at >= self.copy.len() && !(start..end).any(vouches) {
+                    break;
+                }
+                apply(Replayed::Lost);
+            }
+            at = start + HEADER_BYTES + body.len();
+            while let Some((write, key, bytes)) = next_write(&mut body) {
+                apply(Replayed::Write(write, key, bytes));
+            }
         }
-        // A gap is harmless if it is the twin of the frame on either side of it.
-        let twins = [(is_seal, len), (!is_seal && log[at..start].get(15).is_some_and(|top| *top >= 0x80), last_len)];
-        if gap > 0 && !twins.contains(&(true, gap)) {
-            damage.get_or_insert(DiskError::Damaged(format!("the log, at byte {at},")));
+        if at < self.copy.len() {
+            apply(Replayed::Lost);
         }
-        while let Some((write, key, bytes)) = next_write(&mut body).filter(|_| !is_seal || gap > 0) {
-            apply(write, key, bytes);
-        }
-        (at, last_len) = (start + len, len);
+        at
     }
-    Replayed { len: at as u64, damage }
+
+    /// Whether both files have all of the first `len` bytes, and the copy has no more.
+    pub fn agree(&self, len: usize) -> bool {
+        self.log.get(..len) == Some(&self.copy)
+    }
 }
 
 /// The frame that `bytes` start with: how much was synced before it, and its body.
@@ -110,7 +122,7 @@ fn field(header: &[u8], at: usize) -> u32 {
 
 fn next_write<'a>(body: &mut &'a [u8]) -> Option<(Write, u64, &'a [u8])> {
     let head = *body.split_off_first()?;
-    let write = *[Write::Put, Write::Append, Write::Delete].get(usize::from(head % (1 << WRITE_BITS)))?;
+    let write = [Write::Put, Write::Append, Write::Delete, Write::AppendPacked][usize::from(head % (1 << WRITE_BITS))];
     let (key, len) = (u64::from(head >> WRITE_BITS) << u32::BITS | take_varint(body)?, take_varint(body)?);
     Some((write, key, body.split_off(..len as usize)?))
 }

@@ -1,31 +1,40 @@
 //! Everything that a peer keeps, as slots of bytes. All writes between two commits survive a crash together or not at
 //! all. Written slots wait in memory, and in a log, until a flush moves them to the disk's blobs.
 //!
-//! Calls do not return errors. The first failure is kept and fails the next commit, and since nothing leaves a peer
-//! before a commit, whatever was computed from a failed read is never seen.
+//! Damage costs the entries that it hits, and a read says where they were. Any other failure of the disk is kept and fails
+//! the next commit. Since nothing leaves a peer before a commit, whatever was computed from a failed read is never seen.
 
 mod blobs;
+mod block;
 mod commit;
 mod disk;
+mod entries;
 mod layers;
 mod log;
 mod memory;
+mod read;
 mod recovery;
+mod scrub;
 mod slot;
+mod spare;
 #[cfg(test)]
 mod tests;
 
 pub use disk::{Blob, Disk, DiskError};
-pub use memory::MemoryDisk;
+pub use entries::Entries;
+pub use log::Write;
+pub use memory::{Harm, MemoryDisk, Place};
+pub use read::{Cursor, Damaged, Part};
+pub use recovery::{Loss, Orphan};
 pub use slot::{Kind, Slot};
 
-use blobs::{Blobs, LARGEST_EXTENT_BYTES, Unflushed, extent, read_extent};
+use blobs::{Blobs, Change};
+use entries::Holds;
 use layers::Layers;
-use log::{Frame, Write};
+use log::Frame;
 use rustc_hash::FxHashMap;
-use serde::{Serialize, de::DeserializeOwned};
-use std::borrow::Cow;
-use std::cmp::Ordering;
+use scrub::Scrub;
+use serde::Serialize;
 
 pub struct Store {
     disk: Box<dyn Disk>,
@@ -36,7 +45,7 @@ pub struct Store {
     frame: Frame,
     log_bytes: u64,
     synced_bytes: u64,
-    unflushed: FxHashMap<u64, Unflushed>,
+    unflushed: FxHashMap<u64, Change<Entries>>,
     unflushed_bytes: u64,
     flush_at_bytes: u64,
     flush_wanted: bool,
@@ -44,109 +53,45 @@ pub struct Store {
     seal_wanted: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
+    /// No neighbour can be reached, so what is saved now will be on this disk alone for some time.
+    pub is_cut_off: bool,
+    scrub: Scrub,
+    loss: Option<Loss>,
+    orphans: Vec<Result<Orphan, Damaged>>,
     failure: Option<DiskError>,
 }
 
 impl Store {
-    pub fn get(&mut self, slot: Slot) -> Option<Blob> {
-        self.read(slot).map(Blob::from)
-    }
-
-    /// Like `get`, without a copy.
-    pub fn read(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        self.try_read(slot).map(|bytes| bytes.map(Cow::into_owned)).unwrap_or_else(|failure| self.fail(failure))
-    }
-
-    /// For a caller that can do without a damaged slot. Any other failure still fails the next commit.
-    pub fn try_read(&mut self, slot: Slot) -> Result<Option<Cow<'_, [u8]>>, DiskError> {
-        let key = slot.key();
-        let read = match self.unflushed.get(&key) {
-            Some(Unflushed::Replaced(bytes)) => return Ok(Some(bytes.into())),
-            Some(Unflushed::Deleted) => Ok(None),
-            unflushed => self.blobs.read(&mut *self.disk, key).and_then(|bytes| {
-                let exists = bytes.is_some() || self.layers.has(key) || unflushed.is_some();
-                let mut bytes = bytes.unwrap_or_default();
-                self.layers.read(&mut *self.disk, key, &mut bytes)?;
-                if let Some(Unflushed::Appended(more)) = unflushed {
-                    bytes.extend_from_slice(more);
-                }
-                Ok(exists.then_some(bytes))
-            }),
-        };
-        read.map(|bytes| bytes.map(Cow::Owned)).map_err(|failure| match failure {
-            DiskError::Damaged(_) => damaged(slot),
-            failure => self.failure.get_or_insert(failure).clone(),
-        })
-    }
-
-    /// Adds one part of a slot to `out`, so that a long one need never be in memory whole. False if it has no such part.
-    /// Parts count from zero, end anywhere, and change with any write or commit.
-    pub fn read_part(&mut self, slot: Slot, part: u64, out: &mut Vec<u8>) -> bool {
-        let key = slot.key();
-        // Its extents, then its pieces of the layers as one part, then what is in memory.
-        let (on_disk, last) = match self.unflushed.get(&key) {
-            Some(Unflushed::Replaced(bytes)) => (0, &bytes[..]),
-            Some(Unflushed::Deleted) => return false,
-            Some(Unflushed::Appended(more)) => (self.blobs.extents(key) + 1, &more[..]),
-            None => (self.blobs.extents(key) + 1, &[][..]),
-        };
-        let read = match (part + 1).cmp(&on_disk) {
-            Ordering::Less => read_extent(&mut *self.disk, extent(key, part), out),
-            Ordering::Equal => self.layers.read(&mut *self.disk, key, out),
-            Ordering::Greater => {
-                let bytes = last.chunks(LARGEST_EXTENT_BYTES).nth((part - on_disk) as usize);
-                return bytes.map(|bytes| out.extend_from_slice(bytes)).is_some();
-            }
-        };
-        match read {
-            Ok(()) => true,
-            Err(DiskError::Damaged(_)) => self.fail(damaged(slot)),
-            Err(failure) => self.fail(failure),
-        }
-    }
-
-    pub fn load<T: DeserializeOwned>(&mut self, slot: Slot) -> Option<T> {
-        postcard::from_bytes(&self.read(slot)?).map_or_else(|_| self.fail(damaged(slot)), Some)
-    }
-
-    /// Everything that was given to `push`, in order.
-    pub fn load_all<T: DeserializeOwned>(&mut self, slot: Slot) -> Vec<T> {
-        let (bytes, mut values) = (self.read(slot).unwrap_or_default(), Vec::new());
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let Ok((value, after)) = postcard::take_from_bytes(rest) else { return self.fail(damaged(slot)) };
-            values.push(value);
-            rest = after;
-        }
-        values
-    }
-
-    /// The slots of one kind that exist, in order.
-    pub fn numbers(&mut self, kind: Kind) -> Vec<u32> {
-        let mut keys: Vec<_> =
-            self.blobs.keys().chain(self.layers.keys()).chain(self.unflushed.keys().copied()).collect();
-        keys.retain(|&key| kind.slot(key as u32).key() == key);
-        keys.retain(|key| !matches!(self.unflushed.get(key), Some(Unflushed::Deleted)));
-        keys.sort_unstable();
-        keys.dedup();
-        keys.into_iter().map(|key| key as u32).collect()
-    }
-
     pub fn put(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Put, slot, bytes);
     }
 
-    /// Like `put`, without its two copies if it is enough to fill a flush.
-    pub fn put_large(&mut self, slot: Slot, bytes: Vec<u8>) {
-        if bytes.len() as u64 <= self.flush_at_bytes {
-            return self.put(slot, &bytes);
+    /// Replaces a slot with several entries.
+    pub fn put_entries(&mut self, slot: Slot, entries: Entries) {
+        self.put(slot, &[]);
+        for (holds, bytes) in entries.blocks() {
+            self.write(if holds == Holds::Packed { Write::AppendPacked } else { Write::Append }, slot, bytes);
         }
-        self.rearrange(slot, bytes);
+    }
+
+    /// Like `put_entries`, without its two copies if it is enough to fill a flush.
+    pub fn put_large(&mut self, slot: Slot, entries: impl Into<Entries>) {
+        let entries = entries.into();
+        if entries.bytes().len() as u64 <= self.flush_at_bytes {
+            return self.put_entries(slot, entries);
+        }
+        self.rearrange(slot, entries);
         self.want_flush();
     }
 
+    /// See [`Entries::push`].
     pub fn append(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Append, slot, bytes);
+    }
+
+    /// See [`Entries::push_packed`].
+    pub fn append_packed(&mut self, slot: Slot, bytes: &[u8]) {
+        self.write(Write::AppendPacked, slot, bytes);
     }
 
     pub fn delete(&mut self, slot: Slot) {
@@ -163,9 +108,10 @@ impl Store {
 
     /// Replaces a slot without logging it, for a rearrangement that changes no meaning. A crash before the next flush
     /// undoes all such writes together, and keeps later appends.
-    pub fn rearrange(&mut self, slot: Slot, bytes: Vec<u8>) {
-        self.unflushed_bytes += bytes.len() as u64;
-        self.unflushed.insert(slot.key(), Unflushed::Replaced(bytes));
+    pub fn rearrange(&mut self, slot: Slot, entries: impl Into<Entries>) {
+        let entries = entries.into();
+        self.unflushed_bytes += entries.bytes().len() as u64;
+        self.unflushed.insert(slot.key(), Change::Replaced(entries));
     }
 
     /// Fails the next commit, and gives the caller something to carry on with until then.
@@ -194,11 +140,22 @@ impl Store {
 
     fn remember(&mut self, write: Write, key: u64, bytes: &[u8]) {
         self.unflushed_bytes += bytes.len() as u64;
-        let slot = self.unflushed.entry(key).or_insert(Unflushed::Appended(Vec::new()));
-        match (write, slot) {
-            (Write::Append, Unflushed::Replaced(held) | Unflushed::Appended(held)) => held.extend_from_slice(bytes),
-            (Write::Append | Write::Put, slot) => *slot = Unflushed::Replaced(bytes.to_vec()),
-            (Write::Delete, slot) => *slot = Unflushed::Deleted,
+        match write {
+            Write::Put => _ = self.unflushed.insert(key, Change::Replaced(bytes.to_vec().into())),
+            Write::Delete => _ = self.unflushed.insert(key, Change::Deleted),
+            Write::Append => self.entries_to_append_to(key).push(bytes),
+            Write::AppendPacked => self.entries_to_append_to(key).push_packed(bytes),
+        }
+    }
+
+    fn entries_to_append_to(&mut self, key: u64) -> &mut Entries {
+        let change = self.unflushed.entry(key).or_insert(Change::Appended(Entries::default()));
+        if let Change::Deleted = change {
+            *change = Change::Replaced(Entries::default());
+        }
+        match change {
+            Change::Replaced(entries) | Change::Appended(entries) => entries,
+            Change::Deleted => unreachable!("it was replaced above"),
         }
     }
 }

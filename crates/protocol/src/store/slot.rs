@@ -1,8 +1,8 @@
 //! The names under which a peer keeps things.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Deserialize)]
 pub enum Kind {
-    /// The format, and the generation of the log.
+    /// The format, the generation of the log, and where in the layers each small append is.
     Head,
     Ledger,
     Council,
@@ -19,9 +19,8 @@ pub enum Kind {
     Receipts,
     Reports,
     Preview,
-    /// Small appends to other slots, and the list of where each one is.
+    /// Small appends to other slots.
     Layer,
-    Pieces,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,11 +33,26 @@ impl Kind {
     pub const fn slot(self, number: u32) -> Slot {
         Slot { kind: self, number }
     }
+
+    pub(super) fn is_the_stores_own(self) -> bool {
+        matches!(self, Kind::Head | Kind::Layer)
+    }
+
+    /// It is small, and much else depends on it.
+    pub(super) fn is_kept_twice(self) -> bool {
+        matches!(self, Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Entry)
+    }
 }
 
 impl Slot {
     /// Part of the format on disk, so new kinds go at the end.
     pub fn key(self) -> u64 {
         (self.kind as u64) << u32::BITS | u64::from(self.number)
+    }
+
+    /// The slot that a blob is part of.
+    pub(super) fn from_key(key: u64) -> Option<Slot> {
+        // A kind is encoded as its number.
+        postcard::from_bytes(&[(key >> u32::BITS) as u8]).ok().map(|kind: Kind| kind.slot(key as u32))
     }
 }

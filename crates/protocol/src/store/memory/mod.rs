@@ -1,8 +1,12 @@
 //! A disk in memory that fails the way real ones do, for the simulator.
 
+mod damage;
+
+pub use damage::{Harm, Place};
+
 use super::{Blob, Disk, DiskError};
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Blobs become durable by themselves after this many syncs of a log.
@@ -18,6 +22,8 @@ struct Platter {
     chosen: usize,
     blobs: BTreeMap<u64, Blob>,
     blob_bytes: u64,
+    /// Until they are written again.
+    unreadable: BTreeSet<u64>,
     /// What the blobs were before a write that is not durable yet, and for how many more syncs of a log that will be so.
     undo: (Vec<(u64, Option<Blob>)>, u32),
     syncs: u64,
@@ -30,6 +36,9 @@ struct Platter {
 struct Log {
     bytes: Vec<u8>,
     synced: usize,
+    /// The copy is so many of the same bytes. Damage to one file alone loses nothing, so it is not modelled.
+    copied: usize,
+    copy_synced: usize,
 }
 
 impl Platter {
@@ -41,6 +50,7 @@ impl Platter {
     fn replace(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Vec<(u64, Option<Blob>)> {
         let replace = |(key, blob): (u64, Option<Blob>)| {
             self.blob_bytes += blob.as_ref().map_or(0, |blob| blob.len() as u64);
+            self.unreadable.remove(&key);
             let old = match blob {
                 Some(blob) => self.blobs.insert(key, blob),
                 None => self.blobs.remove(&key),
@@ -57,7 +67,10 @@ impl Platter {
     }
 
     fn lose_power(&mut self) {
-        self.logs.iter_mut().for_each(|log| log.bytes.truncate(log.synced));
+        for log in &mut self.logs {
+            log.bytes.truncate(log.synced);
+            log.copied = log.copy_synced;
+        }
         self.lose_blobs();
     }
 }
@@ -85,7 +98,7 @@ impl MemoryDisk {
         if !platter.undo.0.is_empty() && rng.random() {
             platter.lose_blobs();
         }
-        let Log { bytes, synced } = platter.log();
+        let Log { bytes, synced, .. } = platter.log();
         let end = rng.random_range(*synced..=bytes.len());
         bytes.truncate(end);
         if rng.random() {
@@ -110,7 +123,7 @@ impl MemoryDisk {
 
     /// Flips one bit of one blob.
     pub fn flip_bit(&self, key: u64, rng: &mut impl Rng) {
-        if let Some(blob) = self.platter().blobs.get_mut(&key) {
+        if let Some(blob) = self.platter().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
             let bytes = Arc::make_mut(blob);
             bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
         }
@@ -164,17 +177,40 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
+        let mut platter = self.platter();
+        let log = platter.log();
+        Ok(log.bytes[..log.copied].to_vec())
+    }
+
+    fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.for_writing(true)?.log().copied += bytes.len();
+        Ok(())
+    }
+
+    fn sync_log_copy(&mut self) -> Result<(), DiskError> {
+        let mut platter = self.for_writing(false)?;
+        platter.log().copy_synced = platter.log().copied;
+        platter.syncs += 1;
+        Ok(())
+    }
+
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
         let mut platter = self.for_writing(false)?;
         let log = platter.log();
         log.bytes.truncate(len as usize);
         log.bytes.shrink_to_fit();
-        log.synced = log.bytes.len();
+        (log.synced, log.copied) = (log.bytes.len(), log.copied.min(log.bytes.len()));
+        log.copy_synced = log.copied;
         Ok(())
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
-        Ok(self.platter().blobs.get(&key).cloned())
+        let platter = self.platter();
+        if platter.unreadable.contains(&key) {
+            return Err(DiskError::Damaged(format!("blob {key:#x}")));
+        }
+        Ok(platter.blobs.get(&key).cloned())
     }
 
     /// Only a start asks, and what a start finds of the blobs is durable.
@@ -203,6 +239,6 @@ impl Disk for MemoryDisk {
 
     fn used_bytes(&self) -> u64 {
         let platter = self.platter();
-        platter.logs.iter().map(|log| log.bytes.len() as u64).sum::<u64>() + platter.blob_bytes
+        platter.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + platter.blob_bytes
     }
 }

@@ -159,7 +159,7 @@ impl Inspector<'_> {
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
             Reach::Everyone
         } else if (cut_is_elsewhere && ledger.newest().cut.covers(ids))
-            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids, &peer.network))
+            || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
         {
             Reach::AnotherSite
         } else {

@@ -6,6 +6,7 @@ use super::intake::Stage;
 use super::message::{CHANGES, Lane, Mention, Message, Subscription};
 use crate::change::{DocId, Index};
 use crate::codec::{Malformed, decode_version};
+use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 use crate::library::{Arrival, Library, NetChange, News, is_valid_name};
 
@@ -71,12 +72,19 @@ impl Link {
             Message::Holds(mention) => {
                 let checkpoint = self.resolve(mention)?;
                 self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
+                self.custody.note_arrival();
                 if fed && library.hold_as_told(checkpoint).is_err() {
                     self.intake.reset();
                 }
             }
             Message::Owed { count, fresh } if fed => {
                 self.intake.freshness.update(count, fresh.iter().filter_map(|name| library.find(name)).collect());
+            }
+            Message::Custody(ids) if ids.iter().any(|ids| ids.start.counter.checked_add(ids.len).is_none()) => {
+                return Err(Garbage);
+            }
+            Message::Custody(ids) => {
+                self.custody.hear(library.me(), &library.have().intersection(&ids.into_iter().collect()))
             }
             Message::Piece { .. } | Message::Owed { .. } => {}
         }
@@ -107,6 +115,9 @@ impl Link {
                 break;
             }
             self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
+            if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
+                self.custody.note_arrival();
+            }
             match library.receive(doc, &change) {
                 Arrival::New => {
                     if self.upward {
@@ -141,6 +152,8 @@ impl Link {
         }
         theirs.lost.extend(lost.iter().filter_map(|name| library.find(name)));
         self.note_read(read);
+        self.custody.forget();
+        self.custody.hear(library.me(), &theirs.have);
         self.feed = Some(Feed::new(serial, read, theirs, library, &self.wanted));
         Ok(())
     }

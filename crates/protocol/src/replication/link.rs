@@ -1,5 +1,6 @@
 //! One neighbour: who may be told what, and when to say it.
 
+use super::custody::Custody;
 use super::feed::{Feed, Turn};
 use super::intake::{Freshness, Intake, Stage};
 use super::message::{Mention, Message, Subscription};
@@ -7,10 +8,11 @@ use super::outbox::Outbox;
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeDecoder, VersionDecoder, encode_version};
 use crate::config::Config;
-use crate::identity::Key;
+use crate::identity::{Key, PeerId};
 use crate::ledger::{Checkpoint, Denial, Ledger, Standing};
 use crate::library::{Library, News};
 use crate::network::{LinkId, Network};
+use crate::store;
 use crate::time::Time;
 use crate::wait::Cause;
 use driftline_rules::Rule;
@@ -25,6 +27,8 @@ pub struct Surroundings<'a> {
 
 pub struct Link {
     pub key: Key,
+    /// None until the roster has the neighbour.
+    pub(super) neighbour: Option<PeerId>,
     /// Whether it leads to this peer's parent, and whether it stays within the site.
     pub upward: bool,
     pub local: bool,
@@ -45,6 +49,7 @@ pub struct Link {
     pub(super) outbox: Outbox,
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
+    pub(super) custody: Custody,
     pub(super) changes: ChangeDecoder,
     pub(super) cuts: VersionDecoder,
 }
@@ -53,6 +58,7 @@ impl Link {
     pub fn open(id: LinkId, key: Key, local: bool, upward: bool, term: u64, cx: &mut Surroundings) -> Link {
         let mut link = Link {
             key,
+            neighbour: None,
             upward,
             local,
             known: false,
@@ -65,6 +71,7 @@ impl Link {
             outbox: Outbox::new(id, local, cx.network.rate_kbit(id), cx.library.thresholds),
             feed: None,
             intake: Intake::default(),
+            custody: Custody::default(),
             changes: ChangeDecoder::new(),
             cuts: VersionDecoder::new(),
         };
@@ -87,6 +94,7 @@ impl Link {
     pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut Surroundings) {
         let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
         let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
+        self.neighbour = ledger.and_then(|ledger| ledger.roster().by_key(&self.key)).map(|member| member.id);
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
         self.trusted = self.known && !theirs.is_some_and(Standing::is_final);
         if self.trusted && std::mem::take(&mut self.ignored_update) {
@@ -125,15 +133,15 @@ impl Link {
         (self.syncing && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)
     }
 
-    /// Whether the neighbour has confirmed that it has this change.
-    pub fn has_delivered(&self, ids: Span, network: &Network) -> bool {
-        let quiet = self.outbox.is_empty() && network.is_delivered(self.id());
-        self.syncing && quiet && self.feed.as_ref().is_some_and(|feed| feed.has(ids))
+    /// Whether the neighbour has said that it holds this change, which was made here.
+    pub fn has_delivered(&self, ids: Span) -> bool {
+        self.syncing && self.custody.is_taken(ids)
     }
 
     /// Ids will come again as new edits, so old versions must be neither sent nor taken. The neighbour that `told_it`
     /// had withdrawn its own by then, so its feed goes on: a catch-up that began afresh at every claim might never end.
     pub fn read_claim(&mut self, told_it: bool) {
+        self.custody.forget();
         if told_it { self.feed.iter_mut().for_each(Feed::reread) } else { self.start_over() }
     }
 
@@ -221,7 +229,7 @@ impl Link {
         while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
-        let (mut deadline, mut backlog) = (Time::NEVER, false);
+        let (mut deadline, mut backlog) = (self.tell_custody(cx), false);
         if self.may_feed(cx)
             && let Some(feed) = &mut self.feed
         {
@@ -232,7 +240,7 @@ impl Link {
                 upward: self.upward,
                 upstream,
             });
-            (deadline, backlog) = (feed.deadline(), feed.has_backlog());
+            (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
         }
         let batch_due = self.outbox.batch_due();
         if !backlog && batch_due > cx.now {
@@ -245,8 +253,20 @@ impl Link {
         }
     }
 
+    /// It leans on no other message, so it goes past the outbox, which would send all that it has gathered first.
+    fn tell_custody(&mut self, cx: &mut Surroundings) -> Time {
+        if self.local || !self.syncing || !cx.network.is_alive(self.id()) {
+            return Time::NEVER;
+        }
+        if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.library.have()) {
+            cx.network.send(self.id(), store::encode(&Message::Custody(ids)));
+        }
+        self.custody.deadline()
+    }
+
     fn subscribe(&mut self, cx: &mut Surroundings) {
         let library = &*cx.library;
+        self.custody.subscribed(self.neighbour, library.have());
         self.intake.serial += 1;
         self.intake.stage = Stage::Asked;
         let subscription = Subscription {

@@ -4,6 +4,7 @@ use crate::change::Index;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
 use crate::library::Form;
+use driftline_text::Span;
 use serde::{Deserialize, Serialize};
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
@@ -83,6 +84,9 @@ pub enum Message<'a> {
         count: u32,
         fresh: Vec<String>,
     },
+
+    /// The sender has these edits of the receiver's on its disk.
+    Custody(Vec<Span>),
 }
 
 #[derive(Serialize, Deserialize)]

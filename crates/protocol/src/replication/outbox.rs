@@ -87,10 +87,6 @@ impl Outbox {
         self.siding.get_or_insert_default().push(doc, name, change);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.changes.is_empty() && self.siding.is_none()
-    }
-
     pub fn batch_bytes(&self) -> usize {
         if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
     }

@@ -1,0 +1,67 @@
+//! Telling a neighbour at another site that its own edits are on this disk, so that it can tell its user.
+//!
+//! The link's acknowledgement does not say that. A peer acknowledges changes that it then ignores: those of a removed
+//! peer, those that follow a dead one, and all that come between a claim and its next subscription.
+
+use crate::identity::PeerId;
+use crate::time::Time;
+use driftline_text::{Span, Version};
+use std::time::Duration;
+
+/// One word covers all that was typed in this time.
+const PACE: Duration = Duration::from_secs(2);
+/// The most in one message. The rest follow.
+const MAX_SPANS: usize = 64;
+
+#[derive(Default)]
+pub struct Custody {
+    /// The edits made here that the neighbour has said it holds.
+    taken: Version,
+    /// The neighbour's edits that it knows this peer to hold.
+    told: Version,
+    may_have_news: bool,
+    not_before: Time,
+}
+
+fn written_by(author: Option<PeerId>, ids: &Version) -> Version {
+    ids.spans().filter(|ids| Some(PeerId::author_of(ids.start.stream)) == author).collect()
+}
+
+impl Custody {
+    pub fn is_taken(&self, ids: Span) -> bool {
+        self.taken.covers(ids)
+    }
+
+    /// The neighbour says that it holds these ids, of which only this peer's own are remembered.
+    pub fn hear(&mut self, me: Option<PeerId>, ids: &Version) {
+        self.taken.merge(&written_by(me, ids));
+    }
+
+    /// What the neighbour said may no longer be so: it has subscribed afresh, or a claim has killed some edits.
+    pub fn forget(&mut self) {
+        self.taken = Version::default();
+    }
+
+    /// A subscription tells the neighbour all that this peer holds.
+    pub fn subscribed(&mut self, neighbour: Option<PeerId>, have: &Version) {
+        self.told = written_by(neighbour, have);
+    }
+
+    /// Some of the neighbour's own edits may have arrived.
+    pub fn note_arrival(&mut self) {
+        self.may_have_news = true;
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.may_have_news { self.not_before } else { Time::NEVER }
+    }
+
+    /// What to tell the neighbour now, if anything.
+    pub fn news(&mut self, now: Time, neighbour: Option<PeerId>, have: &Version) -> Option<Vec<Span>> {
+        (self.deadline() <= now).then_some(())?;
+        let news = Vec::from_iter(written_by(neighbour, have).without(&self.told).spans().take(MAX_SPANS));
+        self.told.extend(news.iter().copied());
+        (self.may_have_news, self.not_before) = (news.len() == MAX_SPANS, now + PACE);
+        (!news.is_empty()).then_some(news)
+    }
+}

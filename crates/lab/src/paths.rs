@@ -14,7 +14,7 @@ struct Stretch {
     during: Range<Time>,
     /// For each peer. Two have a path if they are on the same island.
     islands: Vec<u32>,
-    /// The island with more than half of the members.
+    /// The island with more members than any other. That is the majority's, whenever a majority is in contact.
     mainland: Option<u32>,
     everyone_in_contact: bool,
 }
@@ -25,7 +25,7 @@ impl Stretch {
         let mut unplaced: Vec<usize> = (0..peers).filter(|&peer| conditions.is_member(peer)).collect();
         let members = unplaced.len();
         unplaced.retain(|&peer| conditions.is_running(peer));
-        let (mut mainland, mut everyone_in_contact) = (None, false);
+        let (mut mainland, mut largest) = (None, 0);
         while let Some(first) = unplaced.pop() {
             let (mut frontier, mut size) = (vec![first], 0);
             while let Some(peer) = frontier.pop() {
@@ -33,10 +33,11 @@ impl Stretch {
                 size += 1;
                 frontier.extend(unplaced.extract_if(.., |other| conditions.is_reachable(peer, *other)));
             }
-            mainland = mainland.or((2 * size > members).then_some(first as u32));
-            everyone_in_contact |= size == members;
+            if size >= largest {
+                (mainland, largest) = ((size > largest).then_some(first as u32), size);
+            }
         }
-        Stretch { during, islands, mainland, everyone_in_contact }
+        Stretch { during, islands, mainland, everyone_in_contact: largest == members }
     }
 
     fn joins(&self, a: usize, b: usize) -> bool {
@@ -44,11 +45,32 @@ impl Stretch {
     }
 }
 
+/// Works back from the end: a peer passes on what it has to all on its island, and the first of them to land counts.
+fn landfalls(stretches: &[Stretch], peers: usize) -> Vec<Vec<Option<u32>>> {
+    let (mut all, mut later) = (Vec::new(), vec![None; peers]);
+    for (place, Stretch { islands, mainland, .. }) in stretches.iter().enumerate().rev() {
+        let mut by_island: Vec<Option<u32>> = vec![None; peers];
+        for (&island, &landfall) in islands.iter().zip(&later).filter(|(island, _)| **island != NOWHERE) {
+            let first = &mut by_island[island as usize];
+            *first = first.iter().copied().chain(landfall).min();
+        }
+        mainland.iter().for_each(|&island| by_island[island as usize] = Some(place as u32));
+        for (&island, landfall) in islands.iter().zip(&mut later).filter(|(island, _)| **island != NOWHERE) {
+            *landfall = by_island[island as usize];
+        }
+        all.push(later.clone());
+    }
+    all.reverse();
+    all
+}
+
 pub struct Paths {
     /// In order, with no gaps, from the start to [`Time::NEVER`].
     stretches: Vec<Stretch>,
     /// For each peer, its island in each stretch. An absence of days spans thousands, and this is quick to scan.
     itineraries: Vec<Vec<u32>>,
+    /// For each stretch and peer, the first stretch in which what that peer has can be on the mainland.
+    landfalls: Vec<Vec<Option<u32>>>,
 }
 
 impl Paths {
@@ -64,7 +86,7 @@ impl Paths {
         }
         stretches.push(Stretch::new(since..Time::NEVER, &conditions, peers));
         let itineraries = (0..peers).map(|peer| stretches.iter().map(|it| it.islands[peer]).collect()).collect();
-        Paths { stretches, itineraries }
+        Paths { landfalls: landfalls(&stretches, peers), stretches, itineraries }
     }
 
     fn place_of(&self, at: Time) -> usize {
@@ -94,10 +116,27 @@ impl Paths {
         overlapping.filter(|stretch| stretch.joins(a, b)).map(overlap).sum()
     }
 
-    /// The first moment, from `at` on, when this peer has paths to the majority.
-    pub fn next_with_majority(&self, peer: usize, at: Time) -> Option<Time> {
+    /// The first moment, from `at` on, when this peer is on the mainland: the largest group of members in contact.
+    pub fn next_on_mainland(&self, peer: usize, at: Time) -> Option<Time> {
         let stretch = self.from(at).iter().find(|stretch| stretch.mainland == Some(stretch.islands[peer]))?;
         Some(stretch.during.start.max(at))
+    }
+
+    /// The first moment when what this peer has `at` that time can be on the mainland, if others carry it as well.
+    pub fn next_relayed_to_mainland(&self, peer: usize, at: Time) -> Option<Time> {
+        Some(self.stretches[self.landfalls[self.place_of(at)][peer]? as usize].during.start.max(at))
+    }
+
+    /// Each part of `during` in which no path comes or goes, with the others to which this peer has one.
+    pub fn companions(
+        &self,
+        peer: usize,
+        during: Range<Time>,
+    ) -> impl Iterator<Item = (Range<Time>, impl Iterator<Item = usize>)> {
+        self.from(during.start).iter().take_while(move |it| it.during.start < during.end).map(move |stretch| {
+            let others = (0..stretch.islands.len()).filter(move |&other| other != peer && stretch.joins(peer, other));
+            (stretch.during.start.max(during.start)..stretch.during.end.min(during.end), others)
+        })
     }
 
     /// For each peer, a number that it shares with exactly those to which it has a path. None if it has no paths.

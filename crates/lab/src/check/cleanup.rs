@@ -95,7 +95,7 @@ impl Cleanup {
         let lags = history.originals.iter().filter_map(|original| {
             (history.version(original, Index(u64::MAX)).iter().any(deletes) && held.covers(original.ids))
                 .then_some(())?;
-            let reached = (evidence.next_with_majority)(original.author?, original.entry.at())?;
+            let reached = evidence.course?.paths.next_relayed_to_mainland(original.author?, original.entry.at())?;
             let covering =
                 self.discardable.get(self.discardable.partition_point(|(.., cut)| !cut.covers(original.ids)));
             let discarded = covering.and_then(|&(checkpoint, allowed, _)| {

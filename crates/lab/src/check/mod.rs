@@ -6,17 +6,21 @@
 
 mod annals;
 mod cleanup;
+mod destruction;
 mod document;
 mod history;
 mod look;
 mod mirror;
+mod reach;
 mod record;
 mod replica;
 mod survival;
 
 pub use annals::Annals;
+pub use destruction::GRACE;
 pub use look::{Audit, Digest, LastLook, Shown};
 pub use mirror::{Mirror, apply};
+pub use reach::Assurance;
 pub use record::{Ask, Backup, Record, edit_id};
 
 use crate::paths::Paths;
@@ -37,8 +41,17 @@ pub struct Evidence<'a> {
     pub ends: Time,
     /// Whether all members have paths to each other at the end.
     pub all_in_contact: bool,
-    /// The first moment, from a given one on, when a peer has paths to the majority.
-    pub next_with_majority: &'a (dyn Fn(usize, Time) -> Option<Time> + Sync),
+    /// None for a small fleet, whose faults are not known beforehand.
+    pub course: Option<Course<'a>>,
+}
+
+/// What a scenario did to its fleet.
+#[derive(Clone, Copy)]
+pub struct Course<'a> {
+    pub timeline: &'a Timeline,
+    pub paths: &'a Paths,
+    /// [`GRACE`], in scenario time.
+    pub grace: Duration,
 }
 
 impl Evidence<'_> {
@@ -73,6 +86,9 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     failures.extend(evidence.annals.disagreements());
     failures.extend(fates.failures(evidence));
     failures.extend(cleanup.failures(evidence));
+    failures.extend(reach::failure(evidence));
+    failures
+        .extend(evidence.course.iter().flat_map(|&course| destruction::failures(evidence, &fates.destroyed, course)));
 
     let mut names: BTreeSet<&Arc<str>> = evidence.annals.founding.keys().collect();
     names.extend(records.iter().flat_map(Record::documents));
@@ -106,13 +122,12 @@ pub fn judge_scenario(
     annals: &Annals,
     records: &[Record],
     looks: &[Option<LastLook>],
-    timeline: &Timeline,
-    paths: &Paths,
+    course: Course,
     report: &mut Report,
 ) -> driftline_text::Version {
-    let (ends, next_with_majority) = (timeline.ends, &|peer, at| paths.next_with_majority(peer, at));
-    let all_in_contact = paths.is_calm(ends, Duration::ZERO);
-    judge(&Evidence { annals, records, looks, ends, all_in_contact, next_with_majority }, report)
+    let ends = course.timeline.ends;
+    let all_in_contact = course.paths.is_calm(ends, Duration::ZERO);
+    judge(&Evidence { annals, records, looks, ends, all_in_contact, course: Some(course) }, report)
 }
 
 fn seconds(at: Time) -> String {

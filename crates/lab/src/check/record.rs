@@ -1,6 +1,7 @@
 //! What one peer was asked and what it said, over all its starts.
 
 use super::history::{Entry, Origin};
+use super::reach::{Arrivals, Assurance};
 use super::{Annals, Audit, seconds, show};
 use driftline_protocol::api::{Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
@@ -53,6 +54,7 @@ pub struct Backup {
 pub struct Record {
     peer: usize,
     pub(super) name: String,
+    pub(super) site: String,
     pub(super) failures: Vec<String>,
     /// For each document, encoded [`Entry`]s.
     pub(super) histories: FxHashMap<Arc<str>, Vec<u8>>,
@@ -80,15 +82,18 @@ pub struct Record {
     pub(super) audits: Vec<Audit>,
     /// Its own edits that the fleet lacked when it was removed, each of which is owed a report.
     pub(super) lacked: Version,
+    pub(super) arrivals: Arrivals,
+    pub(super) assurances: Vec<Assurance>,
     /// Whether it says that it is removed.
     pub is_removed: bool,
 }
 
 impl Record {
-    pub fn new(peer: usize, name: &str) -> Record {
+    pub fn new(peer: usize, name: &str, site: &str) -> Record {
         Record {
             peer,
             name: name.to_owned(),
+            site: site.to_owned(),
             failures: Vec::new(),
             histories: FxHashMap::default(),
             asked: BTreeMap::new(),
@@ -107,6 +112,8 @@ impl Record {
             may_discard: Index(0),
             audits: Vec::new(),
             lacked: Version::default(),
+            arrivals: Arrivals::default(),
+            assurances: Vec::new(),
             is_removed: false,
         }
     }
@@ -218,6 +225,21 @@ impl Record {
         self.entrusted.merge(ids);
     }
 
+    /// It holds these ids now. Those that are new, and any that it has withdrawn meanwhile, came no earlier than `since`.
+    pub fn arrived(&mut self, since: Time, ids: &Version) {
+        self.arrivals.note(since, ids);
+        self.arrivals.note(since, &self.entrusted);
+    }
+
+    /// Nobody will ever know what arrived on its present disk after this time.
+    pub fn lose_track_of_arrivals(&mut self, since: Time) {
+        self.arrivals.lose_track(since);
+    }
+
+    pub fn assure(&mut self, assurance: Assurance) {
+        self.assurances.push(assurance);
+    }
+
     /// What to pass to [`Record::lose_disk`] if a backup made now is ever restored.
     pub fn backup(&self) -> Backup {
         Backup { entrusted: self.entrusted.clone(), remembered: self.remembered.clone(), lacked: self.lacked.clone() }
@@ -250,6 +272,14 @@ impl Record {
 
     pub fn removal_agreed(&mut self, name: &str) {
         self.removals_agreed.push(name.to_owned());
+    }
+
+    pub fn saved_ids(&self) -> &Version {
+        &self.saved
+    }
+
+    pub fn has_lost_a_disk(&self) -> bool {
+        self.lost_a_disk
     }
 
     pub fn saved_count(&self) -> u64 {

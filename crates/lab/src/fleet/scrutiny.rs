@@ -111,6 +111,19 @@ impl Fleet {
         }
     }
 
+    /// Gives the checker what this peer holds and what it says of `reach`, to be compared at the end.
+    fn check_reach(&mut self, peer: usize, outputs: &[Output]) {
+        let host = &mut self.machines[peer].host;
+        host.note_arrivals(self.now);
+        for output in outputs {
+            // A base that comes ahead of the other documents is on disk too.
+            let Output::Witness(Witness::Grew { doc }) = output else { continue };
+            let changes = self.changes.get(doc).into_iter().flatten().copied();
+            let shown = host.inspect(|inspector| Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids))));
+            host.record.arrived(self.now, &shown.unwrap_or_default());
+        }
+    }
+
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Witness::{Grew, Issued, Withdrawn};
         for output in outputs {
@@ -142,6 +155,7 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_returns(peer);
+        self.check_reach(peer, outputs);
         self.check_assurances(peer);
         self.check_delivery(peer);
         self.check_previews(peer, outputs);

@@ -134,7 +134,7 @@ impl Fleet {
             looks: &looks,
             ends: now,
             all_in_contact: true,
-            next_with_majority: &|_, _| None,
+            course: None,
         };
         let mut report = Report::new("sim");
         check::judge(&evidence, &mut report);

@@ -6,6 +6,7 @@ mod disk;
 mod doubts;
 mod looks;
 mod operator;
+mod reach;
 mod shelf;
 
 pub use backup::Backup;
@@ -95,6 +96,7 @@ pub struct Host {
     /// What it did in a commit that failed.
     doubts: Vec<(Time, Witness)>,
     epoch: Option<u64>,
+    assured: reach::Assured,
 }
 
 impl Host {
@@ -102,7 +104,7 @@ impl Host {
     pub fn new(charter: &Arc<Charter>, number: usize) -> Host {
         Host {
             number,
-            record: Record::new(number, &charter.profiles[number].name),
+            record: Record::new(number, &charter.profiles[number].name, &charter.profiles[number].site),
             disk: if number < charter.founders { charter.first_disk.fork() } else { MemoryDisk::new() },
             config: charter.config(number),
             clock_off_by_seconds: 0,
@@ -129,6 +131,7 @@ impl Host {
             chore: None,
             doubts: Vec::new(),
             epoch: None,
+            assured: reach::Assured::default(),
         }
     }
 

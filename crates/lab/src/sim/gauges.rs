@@ -1,6 +1,6 @@
 //! What is measured at one site besides delays: memory, traffic, and what follows a removal or a return.
 
-use crate::host::{Host, blockers};
+use crate::host::{Charter, Host, blockers};
 use crate::report::{document_multiple, peer_multiple};
 use driftline_protocol::api::State;
 use driftline_protocol::change::Index;
@@ -8,6 +8,7 @@ use driftline_protocol::time::Time;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// One point of the time series. Sizes are the most on any peer, and counts are totals since the start.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -87,29 +88,57 @@ impl Sweep {
     }
 }
 
-/// One peer's way back, from when it has paths to the majority.
+/// The oldest admission under which `peer` can be a member, by this host's roster.
+pub fn admission_due(host: &mut Host, peer: usize) -> Option<Index> {
+    host.inspect(|inspector| {
+        let entry = inspector.ledger()?.roster().iter().find(|it| Charter::peer_of(&it.profile.key) == peer)?;
+        Some(Index(entry.admitted.0 + u64::from(!entry.is_member())))
+    })?
+}
+
+/// A peer's state, its stranded edits, and its newest admission. It makes reports only when one of them changes.
+type Stage = (State, usize, Option<Index>);
+
+/// One peer's way back, from when it is on the mainland.
 #[derive(Clone, Debug)]
 pub struct Homecoming {
     pub peer: usize,
+    /// The return's place among the cues.
+    pub cue: usize,
     pub contact: Time,
-    /// When it was last seen to change.
-    pub changed: Time,
-    /// Its state, its stranded edits, and its newest admission. It makes reports only when one of them changes.
-    pub seen: Option<(State, usize, Option<Index>)>,
+    /// Each with the time when it was first seen.
+    stages: Vec<(Time, Stage)>,
 }
 
 impl Homecoming {
+    const LOOK_EVERY: Duration = Duration::from_secs(2);
+    /// A peer that is a member again may yet find that its edits have died. It is home once nothing changes for so long.
+    const SETTLES_IN: Duration = Duration::from_secs(300);
+
+    pub fn new(peer: usize, cue: usize, contact: Time) -> Homecoming {
+        Homecoming { peer, cue, contact, stages: Vec::new() }
+    }
+
     pub fn look(&mut self, now: Time, host: &mut Host) {
-        let seen = host.inspect(|inspector| {
+        let stage = host.inspect(|inspector| {
             let me = inspector.ledger().zip(inspector.me()).and_then(|(ledger, me)| ledger.roster().get(me));
             (inspector.state(), inspector.health().stranded, me.map(|me| me.admitted))
         });
-        if seen.is_some() && seen != self.seen {
-            (self.seen, self.changed) = (seen, now);
-        }
+        let is_news = |stage: &Stage| self.stages.last().is_none_or(|(_, last)| last != stage);
+        self.stages.extend(stage.filter(is_news).map(|stage| (now, stage)));
     }
 
-    pub fn is_home(&self) -> bool {
-        matches!(self.seen, Some((State::Member, 0, _)))
+    /// A peer that has not heard of its removal looks just like one that is back, so the looks thin out and never end.
+    pub fn next_look(&self, now: Time) -> Time {
+        let unchanged_for = self.stages.last().map_or(Duration::ZERO, |&(since, _)| now - since);
+        now + Self::LOOK_EVERY.max(unchanged_for / 100)
+    }
+
+    /// When it came to be a member with all its reports, under an admission no older than `due`.
+    pub fn arrival(&self, due: Option<Index>) -> Option<Time> {
+        let ends = self.stages.iter().skip(1).map(|&(at, _)| at).chain([Time::NEVER]);
+        self.stages.iter().zip(ends).find_map(|(&(at, (state, stranded, admitted)), until)| {
+            (state == State::Member && stranded == 0 && admitted >= due && until >= at + Self::SETTLES_IN).then_some(at)
+        })
     }
 }

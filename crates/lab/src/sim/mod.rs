@@ -41,6 +41,11 @@ const MIRRORED_RUNS: f64 = 20_000.0;
 const AUDITED_EDITS: usize = 200_000_000;
 const AUDITS: std::ops::RangeInclusive<usize> = 12..=200;
 
+/// A look at `reach` keeps a version for each peer, and a version has about a span for each peer. So there are as many
+/// looks as this many spans allow, within bounds.
+const SPANS_FOR_REACH: usize = 2_000_000;
+const LOOKS_AT_REACH: std::ops::RangeInclusive<usize> = 4..=500;
+
 /// All that the sites share. Only the annals change.
 struct World {
     scenario: Scenario,
@@ -57,6 +62,7 @@ struct World {
     audits: Vec<(Time, usize, usize)>,
     share_of_runs_mirrored: f64,
     sample_every: Duration,
+    ask_reach_every: Duration,
 }
 
 impl World {
@@ -85,7 +91,9 @@ impl World {
         let count = (AUDITED_EDITS / (20 * load.runs.len() + 1)).clamp(*AUDITS.start(), *AUDITS.end());
         let audit =
             |_| load.runs.choose(&mut rng).map(|run| (run.at, rng.random_range(0..layout.peers.len()), run.doc));
+        let looks = (SPANS_FOR_REACH / layout.peers.len().pow(2)).clamp(*LOOKS_AT_REACH.start(), *LOOKS_AT_REACH.end());
         World {
+            ask_reach_every: (scenario.ends() - START) / looks as u32 + Duration::from_micros(1),
             audits: (0..count).filter_map(audit).collect(),
             share_of_runs_mirrored: (MIRRORED_RUNS / load.runs.len() as f64).min(1.0),
             sample_every: ((scenario.ends() - START) / POINTS_IN_SERIES + Duration::from_micros(1))
@@ -141,7 +149,8 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
         (host.record, (look, Vec::from_iter(user.shown.into_iter().chain(user.probes.into_unshown()))))
     };
     let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
-    let excused = check::judge_scenario(&world.charter.annals, &records, &looks, timeline, paths, &mut report);
+    let course = check::Course { timeline, paths, grace: check::GRACE };
+    let excused = check::judge_scenario(&world.charter.annals, &records, &looks, course, &mut report);
     let pairs = probes.into_iter().flatten().filter(|probe| !excused.covers(probe.ids)).map(|probe| probe.pair);
     delay::judge(&Vec::from_iter(pairs), timeline, paths, &mut report);
     report.note("audits", records.iter().map(check::Record::audit_count).sum::<usize>());

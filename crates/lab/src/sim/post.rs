@@ -42,6 +42,7 @@ pub enum Event {
     },
     Sample,
     Weigh,
+    AskReach,
     FollowReturn {
         peer: usize,
     },

@@ -11,6 +11,7 @@ use crate::link::Switchboard;
 use crate::load::Run;
 use crate::scenario::START;
 use crate::timeline::{Action, Conditions, Ending};
+use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,9 +19,6 @@ use std::time::Duration;
 /// What the kernel holds for a frozen process: about a default socket buffer.
 const FROZEN_PACKETS: usize = 128;
 const WEIGH_EVERY: Duration = Duration::from_secs(60);
-const FOLLOW_EVERY: Duration = Duration::from_secs(2);
-/// A peer that has not heard of its removal looks just like one that is back, so it is followed for a while longer.
-const FOLLOW_RETURN_FOR: Duration = Duration::from_secs(300);
 
 pub struct Machine<'w> {
     pub host: Host,
@@ -28,6 +26,8 @@ pub struct Machine<'w> {
     /// While it is paused, the packets that wait for it.
     frozen: Option<Vec<Packet>>,
     backups: BTreeMap<usize, Backup>,
+    /// The checker knows what had arrived on its disk before this time.
+    unseen_since: Time,
 }
 
 pub struct Site<'w> {
@@ -47,6 +47,8 @@ pub struct Site<'w> {
     /// For each removal that was asked for here, by its cue: whether status named the peers as blockers.
     pub named_blockers: Vec<(usize, bool)>,
     pub homecomings: Vec<Homecoming>,
+    /// For each return, by its cue and peer: the oldest admission that will do, by the rosters here.
+    pub admissions_due: Vec<((usize, usize), Index)>,
 }
 
 impl<'w> Site<'w> {
@@ -59,7 +61,7 @@ impl<'w> Site<'w> {
                 host.start(START);
                 user.reopen(START, START, &mut host);
             }
-            Machine { host, user, frozen: None, backups: BTreeMap::new() }
+            Machine { host, user, frozen: None, backups: BTreeMap::new(), unseen_since: START }
         };
         let machines: Vec<Machine> = layout.sites[number].peers.iter().map(boot).collect();
         Site {
@@ -76,6 +78,7 @@ impl<'w> Site<'w> {
             heaviest: None,
             named_blockers: Vec::new(),
             homecomings: Vec::new(),
+            admissions_due: Vec::new(),
         }
     }
 
@@ -89,6 +92,7 @@ impl<'w> Site<'w> {
         self.schedule_run(0);
         self.post.schedule(START, Event::Sample);
         self.post.schedule(START + WEIGH_EVERY, Event::Weigh);
+        self.post.schedule(START + world.ask_reach_every, Event::AskReach);
         for &peer in &world.timeline.layout.sites[self.number].peers {
             world
                 .load
@@ -138,7 +142,12 @@ impl<'w> Site<'w> {
         self.machines.iter_mut().for_each(|machine| machine.user.look_again());
         self.sample(now);
         self.weigh(now);
-        self.machines.iter_mut().map(|Machine { host, .. }| host.last_look(now, islands[host.number])).collect()
+        let look = |Machine { host, unseen_since, .. }: &mut Machine| {
+            let look = host.last_look(now, islands[host.number]);
+            host.note_arrivals(*unseen_since);
+            look
+        };
+        self.machines.iter_mut().map(look).collect()
     }
 
     fn place_of(&self, peer: usize) -> Option<usize> {
@@ -220,6 +229,14 @@ impl<'w> Site<'w> {
                 }
                 self.post.schedule(now + WEIGH_EVERY, Event::Weigh);
             }
+            Event::AskReach => {
+                for place in self.all_awake(now) {
+                    let Machine { host, unseen_since, .. } = &mut self.machines[place];
+                    host.note_arrivals(std::mem::replace(unseen_since, now + Duration::from_micros(1)));
+                    host.ask_reach(now);
+                }
+                self.post.schedule(now + self.world.ask_reach_every, Event::AskReach);
+            }
             Event::FollowReturn { peer } => self.follow_return(now, peer),
         }
     }
@@ -262,14 +279,14 @@ impl<'w> Site<'w> {
                 });
             }
             Action::OldDisk { peer, number } => {
-                self.at(peer, |machine, _| machine.host.restore(&machine.backups[&number]))
+                self.at(peer, |machine, _| machine.restore(&machine.backups[&number].clone()))
             }
-            Action::EmptyDisk { peer } => self.at(peer, |machine, _| machine.host.restore(&Backup::default())),
+            Action::EmptyDisk { peer } => self.at(peer, |machine, _| machine.restore(&Backup::default())),
             Action::Clock { peer, off_by_seconds } => {
                 self.at(peer, |machine, _| machine.host.clock_off_by_seconds = off_by_seconds);
             }
             Action::Remove { ref peers, via } => self.remove(now, cue, peers, via),
-            Action::Return { ref peers } => self.readmit(now, peers),
+            Action::Return { ref peers } => self.readmit(now, cue, peers),
             Action::Join { ref peers, via } => {
                 self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
             }
@@ -290,7 +307,11 @@ impl<'w> Site<'w> {
     }
 
     /// A removed peer asks to return by itself, so operators need only stop asking for its removal.
-    fn readmit(&mut self, now: Time, peers: &[usize]) {
+    fn readmit(&mut self, now: Time, cue: usize, peers: &[usize]) {
+        for place in self.all_awake(now) {
+            let due = |&peer: &usize| Some(((cue, peer), gauges::admission_due(&mut self.machines[place].host, peer)?));
+            self.admissions_due.extend(peers.iter().filter_map(due));
+        }
         for place in 0..self.machines.len() {
             let host = &mut self.machines[place].host;
             for order in
@@ -301,8 +322,8 @@ impl<'w> Site<'w> {
                 (!rest.is_empty()).then(|| host.order(now, Order::Remove(rest)));
             }
             let peer = host.number;
-            if let Some(contact) = self.world.paths.next_with_majority(peer, now).filter(|_| peers.contains(&peer)) {
-                self.homecomings.push(Homecoming { peer, contact, changed: contact, seen: None });
+            if let Some(contact) = self.world.paths.next_on_mainland(peer, now).filter(|_| peers.contains(&peer)) {
+                self.homecomings.push(Homecoming::new(peer, cue, contact));
                 self.post.schedule(contact, Event::FollowReturn { peer });
             }
             self.refresh(place);
@@ -313,8 +334,8 @@ impl<'w> Site<'w> {
         let place = self.awake(now, peer);
         let Some(homecoming) = self.homecomings.iter_mut().rfind(|homecoming| homecoming.peer == peer) else { return };
         place.into_iter().for_each(|place| homecoming.look(now, &mut self.machines[place].host));
-        if self.conditions.is_member(peer) && (!homecoming.is_home() || now < homecoming.changed + FOLLOW_RETURN_FOR) {
-            self.post.schedule(now + FOLLOW_EVERY, Event::FollowReturn { peer });
+        if self.conditions.is_member(peer) {
+            self.post.schedule(homecoming.next_look(now), Event::FollowReturn { peer });
         }
     }
 
@@ -346,6 +367,11 @@ impl Machine<'_> {
         self.host.start(now);
         self.user.reopen(now, now, &mut self.host);
         self.user.look_again();
+    }
+
+    fn restore(&mut self, backup: &Backup) {
+        self.host.record.lose_track_of_arrivals(self.unseen_since);
+        self.host.restore(backup);
     }
 
     fn stop(&mut self, now: Time, how: Ending, post: &mut Post) {

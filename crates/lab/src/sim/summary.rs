@@ -93,7 +93,7 @@ fn removals(world: &World, sites: &[Site], report: &mut Report) {
         let named = sites.iter().any(|site| site.named_blockers.contains(&(number, true)));
         let since = START + (cue.at - START).saturating_sub(SILENCE_TO_BE_NAMED);
         let is_silent =
-            |&peer: &usize| since > START && world.paths.next_with_majority(peer, since).is_none_or(|at| at >= cue.at);
+            |&peer: &usize| since > START && world.paths.next_on_mainland(peer, since).is_none_or(|at| at >= cue.at);
 
         let figures = &mut report.figures;
         figures.removal_to_cleanup = figures.removal_to_cleanup.into_iter().chain(to_cleanup).reduce(f64::max);
@@ -107,9 +107,13 @@ fn removals(world: &World, sites: &[Site], report: &mut Report) {
 
 fn returns(world: &World, sites: &mut [Site], report: &mut Report) {
     let mut returns = Vec::new();
+    let mut due = BTreeMap::new();
+    for &(homecoming, admission) in sites.iter().flat_map(|site| &site.admissions_due) {
+        due.entry(homecoming).and_modify(|newest| *newest = admission.max(*newest)).or_insert(admission);
+    }
     for Site { homecomings, machines, .. } in sites {
-        for homecoming @ &Homecoming { peer, contact, changed, .. } in &*homecomings {
-            let to_reported = seconds(contact, homecoming.is_home().then_some(changed));
+        for homecoming @ &Homecoming { peer, cue, contact, .. } in &*homecomings {
+            let to_reported = seconds(contact, homecoming.arrival(due.get(&(cue, peer)).copied()));
             let worst = report.figures.return_to_reported.get_or_insert(0.0);
             *worst = worst.max(to_reported);
             let host = machines.iter_mut().map(|machine| &mut machine.host).find(|host| host.number == peer);

@@ -227,6 +227,8 @@ impl Hearing<'_, '_, '_> {
     fn reply(&mut self, at: Time, awaited: Awaited, result: &Result<Reply, Rejection>, record: &mut Record) {
         let Hearing { user, post, now } = self;
         let (world, peer) = (user.world, user.peer);
+        let has_to_join = world.timeline.layout.peers[peer].joins.is_some() || record.has_lost_a_disk();
+        let is_rightly_joining = has_to_join && *result == Err(Rejection::Joining);
         match (awaited, result) {
             (Awaited::Opened { .. }, Ok(_)) => {}
             (Awaited::Opened { doc }, Err(_)) => {
@@ -244,7 +246,7 @@ impl Hearing<'_, '_, '_> {
                     return post.schedule(*now, Event::Keystroke { peer, run });
                 }
                 record.turned_away(session.run.edits);
-                if *result != Err(Rejection::Joining) {
+                if !is_rightly_joining {
                     record.fail(at, format!("answered a read of {} with {result:?}", world.names[session.run.doc]));
                 }
                 user.sessions.swap_remove(place);
@@ -259,6 +261,11 @@ impl Hearing<'_, '_, '_> {
             (Awaited::Saved { number, .. }, Err(why)) => record.rejected(at, number, why),
             (Awaited::Mirrored { mirror, .. }, Ok(Reply::Text { text, .. }))
                 if mirror.text().as_ref() == Some(text) => {}
+            // An old disk finds out that it is behind only once it has a neighbour, which may be in mid-run.
+            (Awaited::Mirrored { .. }, _) if is_rightly_joining => {}
+            (Awaited::Mirrored { doc, .. }, Err(why)) => {
+                record.fail(at, format!("answered a read of {} with {why:?}", world.names[doc]));
+            }
             (Awaited::Mirrored { doc, .. }, _) => {
                 record.fail(at, format!("reads {} other than its edits and its changes said", world.names[doc]));
             }

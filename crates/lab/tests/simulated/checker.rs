@@ -1,9 +1,9 @@
 //! The checker can fail: each way of breaking a promise is written into the evidence of a sound run, and is found.
 
-use driftline_lab::check::{Annals, Ask, Digest, LastLook, Record};
+use driftline_lab::check::{Annals, Ask, Assurance, Digest, LastLook, Record};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Outcome, Rejection, Witness};
+use driftline_protocol::api::{Outcome, Reach, Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, StreamId, Version};
@@ -114,6 +114,18 @@ fn markers_go_neither_early_nor_never() {
         case.witness(Witness::Acknowledged { checkpoint, cut: Version::default().into() })
     });
     finds("still has 1 markers", |case| case.looks[2].markers = 1);
+}
+
+#[test]
+fn reach_says_no_more_than_is_so() {
+    // The ship saves its edit at 30 s, and is cut off for minutes.
+    let assure = |case: &mut Case, seconds: u64, reach| {
+        let (at, ids) = (Time { micros: seconds * 1_000_000 }, case.looks[SHIP].reports[0].ids);
+        case.records[SHIP].assure(Assurance { at, ids, reach, epoch: 1 });
+    };
+    finds("has reached another site, and no disk there", |case| assure(case, 100, Reach::AnotherSite));
+    finds("has reached everyone, and peer-0 has never had it", |case| assure(case, 100, Reach::Everyone));
+    assert_eq!(failures(|case| assure(case, 10_000, Reach::Everyone)), "");
 }
 
 #[test]

@@ -3,8 +3,10 @@
 mod catching_up;
 mod checker;
 mod council;
+mod figures;
 mod fuzzer;
 mod promises;
+mod reach;
 mod retiring;
 mod rules;
 mod scenarios;

@@ -40,12 +40,12 @@ impl Account {
     /// `set` turns the times of its host into those of the run.
     pub fn read(
         peer: usize,
-        name: &str,
+        (name, site): (&str, &str),
         entries: impl Iterator<Item = Result<Entry>>,
         annals: &Annals,
         set: impl Fn(Time) -> Time,
     ) -> Result<Account> {
-        let (mut record, mut look, mut seen) = (Record::new(peer, name), None, Seen::default());
+        let (mut record, mut look, mut seen) = (Record::new(peer, name, site), None, Seen::default());
         let mut testimony_read = 0;
         let (mut submitted, mut backups) = (BTreeMap::new(), BTreeMap::<usize, Backup>::new());
         for entry in entries {

@@ -47,7 +47,8 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let account = |peer: usize| {
         let (host, name) = (host_of(layout.peers[peer].site, records.len()), &layout.peers[peer].name);
         let entries = diary::entries(records[host].pages_of(peer));
-        let mut account = Account::read(peer, name, entries, annals, |at| clocks.set(host, at))?;
+        let site = &layout.sites[layout.peers[peer].site].name;
+        let mut account = Account::read(peer, (name, site), entries, annals, |at| clocks.set(host, at))?;
         if destroyed.contains(&host) {
             let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
             account.destroy(&files[host].with_file_name(stage::witness_name(name)), annals, at)?;
@@ -79,7 +80,9 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
 
     let (checked, seen): (Vec<_>, Vec<_>) = accounts.into_iter().map(|it| ((it.record, it.look), it.seen)).unzip();
     let (records, looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
-    let excused = check::judge_scenario(annals, &records, &looks, timeline, paths, &mut report);
+    // A sped-up clock does not make disks or processes any faster.
+    let course = check::Course { timeline, paths, grace: check::GRACE.mul_f64(scenario.clock_scale.max(1.0)) };
+    let excused = check::judge_scenario(annals, &records, &looks, course, &mut report);
     let awaited = seen.iter().flat_map(|seen| &seen.awaited);
     let sampled: usize = seen.iter().map(|seen| seen.sampled).sum();
     report.note("pairs_lost_in_the_post", sampled.saturating_sub(awaited.clone().count()));

@@ -1,0 +1,80 @@
+//! `reach` never says more than is so: an edit is on a disk at another site, or on every member's, before its author
+//! is told that.
+
+use super::{Evidence, Record, seconds, show};
+use driftline_protocol::api::Reach;
+use driftline_protocol::time::Time;
+use driftline_text::{Span, Version};
+
+/// What a peer said of how far its own edits had got.
+#[derive(Clone, Copy, Debug)]
+pub struct Assurance {
+    pub at: Time,
+    pub ids: Span,
+    pub reach: Reach,
+    /// The epoch that it had read, whose members are "everyone".
+    pub epoch: u64,
+}
+
+/// When each edit reached one peer's disk. Losing it later does not make an assurance false.
+#[derive(Default)]
+pub struct Arrivals {
+    all: Version,
+    /// In order of time.
+    gains: Vec<(Time, Version)>,
+    /// It lost a disk that nobody had looked at since then, and that may have had anything.
+    unknown_since: Option<Time>,
+}
+
+impl Arrivals {
+    /// Those of `ids` that are new arrived no earlier than `since`.
+    pub fn note(&mut self, since: Time, ids: &Version) {
+        if !self.all.includes(ids) {
+            self.gains.push((since, ids.without(&self.all)));
+            self.all.merge(ids);
+        }
+    }
+
+    pub fn lose_track(&mut self, since: Time) {
+        self.unknown_since.get_or_insert(since);
+    }
+
+    fn by(&self, at: Time, ids: Span) -> Version {
+        let wanted = Version::from_iter([ids]);
+        if self.unknown_since.is_some_and(|since| since <= at) {
+            return wanted;
+        }
+        let gains = self.gains.iter().take_while(|(since, _)| *since <= at).filter(|(_, gained)| gained.touches(ids));
+        gains.flat_map(|(_, gained)| Vec::from_iter(wanted.intersection(gained).spans())).collect()
+    }
+}
+
+/// The first false assurance, if there is any.
+pub fn failure(evidence: &Evidence) -> Option<String> {
+    let mut all = evidence.records.iter().flat_map(|record| record.assurances.iter().map(move |said| (record, said)));
+    all.find_map(|(record, said)| {
+        let (at, ids) = (seconds(said.at), show(said.ids));
+        Some(format!("at {at}, {} says that {ids} {}", record.name, fault_of(said, record, evidence)?))
+    })
+}
+
+fn fault_of(&Assurance { at, ids, reach, epoch }: &Assurance, author: &Record, evidence: &Evidence) -> Option<String> {
+    match reach {
+        Reach::ThisPeer => None,
+        Reach::AnotherSite => {
+            let mut held = Version::default();
+            let mut elsewhere = evidence.records.iter().filter(|other| other.site != author.site);
+            let is_so = elsewhere.any(|other| {
+                held.merge(&other.arrivals.by(at, ids));
+                held.covers(ids)
+            });
+            (!is_so).then(|| "has reached another site, and no disk there has had it".to_owned())
+        }
+        Reach::Everyone => {
+            let members = evidence.annals.chronicle().epochs.get(&epoch)?.clone();
+            let mut others = members.iter().map(|&(member, _)| &evidence.records[member]);
+            let lacking = others.find(|other| other.name != author.name && !other.arrivals.by(at, ids).covers(ids))?;
+            Some(format!("has reached everyone, and {} has never had it", lacking.name))
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Asking a peer how far its edits have got, and noting what it holds, so that the checker can compare the two.
+
+use super::Host;
+use crate::check::Assurance;
+use driftline_protocol::Inspector;
+use driftline_protocol::api::Reach;
+use driftline_protocol::time::Time;
+use driftline_text::{Span, Version};
+
+/// What the record already has of this peer's answers. A new epoch changes who "everyone" is, so it starts afresh.
+#[derive(Default)]
+pub struct Assured {
+    epoch: u64,
+    elsewhere: Version,
+    everywhere: Version,
+}
+
+/// The longest start of `ids` that has got this far, and its last id too, since an edit may overtake another.
+fn have_reached(ids: Span, reach: Reach, inspector: &Inspector) -> impl Iterator<Item = Span> + use<> {
+    let is_there = |ids: &Span| inspector.reach(*ids) >= reach;
+    let (mut sure, mut most) = (0, ids.len);
+    while sure < most {
+        let len = sure + (most - sure).div_ceil(2);
+        (sure, most) = if is_there(&Span { len, ..ids }) { (len, most) } else { (sure, len - 1) };
+    }
+    let last = Some(Span { start: ids.start.plus(ids.len - 1), len: 1 }).filter(|_| sure < ids.len).filter(is_there);
+    (sure > 0).then_some(Span { len: sure, ..ids }).into_iter().chain(last)
+}
+
+impl Host {
+    /// Records what is on its disk now. What is new there arrived no earlier than `since`.
+    pub fn note_arrivals(&mut self, since: Time) {
+        if let Some(have) = self.inspect(|inspector| inspector.have().clone()) {
+            self.record.arrived(since, &have);
+        }
+    }
+
+    /// Records all that `reach` newly says of the edits that were saved here.
+    pub fn ask_reach(&mut self, now: Time) {
+        self.note_epoch();
+        let Some(epoch) = self.epoch else { return };
+        if self.assured.epoch != epoch {
+            self.assured = Assured { epoch, ..Assured::default() };
+        }
+        let unsure = self.record.saved_ids().without(&self.assured.everywhere);
+        let near = unsure.without(&self.assured.elsewhere);
+        let answers = self.inspect(|inspector| {
+            let everywhere = unsure.spans().flat_map(|ids| have_reached(ids, Reach::Everyone, inspector));
+            let everywhere = Version::from_iter(everywhere);
+            let near = near.without(&everywhere);
+            let elsewhere = near.spans().flat_map(|ids| have_reached(ids, Reach::AnotherSite, inspector));
+            (Version::from_iter(elsewhere), everywhere)
+        });
+        let Some((elsewhere, everywhere)) = answers else { return };
+        for (reach, said) in [(Reach::AnotherSite, &elsewhere), (Reach::Everyone, &everywhere)] {
+            said.spans().for_each(|ids| self.record.assure(Assurance { at: now, ids, reach, epoch }));
+        }
+        self.assured.elsewhere.merge(&elsewhere);
+        self.assured.everywhere.merge(&everywhere);
+    }
+}

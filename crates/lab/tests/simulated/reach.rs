@@ -1,0 +1,43 @@
+//! `reach` says `another-site` once a disk there has the edit, and no sooner.
+
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::Reach;
+use std::time::Duration;
+
+fn reach(fleet: &mut Fleet, peer: usize) -> Reach {
+    fleet.inspect(peer, |inspector| inspector.health().reach).unwrap()
+}
+
+#[test]
+fn an_edit_that_the_neighbour_ignores_has_not_reached_it() {
+    // The ship types on while it is removed. The base acknowledges those packets and drops what they hold, and in some
+    // of these runs an acknowledgement overtakes the news.
+    for seed in 0..20 {
+        let (base, ship) = (0, 1);
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "wind") });
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.weather.jitter = Duration::from_secs(2);
+        fleet.order(base, Order::Remove(vec![ship]));
+        fleet.append(ship, " 40 kn");
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn an_edit_is_known_to_be_at_another_site_without_a_council() {
+    let (mut fleet, [base, camp, ship]) = Fleet::with_text([0, 1, 2], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[base]);
+    fleet.settle();
+    for peer in [camp, ship] {
+        fleet.append(peer, "!");
+        assert_eq!(reach(&mut fleet, peer), Reach::ThisPeer);
+        fleet.run_for(Duration::from_secs(5));
+        assert_eq!(reach(&mut fleet, peer), Reach::AnotherSite);
+    }
+    fleet.assert_promises_kept();
+}

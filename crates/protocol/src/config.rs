@@ -44,6 +44,21 @@ pub struct Thresholds {
     pub siding_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub hurried_docs: usize,
+    pub limits: Limits,
+}
+
+/// The most that a peer takes from another. All peers must have the same, since each keeps what it sends within them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How much is read of all that an untrusted key sends: enough for a greeting and a request to join.
+    pub untrusted_bytes: u64,
+}
+
+impl Limits {
+    pub const USUAL: Limits = Limits { untrusted_bytes: 4 << 10 };
+
+    /// Lets a fuzzer meet each limit with a few edits.
+    pub const TINY: Limits = Limits { untrusted_bytes: 160 };
 }
 
 impl Thresholds {
@@ -58,6 +73,7 @@ impl Thresholds {
         batch_bytes: 6 << 10,
         siding_bytes: 2_500,
         hurried_docs: 8,
+        limits: Limits::USUAL,
     };
 
     /// Lets a fuzzer reach with a few edits what otherwise takes thousands.
@@ -72,6 +88,7 @@ impl Thresholds {
         batch_bytes: 60,
         siding_bytes: 1,
         hurried_docs: 1,
+        limits: Limits::TINY,
     };
 }
 

@@ -40,8 +40,10 @@ const PATIENCE: Duration = Duration::from_secs(3600);
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
-    /// The site of each peer. Site 0 has the fastest link, and so on down.
+    /// The site of each peer.
     pub sites: Vec<usize>,
+    /// The rate that each site's peers keep to, the fastest first. The last also stands for all further sites.
+    pub site_kbit: Vec<u32>,
     /// How many of the peers are members from the start. The others wait for [`Fleet::join`].
     pub founders: usize,
     /// Names and first texts.
@@ -56,6 +58,8 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub const USUAL_KBIT: [u32; 4] = [10_000, 9_999, 9_998, 352];
+
     /// Founding members at these sites, with one document, called `log`.
     pub fn new(sites: &[usize], text: &str) -> Plan {
         let documents = vec![(Fleet::LOG.to_owned(), text.to_owned())];
@@ -63,6 +67,7 @@ impl Plan {
         Plan {
             seed: 1,
             sites,
+            site_kbit: Plan::USUAL_KBIT.into(),
             founders,
             documents,
             memory_budget_bytes: Config::DEFAULT_MEMORY_BUDGET_BYTES,
@@ -136,7 +141,7 @@ impl Fleet {
     /// Founds the fleet and starts its members. No time passes.
     pub fn new(plan: Plan) -> Fleet {
         let introduce = |(peer, &site): (usize, &usize)| {
-            (format!("peer-{peer}"), format!("site-{site}"), [if site < 3 { 10_000 - site as u32 } else { 352 }; 2])
+            (format!("peer-{peer}"), format!("site-{site}"), [plan.site_kbit[site.min(plan.site_kbit.len() - 1)]; 2])
         };
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
         let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));

@@ -5,6 +5,7 @@ mod checker;
 mod council;
 mod figures;
 mod fuzzer;
+mod limits;
 mod promises;
 mod reach;
 mod retiring;

@@ -127,7 +127,22 @@ pub(super) struct Ticket {
     operator: bool,
 }
 
+/// The tickets that are still good, for telling a newcomer from a stranger.
+#[derive(Default)]
+pub struct Tickets(Vec<[u8; 16]>);
+
+impl Tickets {
+    pub fn honour(&self, invitation: &Invitation) -> bool {
+        self.0.contains(&digest(&invitation.0))
+    }
+}
+
 impl Ledger {
+    pub fn tickets(&self) -> Tickets {
+        let unexpired = self.settings.value.tickets.iter().filter(|ticket| self.wall() <= ticket.expires);
+        Tickets(unexpired.map(|ticket| ticket.hash).collect())
+    }
+
     /// What became of one of `peer`'s motions, if its last decision says.
     pub(crate) fn decision(&self, peer: PeerId, token: u32) -> Option<Result<(), Denial>> {
         let results = &self.decisions.value.get(&peer)?.results;

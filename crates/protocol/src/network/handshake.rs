@@ -8,13 +8,11 @@ use super::overlay::{Heard, Lineage, Offer, Teller, Tree};
 use super::session::{Session, Terms};
 use super::wire::{Call, End, SessionId};
 use super::{Event, LinkId, Network};
-use crate::identity::{Key, PeerSet};
+use crate::identity::{Invitation, Key, PeerSet};
 use crate::time::Time;
 use rand::Rng;
 use std::time::Duration;
 
-/// Sessions with peers that are not members. They take a slot each, and nothing else that is not bounded.
-const MAX_GUESTS: usize = 32;
 const LOCAL_KBIT: u32 = 90_000;
 /// An answer that took longer sat out a pause or an outage.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
@@ -32,6 +30,15 @@ pub struct Joining {
     gives_up_at: Time,
 }
 
+/// What a join says of its sender.
+struct Joiner {
+    nonce: u32,
+    end: End,
+    rtt: Duration,
+    insists: bool,
+    invitation: Option<Invitation>,
+}
+
 impl Network {
     pub(super) fn handle_call(&mut self, now: Time, from: Key, call: Call) {
         match call {
@@ -40,14 +47,14 @@ impl Network {
             }
             Call::Answer { sent_micros, offer } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, self.lag.allowance());
-                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.atlas.may_be_parent(&from) {
+                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.atlas.trusts(&from) {
                     self.offers.hear(now, from, offer, rtt, lag);
                     self.think_at = now;
                 }
             }
-            Call::Join { nonce, end, rtt_micros, insists } => {
+            Call::Join { nonce, end, rtt_micros, insists, invitation } => {
                 let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
-                let session = self.accept(now, from, nonce, end, rtt, insists);
+                let session = self.accept(now, from, Joiner { nonce, end, rtt, insists, invitation });
                 let end = self.end;
                 self.call(
                     from,
@@ -99,7 +106,7 @@ impl Network {
             };
             self.call(from, &Call::Answer { sent_micros, offer });
         }
-        if is_tempting && self.atlas.may_be_parent(&from) && !self.offers.has_heard(now, &from) {
+        if is_tempting && self.atlas.trusts(&from) && !self.offers.has_heard(now, &from) {
             self.knock(now, from);
             self.scout.note_caller(now, from);
             self.think_at = now;
@@ -114,15 +121,8 @@ impl Network {
         remote_children.count() >= self.atlas.max_remote_children()
     }
 
-    fn accept(
-        &mut self,
-        now: Time,
-        from: Key,
-        nonce: u32,
-        end: End,
-        rtt: Duration,
-        insists: bool,
-    ) -> Option<SessionId> {
+    fn accept(&mut self, now: Time, from: Key, joiner: Joiner) -> Option<SessionId> {
+        let Joiner { nonce, end, rtt, insists, invitation } = joiner;
         match self.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
             Some(link) => self.end_link(link.id),
@@ -134,26 +134,16 @@ impl Network {
             || self.joining.as_ref().is_some_and(|joining| joining.key == from);
         let is_one_too_many = match peer {
             Some(_) => end.site != self.end.site && !insists && self.is_full(),
-            None => !self.make_space_for_guest(),
+            None => !self.make_space_for_guest(now, &from, invitation),
         };
         let may_host = self.atlas.me().is_some() || self.atlas.may_be_told(&from);
         if !may_host || makes_cycle || is_one_too_many {
             return None;
         }
         let session = SessionId(self.rng.random());
-        self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
+        let id = self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
+        self.links.get_mut(id)?.invitation = invitation;
         Some(session)
-    }
-
-    /// A guest that has fallen silent gives way to a new one.
-    fn make_space_for_guest(&mut self) -> bool {
-        let guests = || self.links.iter().filter(|link| link.is_guest());
-        if guests().count() < MAX_GUESTS {
-            return true;
-        }
-        self.counts.bump("guests at their limit");
-        let silent = guests().filter(|link| link.session.is_stalled()).min_by_key(|link| link.session.heard_at());
-        silent.map(|link| link.id).map(|id| self.end_link(id)).is_some()
     }
 
     /// Asks the maker of an offer to be our parent. The old one stays until it agrees.
@@ -161,10 +151,11 @@ impl Network {
         if let Some(stale) = self.links.by_key(&key) {
             self.end_link(stale.id);
         }
-        let nonce = self.rng.random();
+        let (nonce, rtt_micros) = (self.rng.random(), rtt.as_micros() as u32);
+        let invitation = self.atlas.invitation();
         self.joining = Some(Joining {
             key,
-            call: Call::Join { nonce, end: self.end, rtt_micros: rtt.as_micros() as u32, insists: offer.is_full },
+            call: Call::Join { nonce, end: self.end, rtt_micros, insists: offer.is_full, invitation },
             nonce,
             offer,
             rtt,
@@ -210,8 +201,8 @@ impl Network {
             self.end_link(old);
         }
         self.parent = Some(self.open_link(now, from, true, nonce, self.terms(session, true, end, joining.rtt)));
+        self.offers.note_attached(now, self.atlas.member(&from).map(|member| member.id), joining.offer.epoch);
         self.branch.set_above(Some((joining.offer.lineage, PeerSet::default())));
-        self.offers.note_attached(now, self.atlas.member(&from).map(|member| member.id));
         self.scout.note_moved(now);
     }
 
@@ -223,9 +214,20 @@ impl Network {
 
     fn open_link(&mut self, now: Time, key: Key, upward: bool, nonce: u32, terms: Terms) -> LinkId {
         let (id, peer) = (self.links.next_id(), self.atlas.member(&key).map(|member| member.id));
-        let (session, beneath, teller) = (Session::new(now, &terms), PeerSet::default(), Teller::default());
-        let told_lag = Duration::ZERO;
-        self.links.add(Link { id, key, peer, upward, session, nonce, beneath, teller, told_lag, wants_room: false });
+        self.links.add(Link {
+            id,
+            key,
+            peer,
+            trust: self.trust_in(&key),
+            invitation: None,
+            upward,
+            session: Session::new(now, &terms),
+            nonce,
+            beneath: PeerSet::default(),
+            teller: Teller::default(),
+            told_lag: Duration::ZERO,
+            wants_room: false,
+        });
         self.events.push_back(Event::Up { link: id, key, local: terms.local, upward });
         self.note_reshaped();
         id
@@ -242,6 +244,7 @@ impl Network {
         let link = self.links.remove(id)?;
         if link.upward {
             self.parent = None;
+            self.offers.note_abandoned(link.session.time_in_transfer());
             self.branch.set_above(None);
         }
         self.events.push_back(Event::Down { link: id });

@@ -2,10 +2,10 @@
 //! short array, and looks into a link only when that has come.
 
 use super::overlay::{News, Teller};
-use super::session::{Lane, Pacer, Session, Turn};
+use super::session::{Lane, Pacer, Session, Trust, Turn};
 use super::wire::SessionId;
 use super::{LinkId, Traffic};
-use crate::identity::{Key, PeerId, PeerSet};
+use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ pub struct Link {
     pub key: Key,
     /// `None` unless it is a member by our roster.
     pub peer: Option<PeerId>,
+    pub trust: Trust,
+    /// What it showed when it joined.
+    pub invitation: Option<Invitation>,
     /// It is our parent.
     pub upward: bool,
     pub session: Session,

@@ -7,6 +7,7 @@
 //! Call it in this order: any inputs, [`Network::advance`], [`Network::next_event`] until there is none, any sends,
 //! [`Network::transmit`]. Do so again after the next input, or at [`Network::deadline`].
 
+mod guests;
 mod handshake;
 mod lag;
 mod links;
@@ -23,24 +24,20 @@ use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
 use crate::ledger::Roster;
 use crate::time::Time;
+use guests::Guests;
 use handshake::Joining;
 use lag::Lag;
 use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use session::{Garbled, Lane, Reader, Turn};
+use session::{Lane, Reader, Trust, Turn};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 use wire::{Call, End, Packet, Parity, Segment, SessionId};
 
-pub const MAX_MESSAGE_BYTES: usize = 17 << 20;
-/// A guest has only questions to ask.
-const MAX_GUEST_MESSAGE_BYTES: usize = 1 << 20;
-/// A guest that lets this much of our answers pile up is sent away.
-const MAX_GUEST_QUEUE_BYTES: u64 = 2 << 20;
-/// Calls beyond this many between two polls go unanswered.
+/// Calls beyond this many between two polls go unanswered. Untrusted keys can cause only a quarter of them.
 const MAX_CALLS: usize = 1024;
 
 /// Never reused within one start.
@@ -109,6 +106,8 @@ pub struct Network {
     links: Links,
     parent: Option<LinkId>,
     joining: Option<Joining>,
+    guests: Guests,
+    untrusted_bytes: u64,
     atlas: Atlas,
     branch: Branch,
     offers: Offers,
@@ -139,6 +138,8 @@ impl Network {
             links: Links::new(profile.up_kbit),
             parent: None,
             joining: None,
+            guests: Guests::default(),
+            untrusted_bytes: config.thresholds.limits.untrusted_bytes,
             branch: Branch::new(now, &atlas),
             atlas,
             offers: Offers::default(),
@@ -159,27 +160,32 @@ impl Network {
 
     /// Call it at the start, if there is a ledger, and whenever the roster changes. A child that is no longer a member
     /// stays as a guest. A parent that is no longer one is left, and a peer that is no longer one sends its children away.
+    /// A link begins again if its key has come to be trusted, and some of what it sent went unread.
     pub fn set_roster(&mut self, now: Time, roster: &Roster) {
         let was_me = self.atlas.me();
         self.atlas.read(roster);
-        let mut unfit = Vec::new();
+        let (mut unfit, untrusted) = (Vec::new(), Trust::FirstBytes(self.untrusted_bytes));
         for link in self.links.iter_mut() {
             let peer = self.atlas.member(&link.key).map(|member| member.id);
             if (peer, self.atlas.me()) != (link.peer, was_me) {
                 link.teller.start_over();
             }
-            link.peer = peer;
+            (link.peer, link.trust) = (peer, if self.atlas.trusts(&link.key) { Trust::Full } else { untrusted });
             let is_fit = match link.upward {
                 true => self.atlas.may_attach(&link.key, self.atlas.epoch()),
                 false => self.atlas.me().is_some(),
             };
-            if !is_fit {
+            if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
                 unfit.push(link.id);
             }
         }
         unfit.into_iter().for_each(|id| self.end_link(id));
         self.note_reshaped();
         self.refresh_branch(now);
+    }
+
+    fn trust_in(&self, key: &Key) -> Trust {
+        if self.atlas.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
     }
 
     /// A peer that is catching up is a poor parent, and says so to those that ask.
@@ -207,13 +213,14 @@ impl Network {
             return;
         };
         let (id, health) = (link.id, link.health());
-        let max_message_bytes = if link.is_guest() { MAX_GUEST_MESSAGE_BYTES } else { MAX_MESSAGE_BYTES };
+        let (trust, had_discarded) = (link.trust, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let deliver = &mut |lane, bytes| match lane {
             Lane::Payload => self.events.push_back(Event::Message { link: id, bytes }),
-            Lane::Routed | Lane::Tree => for_us.push((lane, bytes)),
+            Lane::Routed | Lane::Tree if trust == Trust::Full => for_us.push((lane, bytes)),
+            Lane::Routed | Lane::Tree => {}
         };
-        let reader = &mut Reader { max_message_bytes, deliver };
+        let reader = &mut Reader { trust, deliver };
         link.session.received_bytes += (length + CARRIER_BYTES) as u64;
         let mut result = match packet {
             Packet::Segment(segment) => link.session.receive(now, segment, reader),
@@ -224,8 +231,8 @@ impl Network {
             }),
             Packet::Call(_) => unreachable!("a call belongs to no session"),
         };
-        if link.is_guest() && link.session.queued_bytes() > MAX_GUEST_QUEUE_BYTES {
-            result = Err(Garbled);
+        if link.session.has_discarded() && !had_discarded {
+            self.counts.bump("untrusted key read no further");
         }
         if link.health() != health {
             self.note_reshaped();
@@ -281,10 +288,9 @@ impl Network {
         self.events.pop_front()
     }
 
-    /// Reliable and ordered. Any message of up to [`MAX_MESSAGE_BYTES`] is accepted, so it is the caller that keeps the
-    /// queue short, by heeding [`Self::room`]. A link that is down swallows it.
+    /// Reliable and ordered. Any message is accepted, so it is the caller that keeps the queue short, by heeding
+    /// [`Self::room`] or [`Self::is_swamped`]. A link that is down swallows it.
     pub fn send(&mut self, link: LinkId, bytes: Vec<u8>) {
-        assert!(bytes.len() <= MAX_MESSAGE_BYTES);
         if let Some(link) = self.links.get_mut(link) {
             link.session.send(Lane::Payload, &bytes, &mut self.traffic);
         }
@@ -293,6 +299,19 @@ impl Network {
     /// Bytes worth queueing now: none while a fifth of a second's worth is waiting, or the other end is silent.
     pub fn room(&self, link: LinkId) -> usize {
         self.links.get(link).map_or(0, |link| self.links.room(link))
+    }
+
+    /// So much is waiting that a message which can be sent later should not join it.
+    pub fn is_swamped(&self, link: LinkId) -> bool {
+        self.links.get(link).is_some_and(|link| link.session.is_swamped())
+    }
+
+    /// Says since when something has been crossing this link in many messages, which would have to begin again on
+    /// another link. Of single messages the network knows by itself.
+    pub fn set_transfer(&mut self, link: LinkId, since: Option<Time>) {
+        if self.links.get(link).is_some_and(|link| link.session.transfer_since != since) {
+            self.links.get_mut(link).expect("it was just found").session.transfer_since = since;
+        }
     }
 
     /// Makes the deadline come, once, when the link has room.
@@ -332,7 +351,7 @@ impl Network {
     }
 
     fn call(&mut self, key: Key, call: &Call) {
-        if self.calls.len() < MAX_CALLS {
+        if self.calls.len() < MAX_CALLS / 4 || (self.calls.len() < MAX_CALLS && self.atlas.trusts(&key)) {
             let packet = call.encode();
             if self.atlas.member(&key).is_none_or(|member| !self.atlas.is_mate(member)) {
                 self.traffic.tree += (packet.len() + CARRIER_BYTES) as u64;

@@ -16,6 +16,8 @@ const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 const ROSTERS_MEET_IN: Duration = Duration::from_secs(60);
 /// News from above goes on naming a silent child until our own has been up the tree and back.
 const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
+/// How often a peer that stays for the sake of a transfer looks whether that is over.
+const TRANSFER_CHECK: Duration = Duration::from_secs(1);
 
 impl Network {
     pub(super) fn place(&self) -> Place<'_> {
@@ -55,7 +57,14 @@ impl Network {
                 self.end_link(id);
                 self.shun(now, key);
             }
-            (News::Above { lineage, contact }, true) => self.branch.set_above(Some((lineage, contact.peers()))),
+            (News::Above { lineage, contact }, true) => {
+                // A parent that has only now recognised this peer may have left its earlier news unread.
+                if !self.branch.has_ancestors() && !lineage.path.is_empty() {
+                    link.teller.start_over();
+                    link.told_lag = Duration::ZERO;
+                }
+                self.branch.set_above(Some((lineage, contact.peers())));
+            }
             (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
             _ => return Err(Garbled),
         }
@@ -115,6 +124,9 @@ impl Network {
         let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
         let place = Place { atlas: &self.atlas, branch: &self.branch, parent };
         self.offers.note_place(now, &place);
+        if self.offers.can_wait(now, &place) {
+            return now + TRANSFER_CHECK;
+        }
         let best = self.offers.best(now, &place);
         let ripe_at = best.map_or(Time::NEVER, |(_, ripe_at)| ripe_at);
         if let Some((heard, _)) = best.filter(|_| now >= ripe_at) {

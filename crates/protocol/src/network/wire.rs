@@ -5,6 +5,7 @@
 
 use super::overlay::Offer;
 use super::overlay::Tree;
+use crate::identity::Invitation;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -17,7 +18,7 @@ pub const CARRIER_BYTES: usize = 75;
 /// The most runs of bytes that a receiver keeps beyond a gap. An acknowledgement names them all.
 pub const MAX_ISLANDS: usize = 48;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CALL: u8 = 0;
 const ACK_ONLY: u8 = 1;
 const PARITY: u8 = 5;
@@ -108,6 +109,8 @@ pub enum Call {
         rtt_micros: u32,
         /// The sender knows that the receiver has children enough, and has found nobody else.
         insists: bool,
+        /// From a peer that its own roster lacks.
+        invitation: Option<Invitation>,
     },
     Welcome {
         nonce: u32,

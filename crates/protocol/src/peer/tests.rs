@@ -2,8 +2,9 @@
 
 use super::*;
 use crate::api::{Request, RequestId};
+use crate::identity::{Invitation, PeerId};
 use crate::ledger::tests::{expel, profile};
-use crate::ledger::{Policy, Position};
+use crate::ledger::{Motion, Policy, Position};
 use crate::store::MemoryDisk;
 use std::time::Duration;
 
@@ -11,6 +12,8 @@ const ROGUE: usize = 2;
 
 struct Site {
     peers: Vec<Peer>,
+    /// These are not polled, and get no packets.
+    absent: Vec<usize>,
     now: Time,
 }
 
@@ -25,7 +28,7 @@ impl Site {
         )
         .unwrap();
         let open = |n| Peer::open(Config::new(profile(n)), Box::new(disk.fork()), seed * 3 + u64::from(n), now, wall);
-        let mut site = Site { peers: (0..3).map(|n| open(n).unwrap()).collect(), now };
+        let mut site = Site { peers: (0..3).map(|n| open(n).unwrap()).collect(), absent: Vec::new(), now };
         site.run_for(Duration::from_secs(30));
         site
     }
@@ -34,15 +37,27 @@ impl Site {
         let (until, mut out) = (self.now + time, Vec::new());
         while self.now < until {
             self.now = self.now + Duration::from_millis(20);
-            for from in 0..self.peers.len() {
+            for from in (0..self.peers.len()).filter(|peer| !self.absent.contains(peer)) {
                 self.peers[from].poll(self.now, Wall::default(), &mut out).unwrap();
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };
-                    self.peers[usize::from(to.0[0])].handle_packet(self.now, from, &bytes);
+                    let to = usize::from(to.0[0]);
+                    if !self.absent.contains(&to) {
+                        self.peers[to].handle_packet(self.now, from, &bytes);
+                    }
                 }
             }
         }
+    }
+
+    /// A new key with an empty disk, which knows only the first peer.
+    fn add_newcomer(&mut self, invitation: Option<Invitation>) -> usize {
+        let number = self.peers.len();
+        let config = Config { contacts: vec![profile(0).key], invitation, ..Config::new(profile(number as u16)) };
+        let peer = Peer::open(config, Box::new(MemoryDisk::new()), number as u64, self.now, Wall::default());
+        self.peers.push(peer.unwrap());
+        number
     }
 
     fn revoke_the_rogue(&mut self) {
@@ -97,4 +112,43 @@ fn garbage_on_a_link_harms_nobody_else() {
         }
     }
     assert!(dropped >= 30, "only {dropped} peers noticed any garbage");
+}
+
+#[test]
+fn a_strangers_subscription_is_never_decoded() {
+    let mut site = Site::new(0);
+    let stranger = site.add_newcomer(None);
+    site.run_for(Duration::from_secs(5));
+    let Peer { links, network, .. } = &mut site.peers[stranger];
+    // Decoding this would show that it is garbage, and end the link.
+    let (link, subscription) = (links[0].id(), vec![5, 0xff, 0xff, 0xff]);
+    network.send(link, subscription);
+    site.run_for(Duration::from_secs(5));
+    assert_eq!(site.peers[stranger].links[0].id(), link);
+}
+
+#[test]
+fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_revocation() {
+    let mut site = Site::new(0);
+    let invitation = Invitation([7; 16]);
+    let invite = Motion::Invite { invitation, uses: 1, expires: Duration::from_secs(3600), operator: false };
+    site.peers[0].submit(site.now, RequestId(0), Motion::SetVoters(vec![PeerId(0)]));
+    site.peers[0].submit(site.now, RequestId(1), invite);
+    site.run_for(Duration::from_secs(30));
+    site.absent = vec![1, ROGUE];
+    site.peers[0].submit(site.now, RequestId(2), expel(1, false));
+    site.peers[0].submit(site.now, RequestId(3), expel(ROGUE as u16, true));
+    site.run_for(Duration::from_secs(30));
+    (0..40).for_each(|_| _ = site.add_newcomer(Some(Invitation([0; 16]))));
+    site.run_for(Duration::from_secs(60));
+    assert!(site.peers[0].network.counts().any(|(name, _)| name == "guests at their limit"));
+
+    let newcomer = site.add_newcomer(Some(invitation));
+    for peer in std::mem::take(&mut site.absent) {
+        site.peers[peer].handle_reset(site.now, profile(0).key);
+        site.peers[0].handle_reset(site.now, profile(peer as u16).key);
+    }
+    site.run_for(Duration::from_secs(60));
+    let admitted = |peer: usize| site.peers[peer].me().map(|me| (me.is_member(), me.epoch > 1));
+    assert_eq!([newcomer, 1, ROGUE].map(admitted), [Some((true, true)), Some((true, true)), Some((false, true))]);
 }

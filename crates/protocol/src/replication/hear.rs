@@ -1,4 +1,7 @@
-//! Acting on what a neighbour says. Everything is decoded even when it is ignored, to keep the codecs in step.
+//! Acting on what a neighbour says.
+//!
+//! All that a trusted neighbour says is decoded, even when it is ignored, to keep the codecs in step. A few bytes can
+//! take long to decode, so of any other only the greeting and the request to join or return are.
 
 use super::Link;
 use super::feed::{Feed, Holdings, Preview};
@@ -33,6 +36,10 @@ pub(crate) enum Ask {
 
 impl Link {
     pub(crate) fn hear(&mut self, bytes: &[u8], library: &mut Library) -> Result<Option<Ask>, Garbage> {
+        if (!self.trusted || self.is_out_of_step) && !Message::is_introduction(bytes) {
+            self.is_out_of_step = true;
+            return Ok(None);
+        }
         if let [CHANGES, batch @ ..] = bytes {
             return self.hear_changes(batch, library).map(|()| None);
         }
@@ -46,12 +53,11 @@ impl Link {
             Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
             Message::Join { profile, invitation } => return Ok(Some(Ask::Admit(Motion::Join { profile, invitation }))),
             Message::Return => return Ok(Some(Ask::Admit(Motion::Return))),
-            Message::Denied(denial, read) => return Ok(self.trusted.then_some(Ask::Denied(denial, read))),
+            Message::Denied(denial, read) => return Ok(Some(Ask::Denied(denial, read))),
             Message::Ledger { newest, stable, rest } => {
                 let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
                 self.outbox.share(&newest);
-                self.ignored_update |= !self.trusted;
-                return Ok(self.trusted.then(|| Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
+                return Ok(Some(Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
             Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,
             Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
@@ -65,7 +71,7 @@ impl Link {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
                     let change = NetChange { since, at, purged, form, bytes: Default::default() };
-                    self.intake.begin_base(lane, intern(library, doc)?, change, len)?;
+                    self.intake.begin_base(library.now, lane, intern(library, doc)?, change, len)?;
                 }
             }
             Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, library)?,
@@ -100,10 +106,6 @@ impl Link {
         // Only a peer that has subscribed is sent changes, and it subscribes only to members.
         if self.intake.serial == 0 {
             return Err(Garbage);
-        }
-        // A revoked key is never fed from again, so its codec need not be kept in step.
-        if !self.trusted {
-            return Ok(());
         }
         let mut names = Ok(());
         let doc_of = |name: &str| intern(library, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
@@ -162,18 +164,13 @@ impl Link {
         if self.upward || (wanted && self.wanted.len() >= MAX_WANTED) {
             return Ok(());
         }
-        let Some(doc) = (if wanted { self.doc_of(name, library)? } else { library.find(name) }) else { return Ok(()) };
+        let Some(doc) = (if wanted { Some(intern(library, name)?) } else { library.find(name) }) else { return Ok(()) };
         let is_news = if wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
         if is_news {
             library.want(doc, wanted);
             self.feed.iter_mut().filter(|_| wanted).for_each(|feed| feed.promote(doc));
         }
         Ok(())
-    }
-
-    /// Neither a stranger nor a revoked key can add names to the catalogue.
-    fn doc_of(&self, name: &str, library: &mut Library) -> Result<Option<DocId>, Garbage> {
-        if self.trusted { intern(library, name).map(Some) } else { Ok(library.find(name)) }
     }
 
     fn resolve(&mut self, mention: Mention) -> Result<Checkpoint, Garbage> {
@@ -192,7 +189,7 @@ impl Link {
         for (at, names) in groups {
             let at = self.resolve(at)?;
             for name in names {
-                docs.extend(self.doc_of(&name, library)?.map(|doc| (doc, at.clone())));
+                docs.push((intern(library, &name)?, at.clone()));
             }
         }
         Ok(docs)

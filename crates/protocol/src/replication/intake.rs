@@ -4,6 +4,7 @@ use super::Garbage;
 use super::message::Lane;
 use crate::change::DocId;
 use crate::library::{Installing, Library, NetChange};
+use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -48,13 +49,20 @@ pub enum Stage {
     Fed,
 }
 
+/// A base of which some pieces have come.
+struct Arriving {
+    doc: DocId,
+    change: NetChange,
+    final_len: usize,
+    began: Time,
+}
+
 #[derive(Default)]
 pub struct Intake {
     pub serial: u32,
     pub stage: Stage,
     pub freshness: Freshness,
-    /// The bases that are arriving, each with its final length.
-    arriving: [Option<(DocId, NetChange, usize)>; 2],
+    arriving: [Option<Arriving>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
     unheard: VecDeque<Vec<u8>>,
@@ -102,15 +110,27 @@ impl Intake {
         self.reset();
     }
 
-    pub fn begin_base(&mut self, lane: Lane, doc: DocId, change: NetChange, len: u32) -> Result<(), Garbage> {
-        self.arriving[lane as usize] = Some((doc, change, len as usize));
+    pub fn begin_base(
+        &mut self,
+        now: Time,
+        lane: Lane,
+        doc: DocId,
+        change: NetChange,
+        len: u32,
+    ) -> Result<(), Garbage> {
+        self.arriving[lane as usize] = Some(Arriving { doc, change, final_len: len as usize, began: now });
         if len <= MAX_BASE_BYTES { Ok(()) } else { Err(Garbage) }
+    }
+
+    /// When the oldest base that is still incomplete began to arrive.
+    pub fn receiving_since(&self) -> Option<Time> {
+        self.arriving.iter().flatten().map(|base| base.began).min()
     }
 
     /// Returns the base if this piece completes it.
     pub fn add_piece(&mut self, lane: Lane, piece: &[u8]) -> Result<Option<(DocId, NetChange)>, Garbage> {
         let arriving = &mut self.arriving[lane as usize];
-        let (_, change, len) = arriving.as_mut().ok_or(Garbage)?;
+        let Arriving { change, final_len: len, .. } = arriving.as_mut().ok_or(Garbage)?;
         let bytes = Arc::make_mut(&mut change.bytes);
         if bytes.capacity() - bytes.len() < piece.len() {
             // It doubles, but not past its final length.
@@ -118,6 +138,6 @@ impl Intake {
         }
         bytes.extend_from_slice(piece);
         let complete = change.bytes.len() >= *len;
-        Ok(arriving.take_if(|_| complete).map(|(doc, change, _)| (doc, change)))
+        Ok(arriving.take_if(|_| complete).map(|base| (base.doc, base.change)))
     }
 }

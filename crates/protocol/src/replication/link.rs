@@ -36,8 +36,10 @@ pub struct Link {
     known: bool,
     /// It is known and neither retired nor revoked, so it may be believed. Whoever holds such a key now may lie.
     pub(super) trusted: bool,
-    /// It sent a ledger update before it was trusted, and believes that this peer has read it.
-    pub(super) ignored_update: bool,
+    /// It said more than an untrusted key may. What follows may lean on that, so none of it can be decoded.
+    pub(super) is_out_of_step: bool,
+    /// This peer is in its own roster. Until then its neighbour would not listen to what it wants.
+    is_listed: bool,
     /// Both ends are members, so documents may pass.
     syncing: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
@@ -62,8 +64,9 @@ impl Link {
             upward,
             local,
             known: false,
-            ignored_update: false,
+            is_out_of_step: false,
             trusted: false,
+            is_listed: false,
             syncing: false,
             their_read: None,
             first_read: None,
@@ -76,9 +79,6 @@ impl Link {
             cuts: VersionDecoder::new(),
         };
         link.send(&Message::Hello { read: cx.library.read(), term }, cx);
-        for doc in cx.library.wanted_docs().collect::<Vec<_>>() {
-            link.tell_wanted(doc, true, cx);
-        }
         link
     }
 
@@ -97,7 +97,7 @@ impl Link {
         self.neighbour = ledger.and_then(|ledger| ledger.roster().by_key(&self.key)).map(|member| member.id);
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
         self.trusted = self.known && !theirs.is_some_and(Standing::is_final);
-        if self.trusted && std::mem::take(&mut self.ignored_update) {
+        if self.trusted && self.is_out_of_step {
             // Only a new greeting makes it send that again.
             return cx.network.drop_link(cx.now, self.id());
         }
@@ -111,6 +111,9 @@ impl Link {
             }
             (Some(Standing::Removed), _) if theirs == Some(Standing::Member) => self.send(&Message::Return, cx),
             _ => {}
+        }
+        if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {
+            cx.library.wanted_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_wanted(doc, true, cx));
         }
     }
 
@@ -208,10 +211,15 @@ impl Link {
         self.syncing && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
     }
 
-    /// A link that is down is told nothing, so that it gets one update for however long it was away.
+    /// Whether to say now what could as well be said later, and then only once.
+    fn is_listening(&self, network: &Network) -> bool {
+        network.is_alive(self.id()) && !network.is_swamped(self.id())
+    }
+
+    /// A link that is down or swamped is told nothing, so that it gets one update for however long that lasted.
     pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut Surroundings) {
         let behind = self.their_read.filter(|&read| read < ledger.index() && self.known);
-        let Some(read) = behind.filter(|_| cx.network.is_alive(self.id())) else { return };
+        let Some(read) = behind.filter(|_| self.is_listening(cx.network)) else { return };
         let update = ledger.update_since(read);
         let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.outbox.mention(checkpoint));
         let bytes = self.outbox.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
@@ -223,7 +231,7 @@ impl Link {
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
         self.tell_ledger(ledger, cx);
-        if self.syncing && self.intake.stage == Stage::Unsubscribed && cx.network.is_alive(self.id()) {
+        if self.syncing && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
             self.subscribe(cx);
         }
         while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
@@ -242,6 +250,8 @@ impl Link {
             });
             (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
         }
+        let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
+        cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());
         let batch_due = self.outbox.batch_due();
         if !backlog && batch_due > cx.now {
             deadline.min(batch_due)
@@ -296,7 +306,7 @@ impl Link {
 
     /// Wishes only travel towards the root, where most edits come from.
     fn tell_wanted(&mut self, doc: DocId, wanted: bool, cx: &mut Surroundings) {
-        if self.upward {
+        if self.upward && self.is_listed {
             let name = cx.library.name(doc).clone();
             self.send(&Message::Want { doc: &name, wanted }, cx);
         }

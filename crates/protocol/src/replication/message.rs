@@ -89,6 +89,14 @@ pub enum Message<'a> {
     Custody(Vec<Span>),
 }
 
+impl Message<'_> {
+    /// Whether these bytes are a [`Hello`](Message::Hello), a [`Join`](Message::Join) or a [`Return`](Message::Return),
+    /// by the number of their variant.
+    pub fn is_introduction(bytes: &[u8]) -> bool {
+        matches!(bytes, [0..=2, ..])
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Subscription {
     pub serial: u32,

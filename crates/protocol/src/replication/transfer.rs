@@ -5,6 +5,7 @@ use super::message::{Lane, Message};
 use crate::change::DocId;
 use crate::ledger::Checkpoint;
 use crate::library::{Haste, NetChange, Replay};
+use crate::time::Time;
 use driftline_text::Version;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ const DOCS_PER_TURN: usize = 32;
 const PATIENCE: usize = 30;
 
 pub enum Cargo {
-    Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool },
+    Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool, began: Time },
     Changes(Replay),
 }
 
@@ -34,6 +35,15 @@ impl Turn<'_, '_> {
 }
 
 impl Feed {
+    /// When the oldest base that is not all sent began to go. A replay loses nothing by being cut short.
+    pub fn sending_since(&self) -> Option<Time> {
+        let began = |transfer: &Transfer| match transfer.cargo {
+            Cargo::Base { began, .. } => Some(began),
+            Cargo::Changes(_) => None,
+        };
+        self.transfers.iter().flatten().filter_map(began).min()
+    }
+
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
         // A document's replay must not pass its earlier changes.
         turn.outbox.clear_siding(turn.cx.now, turn.cx.network);
@@ -148,14 +158,15 @@ impl Feed {
         let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.library.name(doc).clone();
         turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len: bytes.len() as u32 });
-        Some(Transfer { doc, cargo: Cargo::Base { bytes, sent: 0, preview: form.is_preview() }, level })
+        let cargo = Cargo::Base { bytes, sent: 0, preview: form.is_preview(), began: turn.cx.now };
+        Some(Transfer { doc, cargo, level })
     }
 
     /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.
     fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
         let (doc, piece_bytes) = (transfer.doc, turn.cx.library.thresholds.piece_bytes);
         match &mut transfer.cargo {
-            Cargo::Base { bytes, sent, preview } => {
+            Cargo::Base { bytes, sent, preview, .. } => {
                 let piece = &bytes[*sent..bytes.len().min(*sent + piece_bytes)];
                 turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();

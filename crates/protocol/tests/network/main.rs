@@ -5,6 +5,7 @@
 
 mod figures;
 mod fleet;
+mod guests;
 mod node;
 mod sessions;
 mod slow_peers;

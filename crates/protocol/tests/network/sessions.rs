@@ -3,7 +3,6 @@
 use crate::figures::{PEAK, quantile, resumption, transfer};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, secs};
 use crate::node::Load;
-use driftline_protocol::network::MAX_MESSAGE_BYTES;
 use rand::Rng;
 
 fn base_and_ship(load: Load) -> Fleet {
@@ -41,13 +40,14 @@ fn children_share_a_thin_uplink_evenly() {
 }
 
 #[test]
-fn the_largest_message_survives_loss_reordering_and_repeats() {
+fn a_huge_message_survives_loss_reordering_and_repeats() {
+    const BYTES: usize = 20 << 20;
     let mut fleet = Fleet::formed(1, &[BASE.of(1), Site::new(10_000, 100, 0.03).of(1)], Load::Idle);
     fleet.jitter = ms(20);
     let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
-    fleet.node_mut(1).send(now, link, MAX_MESSAGE_BYTES);
+    fleet.node_mut(1).send(now, link, BYTES);
     fleet.run_until(secs(300), |fleet| fleet.node(1).network.is_delivered(link));
-    assert_eq!(fleet.node(0).received_bytes, MAX_MESSAGE_BYTES);
+    assert_eq!(fleet.node(0).received_bytes, BYTES);
 }
 
 #[test]

@@ -114,6 +114,7 @@ impl Storm {
         let plan = Plan {
             seed,
             sites: (0..peers).map(|_| rng.random_range(0..site_count)).collect(),
+            site_kbit: Plan::USUAL_KBIT.into(),
             founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },

@@ -3,7 +3,7 @@
 use super::Rank;
 use super::plan::{Plan, Site};
 use crate::config::Config;
-use crate::identity::{Key, PeerId, Profile};
+use crate::identity::{Invitation, Key, PeerId, Profile};
 use crate::ledger::{Roster, Standing};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ pub struct Entry {
 pub struct Atlas {
     profile: Profile,
     contacts: Vec<Key>,
+    invitation: Option<Invitation>,
     epoch: u64,
     me: Option<Entry>,
     /// Best first.
@@ -55,6 +56,7 @@ impl Atlas {
         Atlas {
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
+            invitation: config.invitation,
             epoch: 0,
             me: None,
             members: Vec::new(),
@@ -132,6 +134,11 @@ impl Atlas {
         self.me.map(|me| me.id)
     }
 
+    /// What this peer has to show, until it is in the roster.
+    pub fn invitation(&self) -> Option<Invitation> {
+        self.invitation.filter(|_| !self.lists(&self.profile.key))
+    }
+
     pub fn epoch(&self) -> u64 {
         self.epoch
     }
@@ -175,14 +182,20 @@ impl Atlas {
         self.member(key).is_some() || self.removed.contains(key)
     }
 
-    pub fn may_be_parent(&self, key: &Key) -> bool {
+    /// Whether the roster has this key, in whatever standing.
+    pub fn lists(&self, key: &Key) -> bool {
+        self.by_key.contains_key(key)
+    }
+
+    /// A member, a removed peer, or a contact that the roster lacks. Only these may be a parent.
+    pub fn trusts(&self, key: &Key) -> bool {
         let is_fit = |place: &Option<usize>| place.is_some() || self.removed.contains(key);
         *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)
     }
 
     /// A removed peer will do as a parent only for the sake of its newer roster.
     pub fn may_attach(&self, parent: &Key, its_epoch: u64) -> bool {
-        self.may_be_parent(parent) && (its_epoch > self.epoch || !self.removed.contains(parent))
+        self.trusts(parent) && (its_epoch > self.epoch || !self.removed.contains(parent))
     }
 
     pub fn is_mate(&self, member: &Entry) -> bool {

@@ -2,8 +2,11 @@
 //!
 //! Every flaw of an offer is a time to wait. A flawless one is taken at once; a poor one only if it still stands after
 //! the better ones have had time to arrive. So the plan is followed while it can be, and any parent beats none.
+//!
+//! A transfer that is under way is lost with its link. So a peer does not leave a useful parent in the middle of one,
+//! and waits longer for a doubtful parent the more time it stands to lose, and has lost already.
 
-use super::{Offer, Place};
+use super::{Offer, Parent, Place};
 use crate::identity::{Key, PeerId};
 use crate::time::Time;
 use std::time::Duration;
@@ -34,6 +37,10 @@ const ON_TIME: Duration = Duration::from_secs(1);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
+/// For a doubtful parent, a peer waits this fraction of the time that transfers have taken it since one last got through.
+const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
+/// If the parent is silent while others answer, no transfer is worth a longer wait than this.
+const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Heard {
@@ -52,6 +59,10 @@ pub struct Offers {
     attached_at: Time,
     /// The parent that has fallen silent or gone away.
     lost: Option<PeerId>,
+    /// Of the parent's roster, when it made its offer.
+    parent_epoch: u64,
+    /// The time spent on transfers that were cut short, since one last got through.
+    wasted: Duration,
 }
 
 impl Offers {
@@ -76,15 +87,47 @@ impl Offers {
     }
 
     /// What was offered before says nothing about the new place.
-    pub fn note_attached(&mut self, now: Time, parent: Option<PeerId>) {
-        (self.attached_at, self.lost) = (now, parent);
+    pub fn note_attached(&mut self, now: Time, parent: Option<PeerId>, parent_epoch: u64) {
+        (self.attached_at, self.lost, self.parent_epoch) = (now, parent, parent_epoch);
         self.heard.clear();
+    }
+
+    /// The link to the parent has ended, this far into a transfer.
+    pub fn note_abandoned(&mut self, time_in_transfer: Duration) {
+        self.wasted += time_in_transfer;
+    }
+
+    /// Whether the parent is doing what another would only begin again, so that none is worth asking after. The knocks
+    /// alone could fill a thin link.
+    pub fn can_wait(&self, now: Time, place: &Place<'_>) -> bool {
+        let Some(parent) = place.parent.filter(|parent| !parent.session.is_suspect()) else { return false };
+        let is_member = place.atlas.me().is_some();
+        if is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority {
+            // It is cut off from the fleet, and people are waiting.
+            return false;
+        }
+        let owes_us_a_roster = is_member && self.parent_epoch > place.atlas.epoch() && !self.has_waited(now);
+        owes_us_a_roster || !parent.session.time_in_transfer().is_zero()
+    }
+
+    fn has_waited(&self, now: Time) -> bool {
+        now - self.attached_at > GUEST_PATIENCE
+    }
+
+    /// How much longer an offer must stand, because taking it would cut a transfer short.
+    fn patience_for_transfer(&self, parent: Parent<'_>) -> Duration {
+        let spent = parent.session.time_in_transfer();
+        let patience = if spent.is_zero() { spent } else { (self.wasted + spent) / TRANSFER_PATIENCE_DIVISOR };
+        if parent.session.is_suspect() { patience.min(LONGEST_WAIT_FOR_SILENT) } else { patience }
     }
 
     pub fn note_place(&mut self, now: Time, place: &Place<'_>) {
         self.adrift_since = place.is_adrift().then(|| self.adrift_since.unwrap_or(now));
         self.heard.retain(|heard| now < heard.lapses_at);
         self.shunned.retain(|&(_, until)| now < until);
+        if self.has_waited(now) && place.parent.is_some_and(|parent| parent.session.time_in_transfer().is_zero()) {
+            self.wasted = Duration::ZERO;
+        }
     }
 
     pub fn attached_at(&self) -> Time {
@@ -121,14 +164,15 @@ impl Offers {
             (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(2 * heard.rtt),
             _ => Duration::ZERO,
         };
-        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + wait.max(grace)))
+        let wait = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
+        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + wait))
     }
 
     /// `None` if the offer is no improvement.
     fn wait(&self, now: Time, place: &Place<'_>, heard: &Heard) -> Option<Duration> {
         let (Offer { lineage, .. }, ours) = (&heard.offer, place.lineage().tree);
         let is_adrift = self.adrift_since.is_some();
-        let has_waited = now - self.attached_at > GUEST_PATIENCE;
+        let has_waited = self.has_waited(now);
         let is_stranger = lineage.path.is_empty() || place.atlas.member(&heard.key).is_none();
         let wait = if place.atlas.me().is_none() {
             let may_move = is_adrift || (ours.lacks_majority && has_waited);

@@ -9,6 +9,11 @@ use std::time::Duration;
 
 /// No sender goes further than this beyond the first byte that we lack.
 pub const MAX_AHEAD_BYTES: u64 = 4 << 20;
+/// Of an untrusted key's bytes, no more than this is kept beyond a gap.
+const UNTRUSTED_AHEAD_BYTES: u64 = 64 << 10;
+/// Only garbage claims more. A message tells of what its sender holds in memory, in a fraction of the room, and
+/// nothing is allocated for it before it arrives.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// During a transfer, this much earns an acknowledgement at once.
 const ACK_EVERY_BYTES: usize = 24 << 10;
 /// How many packets a sign of reordering is remembered for.
@@ -18,9 +23,18 @@ const REORDER_MEMORY: u64 = 256;
 #[derive(Debug)]
 pub struct Garbled;
 
+/// How much of the other end's stream is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    Full,
+    /// The rest is acknowledged and thrown away. To refuse it would end the link, and an honest peer that has yet to
+    /// hear that it is not trusted would never hear it.
+    FirstBytes(u64),
+}
+
 /// Whoever takes the messages.
 pub struct Reader<'a> {
-    pub max_message_bytes: usize,
+    pub trust: Trust,
     pub deliver: &'a mut dyn FnMut(Lane, Vec<u8>),
 }
 
@@ -30,7 +44,8 @@ pub struct Inbox {
     islands: Vec<(u64, Vec<u8>)>,
     /// Kept only once the other end has sent a parity.
     recent: Option<Recent>,
-    framer: Framer,
+    /// None once any of the stream has been thrown away.
+    framer: Option<Framer>,
     newest: u64,
     newest_at: Time,
     reordered_until: u64,
@@ -45,7 +60,7 @@ impl Inbox {
             through: 0,
             islands: Vec::new(),
             recent: None,
-            framer: Framer::default(),
+            framer: Some(Framer::default()),
             newest: 0,
             newest_at: now,
             reordered_until: 0,
@@ -66,14 +81,14 @@ impl Inbox {
         if end > self.through + MAX_AHEAD_BYTES {
             return Err(Garbled);
         } else if data.offset > self.through {
-            if end <= self.through + reader.max_message_bytes as u64 {
+            if reader.trust == Trust::Full || end <= self.through + UNTRUSTED_AHEAD_BYTES {
                 self.strand(data.offset, data.bytes);
             }
         } else {
-            self.accept(data.offset, data.bytes, reader)?;
+            self.accept(now, data.offset, data.bytes, reader)?;
             while self.islands.first().is_some_and(|&(offset, _)| offset <= self.through) {
                 let (offset, bytes) = self.islands.remove(0);
-                self.accept(offset, &bytes, reader)?;
+                self.accept(now, offset, &bytes, reader)?;
             }
         }
 
@@ -98,13 +113,28 @@ impl Inbox {
         self.receive(now, &data, reader).map(|()| true)
     }
 
-    fn accept(&mut self, offset: u64, bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
+    fn accept(&mut self, now: Time, offset: u64, bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let fresh = bytes.get((self.through - offset) as usize..).unwrap_or_default();
+        let readable = match reader.trust {
+            Trust::Full => fresh.len(),
+            Trust::FirstBytes(most) => fresh.len().min(most.saturating_sub(self.through) as usize),
+        };
         self.through += fresh.len() as u64;
         if let Some(recent) = &mut self.recent {
             recent.push(fresh);
         }
-        self.framer.feed(fresh, reader)
+        self.framer.iter_mut().try_for_each(|framer| framer.feed(now, &fresh[..readable], reader))?;
+        self.framer.take_if(|_| readable < fresh.len());
+        Ok(())
+    }
+
+    pub fn has_discarded(&self) -> bool {
+        self.framer.is_none()
+    }
+
+    /// When the message that is still incomplete began to arrive.
+    pub fn receiving_since(&self) -> Option<Time> {
+        self.framer.as_ref().and_then(|framer| framer.awaited.map(|_| framer.began))
     }
 
     /// Keeps bytes that lie beyond a gap. If there are too many gaps they are dropped, and will be sent again.
@@ -154,11 +184,12 @@ struct Framer {
     header: u64,
     header_bits: u32,
     awaited: Option<(Lane, usize)>,
+    began: Time,
     message: Vec<u8>,
 }
 
 impl Framer {
-    fn feed(&mut self, mut bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
+    fn feed(&mut self, now: Time, mut bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
         loop {
             if let Some((lane, length)) = self.awaited {
                 let (part, rest) = bytes.split_at(bytes.len().min(length - self.message.len()));
@@ -176,8 +207,9 @@ impl Framer {
             if byte < 0x80 {
                 self.header_bits = 0;
                 let header = Lane::of_header(mem::take(&mut self.header));
-                self.awaited = Some(header.filter(|&(_, length)| length <= reader.max_message_bytes).ok_or(Garbled)?);
-            } else if self.header_bits >= 28 {
+                self.awaited = Some(header.filter(|&(_, length)| length <= MAX_MESSAGE_BYTES).ok_or(Garbled)?);
+                self.began = now;
+            } else if self.header_bits >= 35 {
                 return Err(Garbled);
             }
         }

@@ -9,7 +9,7 @@ mod pace;
 mod parity;
 mod pulse;
 
-pub use inbox::{Garbled, Reader};
+pub use inbox::{Garbled, Reader, Trust};
 pub use pace::{Pacer, Turn};
 
 use super::Traffic;
@@ -35,6 +35,8 @@ const TAIL_BYTES: u64 = 1200;
 const SWAMPED_BYTES: u64 = 512 << 10;
 /// No more than this much lag widens the window, since all of it may wait in the other end's socket.
 const WINDOW_LAG: Duration = Duration::from_secs(4);
+/// Whatever has been crossing for longer than this is a transfer, and not worth beginning again.
+const SHORTEST_TRANSFER: Duration = Duration::from_secs(2);
 const HEADER_ROOM_BYTES: usize = 40;
 
 /// Whom a message is for.
@@ -81,6 +83,8 @@ pub struct Session {
     window_bytes: u64,
     our_lag: Duration,
     their_lag: Duration,
+    /// When the sender began on something that takes many messages.
+    pub transfer_since: Option<Time>,
     /// Headers included.
     pub sent_bytes: u64,
     pub received_bytes: u64,
@@ -100,6 +104,7 @@ impl Session {
             window_bytes: 0,
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
+            transfer_since: None,
             sent_bytes: 0,
             received_bytes: 0,
         };
@@ -149,6 +154,19 @@ impl Session {
 
     pub fn is_delivered(&self) -> bool {
         self.outbox.is_delivered()
+    }
+
+    /// Whether some of what the other end sent was thrown away unread, as all that follows it will be.
+    pub fn has_discarded(&self) -> bool {
+        self.inbox.has_discarded()
+    }
+
+    /// How long the oldest unfinished transfer, either way, had been going when the other end was last heard. Zero if
+    /// there is none.
+    pub fn time_in_transfer(&self) -> Duration {
+        let began = [self.transfer_since, self.inbox.receiving_since(), self.outbox.sending_since()];
+        let time = began.into_iter().flatten().min().map(|began| self.heard_at() - began);
+        time.filter(|&time| time > SHORTEST_TRANSFER).unwrap_or_default()
     }
 
     pub fn heard_at(&self) -> Time {

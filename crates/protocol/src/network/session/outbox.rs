@@ -51,6 +51,8 @@ pub struct Outbox {
     /// Sorted and apart.
     lost: VecDeque<Range<u64>>,
     islands: SmallVec<[Range<u64>; 2]>,
+    /// The messages longer than a packet that are not all acknowledged, each with when it began to go.
+    long_messages: VecDeque<(Range<u64>, Option<Time>)>,
 }
 
 impl Outbox {
@@ -59,7 +61,15 @@ impl Outbox {
         let start = self.end();
         put_varint(&mut self.buffer, lane.header(message.len()));
         self.buffer.extend(message);
+        if message.len() > MAX_PACKET_BYTES {
+            self.long_messages.push_back((start..self.end(), None));
+        }
         self.end() - start
+    }
+
+    /// When the oldest long message that is not all acknowledged began to go.
+    pub fn sending_since(&self) -> Option<Time> {
+        self.long_messages.front()?.1
     }
 
     pub fn is_delivered(&self) -> bool {
@@ -118,6 +128,10 @@ impl Outbox {
             }
         }
         self.fresh = was_fresh.max(end);
+        let begun = self.long_messages.partition_point(|(_, began)| began.is_some());
+        if let Some((_, began)) = self.long_messages.get_mut(begun).filter(|(bytes, _)| bytes.start < end) {
+            *began = Some(now);
+        }
         self.last_number += 1;
         self.flight.push_back(Sent { number: self.last_number, at: now, bytes: start..end });
         self.flight_bytes += end - start;
@@ -165,6 +179,7 @@ impl Outbox {
         if ack.through > self.through {
             self.buffer.drain(..(ack.through - self.through) as usize);
             self.through = ack.through;
+            while self.long_messages.pop_front_if(|(bytes, _)| bytes.end <= ack.through).is_some() {}
             if self.buffer.capacity() > RESTING_CAPACITY_BYTES.max(4 * self.buffer.len()) {
                 self.buffer.shrink_to(RESTING_CAPACITY_BYTES.max(2 * self.buffer.len()));
             }

@@ -1,0 +1,62 @@
+//! Large things and thin links: whatever has grown with age, documents or deletes still gets across.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::State;
+use std::time::Duration;
+
+const SHORE: usize = 0;
+const SHIP: usize = 3;
+
+/// Three bases, and a ship whose link has this rate.
+fn bases_and_ship(ship_kbit: u32) -> Plan {
+    let site_kbit = vec![10_000, 9_999, 9_998, ship_kbit];
+    Plan { site_kbit, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], "Day 1.") }
+}
+
+fn founded(plan: Plan) -> Fleet {
+    let mut fleet = Fleet::new(plan);
+    fleet.run_for(Duration::from_secs(60));
+    fleet
+}
+
+#[test]
+fn a_removed_ship_reads_a_ledger_that_takes_its_link_a_minute() {
+    let mut fleet = founded(bases_and_ship(4));
+    fleet.isolate(&[SHIP]);
+    fleet.append(SHIP, " At sea.");
+    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+    // Each start that writes adds a stream to every later cut.
+    for _ in 0..600 {
+        fleet.crash(2, Crash::Kill);
+        fleet.start(2);
+        let now = fleet.read(2, Fleet::LOG).unwrap();
+        fleet.edit(2, &now, Vec::new());
+    }
+    fleet.settle();
+    fleet.crash(SHIP, Crash::Kill);
+    fleet.heal();
+    fleet.start(SHIP);
+    assert!(fleet.run_until(|fleet| fleet.text(SHORE) == "Day 1. At sea."));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_ship_that_was_removed_halfway_through_thousands_of_documents_returns() {
+    let mut plan = bases_and_ship(352);
+    plan.documents.extend((0..6000).map(|number| (format!("{number:x>250}"), "x".into())));
+    let mut fleet = founded(plan);
+    fleet.restore(SHIP, &Backup::default());
+    fleet.start(SHIP);
+    // Its subscription now names each document that has come, which is over a megabyte.
+    let has_most = |fleet: &mut Fleet| fleet.inspect(SHIP, |inspector| inspector.health().documents) > Some(5000);
+    assert!(fleet.run_until(has_most));
+    fleet.crash(SHIP, Crash::Kill);
+    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+    fleet.isolate(&[SHIP]);
+    fleet.start(SHIP);
+    // It must speak before it reads of its removal, as it does when the ledger is longer than a packet.
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.state(SHIP) == Some(State::Member) && fleet.is_at_rest()));
+    assert_eq!(fleet.counts().get("link dropped for garbage"), None);
+}

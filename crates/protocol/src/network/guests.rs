@@ -1,0 +1,70 @@
+//! Places for guests: peers that are not members by this peer's roster.
+//!
+//! Anyone can make a key, so strangers could take any number of places. Each kind of guest therefore has places of its
+//! own, and a newcomer shows its invitation in its first packet.
+
+use super::Network;
+use super::links::Link;
+use crate::identity::{Invitation, Key};
+use crate::ledger::Tickets;
+use crate::time::Time;
+use std::time::Duration;
+
+const PLACES_OF_EACH_KIND: usize = 32;
+/// A link costs far more to open than the packet that asks for it.
+const UNINVITED_GAP: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// A removed peer, or a configured contact.
+    Trusted,
+    Invited,
+    /// It is owed the news that it can never return.
+    Expelled,
+    Stranger,
+}
+
+#[derive(Default)]
+pub struct Guests {
+    tickets: Tickets,
+    /// No guest that is neither trusted nor invited gets a place before this.
+    next_uninvited_at: Time,
+}
+
+impl Network {
+    /// Call it whenever the ledger changes.
+    pub fn set_tickets(&mut self, tickets: Tickets) {
+        self.guests.tickets = tickets;
+    }
+
+    fn kind_of_guest(&self, key: &Key, invitation: Option<Invitation>) -> Kind {
+        if self.atlas.trusts(key) {
+            Kind::Trusted
+        } else if self.atlas.lists(key) {
+            Kind::Expelled
+        } else if invitation.is_some_and(|invitation| self.guests.tickets.honour(&invitation)) {
+            Kind::Invited
+        } else {
+            Kind::Stranger
+        }
+    }
+
+    /// Whether this guest can have a link. One of its kind that has fallen silent gives way.
+    pub(super) fn make_space_for_guest(&mut self, now: Time, key: &Key, invitation: Option<Invitation>) -> bool {
+        let kind = self.kind_of_guest(key, invitation);
+        if matches!(kind, Kind::Expelled | Kind::Stranger) {
+            if now < self.guests.next_uninvited_at {
+                return false;
+            }
+            self.guests.next_uninvited_at = now + UNINVITED_GAP;
+        }
+        let is_alike = |link: &&Link| link.is_guest() && self.kind_of_guest(&link.key, link.invitation) == kind;
+        if self.links.iter().filter(is_alike).count() < PLACES_OF_EACH_KIND {
+            return true;
+        }
+        let silent = self.links.iter().filter(is_alike).filter(|link| link.session.is_stalled());
+        let silent = silent.min_by_key(|link| link.session.heard_at()).map(|link| link.id);
+        self.counts.bump("guests at their limit");
+        silent.map(|id| self.end_link(id)).is_some()
+    }
+}

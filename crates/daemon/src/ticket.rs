@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 const PREFIX: &str = "driftline";
-const FORMAT: char = '2';
+const FORMAT: char = '3';
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
+    pub fleet: u64,
     pub invitation: Invitation,
     /// A member that has read the ledger this far has heard of the invitation.
     pub issued: u64,
@@ -49,7 +50,7 @@ mod tests {
     #[test]
     fn a_ticket_survives_line_breaks_and_not_a_missing_letter() {
         let contact = Contact { key: Key([3; 32]), name: "ada".into(), address: Some("ada.example:7701".into()) };
-        let ticket = Ticket { invitation: Invitation([7; 16]), issued: 300, contacts: vec![contact] };
+        let ticket = Ticket { fleet: 9, invitation: Invitation([7; 16]), issued: 300, contacts: vec![contact] };
         let text = ticket.to_string();
         assert_eq!(format!("{}\n  {}\n", &text[..60], &text[60..]).parse(), Ok(ticket));
         for at in 0..text.len() {

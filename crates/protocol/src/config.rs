@@ -6,6 +6,8 @@ use crate::identity::{Invitation, Key, Profile};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub profile: Profile,
+    /// The driver finds the address out as it runs. While the profile has none, the one in the roster stands.
+    pub guesses_address: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
     pub contacts: Vec<Key>,
     /// Shown to a contact if the roster does not have this peer.
@@ -99,6 +101,7 @@ impl Config {
         let memory_budget_bytes = Config::DEFAULT_MEMORY_BUDGET_BYTES;
         Config {
             profile,
+            guesses_address: false,
             contacts: Vec::new(),
             invitation: None,
             invited_at: Index(0),

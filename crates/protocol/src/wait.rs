@@ -32,6 +32,8 @@ pub enum Work {
     Return,
     /// One that a client of this peer has put to the council.
     Motion,
+    /// Telling the fleet this peer's name, site and address.
+    Profile,
     /// Whatever the council might be asked next.
     Council,
 }
@@ -71,6 +73,10 @@ pub enum Cause {
     TicketUnheard,
     /// The fleet will not let this peer in.
     Refused(Denial),
+    /// They have the name that this peer's configuration gives it.
+    NameTaken,
+    /// Another process with this peer's key has changed its profile.
+    Cloned,
 
     /// They are voters, out of contact, and those in contact are no majority.
     NoQuorum,
@@ -114,6 +120,10 @@ pub enum Remedy {
     MendDisk,
     /// With another ticket or name.
     JoinAgain,
+    /// Give this peer another name, or retire them.
+    Rename,
+    /// Stop one copy for good, and restart the other.
+    StopOneCopy,
     /// Export the smaller side's documents, and join its peers anew.
     AbandonOneSide,
 }
@@ -135,6 +145,8 @@ impl Cause {
             Cause::NobodyToAsk => Remedy::RestoreBackup,
             Cause::DiskFailed => Remedy::MendDisk,
             Cause::Refused(_) => Remedy::JoinAgain,
+            Cause::NameTaken => Remedy::Rename,
+            Cause::Cloned => Remedy::StopOneCopy,
             Cause::Fork => Remedy::AbandonOneSide,
         }
     }

@@ -56,7 +56,7 @@ export interface Report {
 }
 
 export interface Wait {
-  what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "council")[];
+  what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "profile" | "council")[];
   whom: string[];
   since: number;
   reason: string;

@@ -70,8 +70,11 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
     let settings = place.over(Settings::default());
     found_fleet(&[(folder.path().into(), settings.clone(), true)], Vec::new(), Policy::default())?;
     let address = settings.profile(folder.secret()?.key(), settings.listen).address;
-    let dialled =
-        address.map_or("It only dials out.".into(), |address| format!("Others will dial it at UDP {address}."));
+    let dialled = match address {
+        Some(address) => format!("Others will dial it at UDP {address}."),
+        None if settings.guesses_address() => "This machine has no network yet; others can join once it has.".into(),
+        None => "It only dials out.".into(),
+    };
     say(format!(
         "Founded a fleet, with {} at {} as its operator. {dialled}\nIts settings are in {}.\nNext: {run_line}",
         settings.name,
@@ -81,13 +84,17 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
 }
 
 pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line: &str) -> Result<()> {
-    let Ticket { invitation, issued, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+    let Ticket { fleet, invitation, issued, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
     let through = contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
     if folder.holds_a_peer() {
         let (_lock, mut known) = (folder.lock()?, folder.contacts()?);
         if known.invitation.is_none() {
             let shown = folder.path().display();
+            ensure!(
+                known.fleet.is_none_or(|ours| ours == fleet),
+                "this ticket is for another fleet than that of the member in {shown}; to join both, choose another --dir"
+            );
             ensure!(find_again, "{shown} already holds a member; run it, choose another --dir, or add --find-again");
             known.peers.splice(..0, contacts);
             // The roster on its disk is older than this news, and must not replace it.
@@ -101,6 +108,7 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
         settings = place.over(Settings::default());
         folder.create(&settings)?;
     }
-    folder.save_contacts(&Contacts { invitation: Some(invitation), as_of: issued, peers: contacts })?;
+    let (fleet, invitation) = (Some(fleet), Some(invitation));
+    folder.save_contacts(&Contacts { fleet, invitation, as_of: issued, peers: contacts, reached: Vec::new() })?;
     say(format!("{} at {} is ready to join, through {through}.\nNext: {run_line}", settings.name, settings.site))
 }

@@ -6,6 +6,7 @@ use driftline_protocol::identity::{Key, PeerId, Profile};
 use driftline_protocol::ledger::Ledger;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 pub struct Directory {
     pub contacts: Contacts,
@@ -15,11 +16,19 @@ pub struct Directory {
     roster: Vec<Contact>,
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
+    is_unsaved: bool,
 }
 
 impl Directory {
     pub fn new(contacts: Contacts, overrides: BTreeMap<String, String>) -> Directory {
-        Directory { contacts, overrides, roster: Vec::new(), names: FxHashMap::default(), read: None }
+        Directory {
+            contacts,
+            overrides,
+            roster: Vec::new(),
+            names: FxHashMap::default(),
+            read: None,
+            is_unsaved: false,
+        }
     }
 
     pub fn name(&self, id: PeerId) -> Option<String> {
@@ -30,10 +39,29 @@ impl Directory {
         self.contacts.peers.iter().map(|contact| contact.key).collect()
     }
 
-    /// Of two entries for a key, the later counts.
-    pub fn book(&self) -> impl Iterator<Item = (Key, Option<String>)> {
-        let known = self.roster.iter().chain(&self.contacts.peers);
-        known.map(|it| (it.key, self.overrides.get(&it.name).or(it.address.as_ref()).cloned()))
+    /// Each key with what it advertises, and then where it was reached before. Of two entries for a key, the later counts.
+    pub fn book(&self) -> impl Iterator<Item = (Key, Vec<String>)> {
+        self.roster.iter().chain(&self.contacts.peers).map(|it| {
+            let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
+            let known = [it].into_iter().chain(reached).filter_map(|contact| contact.address.clone());
+            (it.key, self.overrides.get(&it.name).map_or_else(|| known.collect(), |address| vec![address.clone()]))
+        })
+    }
+
+    pub fn note_reached(&mut self, key: Key, address: SocketAddr) {
+        let known = self.roster.iter().chain(&self.contacts.peers).find(|known| known.key == key);
+        if let Some(known) = known.filter(|known| !self.overrides.contains_key(&known.name)) {
+            let address = Some(SocketAddr::new(address.ip().to_canonical(), address.port()).to_string());
+            self.is_unsaved |= self.contacts.note_reached(Contact { address, ..known.clone() });
+        }
+    }
+
+    pub fn save(&mut self, folder: &Folder) {
+        if std::mem::take(&mut self.is_unsaved)
+            && let Err(error) = folder.save_contacts(&self.contacts)
+        {
+            tracing::warn!("{error:#}");
+        }
     }
 
     /// Says whether the roster had changed.
@@ -46,14 +74,15 @@ impl Directory {
         self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let members = roster.members().map(|member| &member.profile);
-        let contacts = Contacts { invitation, as_of: ledger.roster_index().0, ..Contacts::among(me, members) };
-        let is_news = (&contacts.peers, invitation) != (&self.contacts.peers, self.contacts.invitation);
-        if is_news && contacts.as_of >= self.contacts.as_of {
-            self.contacts = contacts;
-            if let Err(error) = folder.save_contacts(&self.contacts) {
-                tracing::warn!("{error:#}");
-            }
+        let (peers, as_of) = (Contacts::among(me, members).peers, ledger.roster_index().0);
+        let contacts = &mut self.contacts;
+        if (&peers, invitation) != (&contacts.peers, contacts.invitation) && as_of >= contacts.as_of {
+            (contacts.peers, contacts.invitation, contacts.as_of) = (peers, invitation, as_of);
+            contacts.reached.retain(|earlier| self.roster.iter().any(|known| known.key == earlier.key));
+            self.is_unsaved = true;
         }
+        self.is_unsaved |= contacts.fleet.replace(ledger.fleet()) != contacts.fleet;
+        self.save(folder);
         true
     }
 }

@@ -18,7 +18,7 @@ pub use followers::{FollowerId, Inbox, Messages, Outbox};
 pub use handle::Handle;
 pub use history::Sample;
 
-use crate::folder::{Contacts, Folder, Settings};
+use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::heap;
 use crate::ids::{Ids, Version};
 use crate::live::FromPeer;
@@ -72,6 +72,7 @@ pub struct Engine {
 pub struct Scene<'a> {
     pub peer: Inspector<'a>,
     pub profile: &'a Profile,
+    pub guesses_address: bool,
     pub clock: &'a Clock,
     pub history: &'a History,
     pub contacts: &'a Contacts,
@@ -119,13 +120,18 @@ impl Engine {
         let contacts = folder.contacts().inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
         let directory = Directory::new(contacts, settings.addresses.clone());
         transport.set_book(directory.book());
+        let (mut profile, guesses_address) =
+            (settings.profile(secret.key(), socket.local_addr()?), settings.guesses_address());
+        // The first turn guesses, once it can see what the roster has.
+        profile.address.take_if(|_| guesses_address);
         let config = Config {
+            guesses_address,
             contacts: directory.keys(),
             invitation: directory.contacts.invitation,
             invited_at: Index(directory.contacts.as_of),
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
             witness: witness.is_some(),
-            ..Config::new(settings.profile(secret.key(), socket.local_addr()?))
+            ..Config::new(profile)
         };
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
@@ -257,6 +263,7 @@ impl Engine {
             tracing::info!(state = ?seen.0, epoch = seen.1, "this peer's standing");
             self.witness.iter().for_each(|witness| witness.write(&Testimony::standing(seen.0, peer.ledger())));
         }
+        self.wire.transport.take_reached().into_iter().for_each(|(key, at)| self.directory.note_reached(key, at));
         if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
             self.wire.transport.set_book(self.directory.book());
             self.host.config.contacts = self.directory.keys();
@@ -294,6 +301,11 @@ impl Engine {
     fn look(&mut self, stirred: bool) -> Result<(), DiskError> {
         let now = Instant::now();
         let period_ended = self.history.tick(now);
+        if period_ended {
+            self.review_address()?;
+            self.directory.save(&self.folder);
+        }
+        let guesses_address = self.host.config.guesses_address;
         let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };
         let (disk_failures, disk_has_failed) = (self.host.failures, self.host.working().is_err());
         let Some(peer) = self.host.inspect()? else {
@@ -310,6 +322,7 @@ impl Engine {
         let mut scene = Scene {
             peer,
             profile: &self.profile,
+            guesses_address,
             clock: &self.clock,
             history: &self.history,
             contacts: &self.directory.contacts,
@@ -325,6 +338,20 @@ impl Engine {
         // A read that failed shows only now, and what was made of it must not be seen.
         self.host.inspect()?;
         findings.into_iter().for_each(|hand_over| hand_over());
+        Ok(())
+    }
+
+    /// Guesses again, since interfaces come and go.
+    fn review_address(&mut self) -> Result<(), DiskError> {
+        let Some(bound) = self.address().ok().filter(|_| self.host.config.guesses_address) else { return Ok(()) };
+        let in_roster = |peer: Inspector| peer.ledger()?.roster().by_key(&self.profile.key)?.profile.address.clone();
+        let current = self.profile.address.clone().or(self.host.inspect()?.and_then(in_roster));
+        let guess = guess_address(bound, current.as_deref());
+        if let Some(address) = guess.filter(|guess| self.profile.address.as_ref() != Some(guess)) {
+            tracing::info!(address, "others are to dial this peer here");
+            (self.profile.address, self.host.config.profile.address) = (Some(address.clone()), Some(address.clone()));
+            self.host.working().into_iter().for_each(|peer| peer.set_address(address.clone()));
+        }
         Ok(())
     }
 

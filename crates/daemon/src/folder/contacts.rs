@@ -4,14 +4,22 @@ use driftline_protocol::identity::{Invitation, Key, Profile};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
+const ADDRESSES_KEPT_PER_PEER: usize = 3;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contacts {
+    /// The number of the fleet that they belong to.
+    pub fleet: Option<u64>,
     /// Kept until this peer is a member.
     pub invitation: Option<Invitation>,
     /// Where in the ledger the roster or the ticket said this. A restored disk has an older one, which must not replace it.
     pub as_of: u64,
     /// The best to ask first.
     pub peers: Vec<Contact>,
+    /// Where peers have answered a dial, the newest first. What a peer advertises may be wrong, and a site that cannot
+    /// reach it cannot hear of the correction.
+    #[serde(default)]
+    pub reached: Vec<Contact>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +42,22 @@ impl Contacts {
         let mut others: Vec<_> = members.filter(|other| other.key != me.key).collect();
         others.sort_by_key(|other| (other.address.is_none(), other.site != me.site, Reverse(other.up_kbit)));
         Contacts { peers: others.into_iter().map(Contact::from).collect(), ..Contacts::default() }
+    }
+
+    /// Says whether that is news.
+    pub fn note_reached(&mut self, contact: Contact) -> bool {
+        let key = contact.key;
+        if self.reached.iter().find(|known| known.key == key) == Some(&contact) {
+            return false;
+        }
+        self.reached.retain(|known| (known.key, &known.address) != (key, &contact.address));
+        self.reached.insert(0, contact);
+        let mut kept = 0;
+        self.reached.retain(|known| {
+            kept += usize::from(known.key == key);
+            known.key != key || kept <= ADDRESSES_KEPT_PER_PEER
+        });
+        true
     }
 }
 

@@ -36,7 +36,7 @@ pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
     for folder in folders {
         let key = folder.secret()?.key();
         let me = members().find(|member| member.key == key).context("this peer is no founding member")?;
-        folder.save_contacts(&Contacts::among(me, members()))?;
+        folder.save_contacts(&Contacts { fleet: Some(founding.fleet), ..Contacts::among(me, members()) })?;
     }
     let (first, others) = folders.split_first().context("a fleet needs a member")?;
     let disk = FileDisk::open(&first.data())?;

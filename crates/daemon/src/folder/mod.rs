@@ -1,11 +1,13 @@
 //! A peer's folder. Its key, settings and contacts lie apart from its `data`, so that a peer that has lost its data is
 //! still itself, and knows whom to ask.
 
+mod address;
 mod birthmark;
 mod contacts;
 mod founding;
 mod settings;
 
+pub use address::guess_address;
 pub use contacts::{Contact, Contacts};
 pub use founding::{found_fleet, found_in};
 pub use settings::Settings;

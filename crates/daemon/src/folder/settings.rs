@@ -1,11 +1,12 @@
 //! `config.toml`.
 
+use super::guess_address;
 use anyhow::{Result, ensure};
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile};
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use toml::Value;
 
 /// The `advertise` of a peer that only dials out.
@@ -69,11 +70,15 @@ impl Settings {
         Ok(())
     }
 
+    pub fn guesses_address(&self) -> bool {
+        self.advertise.is_none() && self.listen.ip().is_unspecified()
+    }
+
     /// What this peer tells the fleet about itself, when its socket is `bound` there.
     pub fn profile(&self, key: Key, bound: SocketAddr) -> Profile {
         let address = match &self.advertise {
             Some(address) => Some(address.clone()).filter(|address| address != NOWHERE),
-            None if bound.ip().is_unspecified() => Some(SocketAddr::new(own_ip(), bound.port()).to_string()),
+            None if self.guesses_address() => guess_address(bound, None),
             None => Some(bound.to_string()),
         };
         let (name, site) = (self.name.clone(), self.site.clone());
@@ -101,15 +106,6 @@ impl Settings {
             addresses = toml::to_string(&self.addresses).expect("strings are TOML"),
         )
     }
-}
-
-/// A guess at the address by which this machine's neighbours know it.
-fn own_ip() -> IpAddr {
-    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    interfaces.retain(|interface| interface.ip().is_ipv4() && !interface.is_loopback());
-    let is_bridge = |name: &str| ["docker", "br-", "virbr", "bridge"].iter().any(|prefix| name.starts_with(prefix));
-    let best = interfaces.iter().min_by_key(|it| (is_bridge(&it.name), !it.is_oper_up(), it.is_link_local()));
-    best.map_or(Ipv4Addr::LOCALHOST.into(), |interface| interface.ip())
 }
 
 #[cfg(test)]

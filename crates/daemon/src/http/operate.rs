@@ -77,8 +77,8 @@ pub(super) async fn invite(
     let (contacts, now) = app.engine.inspect(|scene| Ok((hosts(scene)?, scene.clock.wall()))).await?;
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
     let _ = submit(&app, wait, Motion::Invite { invitation, uses: it.uses, expires, operator: it.operator }).await?;
-    let issued = app.engine.inspect(|scene| Ok(ledger(scene)?.index().0)).await?;
-    let ticket = Ticket { invitation, issued, contacts }.to_string();
+    let (fleet, issued) = app.engine.inspect(|scene| Ok((ledger(scene)?.fleet(), ledger(scene)?.index().0))).await?;
+    let ticket = Ticket { fleet, invitation, issued, contacts }.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }
 
@@ -86,10 +86,13 @@ fn hosts(scene: &Scene) -> Result<Vec<Contact>, Problem> {
     let mut others: Vec<_> = ledger(scene)?.roster().members().collect();
     others.retain(|other| other.profile.key != scene.profile.key && other.profile.address.is_some());
     others.sort_by_key(|other| Reverse((scene.peer.network().contact().contains(other.id), other.profile.up_kbit)));
-    let me = Some(scene.profile).filter(|me| me.address.is_some());
+    // While the network is down, it is only the roster that has this peer's address.
+    let in_roster = ledger(scene)?.roster().by_key(&scene.profile.key).filter(|_| scene.guesses_address);
+    let me = [scene.profile].into_iter().chain(in_roster.map(|me| &me.profile)).find(|me| me.address.is_some());
     let hosts = me.into_iter().chain(others.into_iter().take(SPARE_CONTACTS).map(|other| &other.profile));
-    let nowhere =
-        || Code::Denied.because("no member has an address to dial; set `advertise` on one that can be reached");
+    let nowhere = || {
+        Code::Denied.because("no member has an address to dial; connect this machine to a network, or set `advertise`")
+    };
     Some(hosts.map(Contact::from).collect::<Vec<_>>()).filter(|hosts| !hosts.is_empty()).ok_or_else(nowhere)
 }
 

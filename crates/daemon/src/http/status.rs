@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// As the fleet has it.
     pub name: String,
     pub site: String,
     pub key: String,
@@ -114,7 +115,7 @@ impl Status {
         let problems = waits.iter().filter(|wait| wait.problem && wait.remedy != Remedy::MendDisk).map(Wait::clause);
         let problem = scene.trouble.iter().cloned().chain(problems).reduce(|all, next| format!("{all}; also, {next}"));
         Status {
-            name: scene.profile.name.clone(),
+            name: me.map_or(scene.profile, |me| &me.profile).name.clone(),
             site: scene.profile.site.clone(),
             key: hex(&scene.profile.key.0),
             operator: me.is_some_and(|me| me.operator),

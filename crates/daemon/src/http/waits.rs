@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 /// One reason, and all that waits for it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Wait {
-    /// Any of `delivery`, `cleanup`, `join`, `return`, `motion` and `council`.
+    /// Any of `delivery`, `cleanup`, `join`, `return`, `motion`, `profile` and `council`.
     #[schema(value_type = Vec<String>)]
     pub what: Vec<Work>,
     /// The peers that it waits for.
@@ -82,6 +82,7 @@ fn subject(what: &[Work]) -> String {
         Work::Join => "joining",
         Work::Return => "the return to the fleet",
         Work::Motion => "a request to the council",
+        Work::Profile => "this peer's new name, site or address",
         Work::Council => "any change of members",
     });
     let nouns = list(&nouns.map(String::from).collect::<Vec<_>>());
@@ -109,6 +110,8 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::Sponsored => format!("this peer has asked the council through {them}, and has no answer yet"),
         Cause::TicketUnheard => "the member in contact has not heard of the ticket yet".into(),
         Cause::Refused(denial) => format!("the fleet refused this peer: {denial}"),
+        Cause::NameTaken => format!("another peer is called {them}, so the fleet keeps this one's former name"),
+        Cause::Cloned => "a copy of this peer's folder is running elsewhere, and has put in its own".into(),
         Cause::NoQuorum => format!("the council needs most of its voters, and there is no contact with {them}"),
         Cause::Unconfirmed => {
             format!("this voter may have forgotten what it decided, and must hear from {them} before it votes")
@@ -144,6 +147,15 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::RestoreBackup => "Restore a backup.".into(),
         Remedy::MendDisk => "Make room on the disk, or mend it. The peer then goes on by itself.".into(),
         Remedy::JoinAgain => "Stop this peer, and run `driftline join` again with another ticket or name.".into(),
+        Remedy::Rename => {
+            "Choose another name in config.toml and restart, or have an operator free this one with `driftline retire`."
+                .into()
+        }
+        Remedy::StopOneCopy => {
+            "Stop one copy for good once its edits have left, and restart the other. The spare machine can then \
+             `driftline join` with an empty folder."
+                .into()
+        }
         Remedy::AbandonOneSide => "Export the smaller side's documents, and join its peers anew.".into(),
     }
 }

@@ -10,7 +10,8 @@ const LOOKUP_LIFETIME: Duration = Duration::from_secs(60);
 const FAILED_LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Book {
-    addresses: HashMap<Key, Option<String>>,
+    /// The likeliest first.
+    addresses: HashMap<Key, Vec<String>>,
     lookups: HashMap<String, Lookup>,
     /// Whether our socket is IPv6, and so reaches both families.
     ipv6: bool,
@@ -27,26 +28,37 @@ impl Book {
         Book { addresses: HashMap::new(), lookups: HashMap::new(), ipv6 }
     }
 
-    pub fn replace(&mut self, addresses: impl IntoIterator<Item = (Key, Option<String>)>) {
-        self.addresses = addresses.into_iter().collect();
+    pub fn replace(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
+        self.addresses = addresses.into_iter().map(|(key, addresses)| (key, Vec::from_iter(addresses))).collect();
     }
 
     pub fn knows(&self, key: &Key) -> bool {
         self.addresses.contains_key(key)
     }
 
-    /// Never waits: a host name is looked up in the background, for a later call. Attempts take its addresses in turn.
+    /// Every other attempt goes to the likeliest address, and the rest take the others in turn.
     pub fn address(&mut self, now: Instant, key: &Key, attempt: u32) -> Option<SocketAddr> {
-        let text = self.addresses.get(key)?.as_ref()?;
+        let mut found = self.addresses.get(key)?.clone().into_iter().map(|text| self.resolve(now, &text));
+        let likeliest = found.next()?;
+        let others: Vec<_> = found.flatten().filter(|address| !likeliest.contains(address)).collect();
+        let (choice, turn) = match (&likeliest[..], &others[..]) {
+            (only, []) | ([], only) => (only, attempt),
+            (likeliest, others) => (if attempt.is_multiple_of(2) { likeliest } else { others }, attempt / 2),
+        };
+        Some(match choice[(turn as usize).checked_rem(choice.len())?] {
+            SocketAddr::V4(address) if self.ipv6 => (address.ip().to_ipv6_mapped(), address.port()).into(),
+            address => address,
+        })
+    }
+
+    /// Never waits: a host name is looked up in the background, for a later call.
+    fn resolve(&mut self, now: Instant, text: &str) -> Vec<SocketAddr> {
         let mut found = match text.parse() {
             Ok(address) => vec![address],
-            Err(_) => self.lookups.entry(text.clone()).or_insert_with(|| Lookup::start(now, text)).poll(now, text),
+            Err(_) => self.lookups.entry(text.into()).or_insert_with(|| Lookup::start(now, text)).poll(now, text),
         };
         found.retain(|address| self.ipv6 || address.is_ipv4());
-        Some(match found.get((attempt as usize).checked_rem(found.len())?)? {
-            SocketAddr::V4(address) if self.ipv6 => (address.ip().to_ipv6_mapped(), address.port()).into(),
-            address => *address,
-        })
+        found
     }
 }
 

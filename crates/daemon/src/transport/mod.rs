@@ -67,6 +67,7 @@ pub struct Transport {
     /// The connection to send on: the one that was last heard from.
     routes: HashMap<Key, ConnectionHandle>,
     dials: HashMap<Key, Dial>,
+    reached: HashMap<Key, SocketAddr>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
     swept: Option<Instant>,
@@ -98,6 +99,7 @@ impl Transport {
             connections: HashMap::new(),
             routes: HashMap::new(),
             dials: HashMap::new(),
+            reached: HashMap::new(),
             deadline: None,
             swept: None,
             events: VecDeque::new(),
@@ -107,7 +109,7 @@ impl Transport {
     }
 
     /// Says which keys are not strangers, and where those with an address can be dialled.
-    pub fn set_book(&mut self, addresses: impl IntoIterator<Item = (Key, Option<String>)>) {
+    pub fn set_book(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
         self.book.replace(addresses);
         self.dials.retain(|key, _| self.book.knows(key));
     }
@@ -158,6 +160,11 @@ impl Transport {
 
     pub fn next_datagram(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
         self.outgoing.pop_front()
+    }
+
+    /// Where keys have answered a dial, since the last call.
+    pub fn take_reached(&mut self) -> HashMap<Key, SocketAddr> {
+        std::mem::take(&mut self.reached)
     }
 
     pub fn connection_count(&self) -> usize {
@@ -272,6 +279,9 @@ impl Transport {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
         tracing::debug!(?key, address = %connection.quic.remote_address(), "connected");
         (connection.key, connection.established) = (Some(key), true);
+        if connection.quic.side().is_client() {
+            self.reached.insert(key, connection.quic.remote_address());
+        }
         connection.hear(now);
         self.routes.insert(key, handle);
         for (since, packet) in self.dials.remove(&key).unwrap_or_default().waiting {

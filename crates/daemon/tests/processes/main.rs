@@ -6,5 +6,6 @@ mod demo;
 mod disks;
 mod fleet;
 mod hostile;
+mod mistakes;
 mod search;
 mod station;

@@ -6,6 +6,7 @@
 mod founding;
 mod inspector;
 mod motions;
+mod profile;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use crate::replication::{Ask, Freshness, Garbage, Link, Surroundings};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use motions::Motions;
+use profile::OwnProfile;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::VecDeque;
 
@@ -46,6 +48,7 @@ pub struct Peer {
     /// In the order that they came up, which is that of their ids.
     links: Vec<Link>,
     motions: Motions,
+    own_profile: OwnProfile,
 
     /// The roster and the claim that the links last heard of.
     roster_index: Index,
@@ -78,6 +81,7 @@ impl Peer {
             config,
             links: Vec::new(),
             motions: Motions::default(),
+            own_profile: OwnProfile::default(),
             roster_index: Index(0),
             newest_claim: Index(0),
             confirmed: false,

@@ -32,7 +32,8 @@ impl Motions {
     /// What waits for the council's decisions. A claim is left out: it is its stranded edits that wait.
     pub(super) fn pending_work(&self) -> BTreeSet<Work> {
         let work = |purpose: &Purpose| match purpose {
-            Purpose::Client(_) | Purpose::Profile => Some(Work::Motion),
+            Purpose::Client(_) => Some(Work::Motion),
+            Purpose::Profile => Some(Work::Profile),
             // Only those who ask to join are kept as applicants once their request has been passed on.
             Purpose::Guest(link) if self.applicants.contains_key(link) => Some(Work::Join),
             Purpose::Guest(_) => Some(Work::Return),
@@ -107,9 +108,17 @@ impl Peer {
         self.motions.applicants.insert(link, applicant);
     }
 
+    /// This peer can now be dialled there.
+    pub fn set_address(&mut self, address: String) {
+        self.config.profile.address = Some(address);
+        self.keep_profile_current();
+    }
+
     pub(super) fn keep_profile_current(&mut self) {
-        if let Some(me) = self.me().filter(|me| me.is_member() && me.profile != self.config.profile) {
-            self.put_once(Purpose::Profile, me.id, Motion::SetProfile(self.config.profile.clone()));
+        let Some(ledger) = self.council.ledger().filter(|_| !self.is_pending(Purpose::Profile)) else { return };
+        let Some(me) = ledger.roster().by_key(&self.config.profile.key).filter(|me| me.is_member()) else { return };
+        if let Some(profile) = self.own_profile.correction(&self.config, me, ledger.roster(), ledger.roster_index()) {
+            self.put(Purpose::Profile, me.id, Motion::SetProfile(profile));
         }
     }
 
@@ -121,6 +130,10 @@ impl Peer {
             match (self.motions.pending.remove(&number), result) {
                 (Some(Purpose::Client(id)), _) => self.library.outputs.push(Output::Decided { id, result }),
                 (Some(Purpose::Claim), _) => self.library.claim_decided(result.is_ok()),
+                (Some(Purpose::Profile), _) => {
+                    result.into_iter().for_each(|()| self.own_profile.note_agreed());
+                    self.keep_profile_current();
+                }
                 // The fault is this peer's, so the guest had better look for another.
                 (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.library.now, id),
                 (Some(Purpose::Guest(id)), Err(denial)) => {

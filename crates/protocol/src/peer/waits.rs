@@ -30,6 +30,7 @@ impl Inspector<'_> {
                 for work in self.0.motions.pending_work() {
                     add(work, vec![self.why_undecided(ledger, 0)]);
                 }
+                add(Work::Profile, Vec::from_iter(self.0.own_profile.obstacle(&self.0.config, ledger.roster())));
                 add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
             }
         }

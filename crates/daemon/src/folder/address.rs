@@ -1,0 +1,62 @@
+//! Guessing the address by which other machines know this one, when the settings do not say.
+
+use std::net::{IpAddr, SocketAddr};
+
+/// An address of one of this machine's interfaces.
+#[derive(Clone, Copy)]
+struct Candidate {
+    ip: IpAddr,
+    /// It is there before the real network is, and seldom reaches another machine: a container's bridge, a link-local
+    /// address, or an interface that is down.
+    is_doubtful: bool,
+}
+
+/// What to advertise for a socket that is `bound` to every interface, if `current` is what the fleet has been told.
+/// Never a loopback address. None leaves the current one standing, as while the network is down.
+pub fn guess_address(bound: SocketAddr, current: Option<&str>) -> Option<String> {
+    let is_bridge = |name: &str| ["docker", "br-", "virbr", "bridge"].iter().any(|prefix| name.starts_with(prefix));
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+    let candidates = interfaces.map(|it| Candidate {
+        ip: it.ip(),
+        is_doubtful: is_bridge(&it.name) || !it.is_oper_up() || it.is_link_local(),
+    });
+    choose(candidates, bound, current)
+}
+
+fn choose(candidates: impl Iterator<Item = Candidate>, bound: SocketAddr, current: Option<&str>) -> Option<String> {
+    let current_ip = current.and_then(|current| current.parse::<SocketAddr>().ok()).map(|address| address.ip());
+    let is_usable = |it: &Candidate| match it.ip {
+        _ if it.ip.is_loopback() => false,
+        IpAddr::V6(_) => bound.is_ipv6() && !it.is_doubtful,
+        IpAddr::V4(_) => !it.is_doubtful || current.is_none() || Some(it.ip) == current_ip,
+    };
+    // Each change is an entry in the ledger, so the current address stays for as long as it is as good as any.
+    let best =
+        candidates.filter(is_usable).min_by_key(|it| (it.is_doubtful, it.ip.is_ipv6(), Some(it.ip) != current_ip));
+    best.map(|best| SocketAddr::new(best.ip, bound.port()).to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn guess(sound: &[&str], doubtful: &[&str], current: Option<&str>) -> Option<String> {
+        let candidate = |is_doubtful| move |ip: &&str| Candidate { ip: ip.parse().unwrap(), is_doubtful };
+        let candidates = doubtful.iter().map(candidate(true)).chain(sound.iter().map(candidate(false)));
+        choose(candidates, "0.0.0.0:7701".parse().unwrap(), current)
+    }
+
+    #[test]
+    fn what_is_there_before_the_network_replaces_no_address() {
+        assert_eq!(guess(&["127.0.0.1", "::1"], &[], None), None);
+        assert_eq!(guess(&["127.0.0.1"], &["172.17.0.1", "169.254.3.4"], Some("10.0.0.1:7701")), None);
+        assert_eq!(guess(&["127.0.0.1"], &["169.254.3.4"], None).unwrap(), "169.254.3.4:7701");
+    }
+
+    #[test]
+    fn an_address_is_kept_until_it_goes_or_a_better_one_comes() {
+        assert_eq!(guess(&["10.8.0.2", "10.0.0.1"], &[], Some("10.0.0.1:7701")).unwrap(), "10.0.0.1:7701");
+        assert_eq!(guess(&["10.8.0.2"], &[], Some("10.0.0.1:7701")).unwrap(), "10.8.0.2:7701");
+        assert_eq!(guess(&["10.0.0.1"], &["169.254.3.4"], Some("169.254.3.4:7701")).unwrap(), "10.0.0.1:7701");
+    }
+}

@@ -1,0 +1,61 @@
+//! Keeping this peer's line in the roster as its configuration has it, and noticing the two mistakes that prevent that.
+
+use crate::change::Index;
+use crate::config::Config;
+use crate::identity::Profile;
+use crate::ledger::{Member, Roster};
+use crate::wait::{Cause, Reason};
+
+#[derive(Default)]
+pub struct OwnProfile {
+    /// What the council was last asked for, and where the roster had last changed by then.
+    asked: Option<(Profile, Index)>,
+    /// What it last agreed to, since this start.
+    agreed: Option<Profile>,
+    /// The roster has had another profile since. Only a peer's own key can change that, and the ledger ignores
+    /// petitions from before its last decision, so it was no earlier start: a copy of this peer is running.
+    has_clone: bool,
+}
+
+impl OwnProfile {
+    /// What to ask the council for, if anything. No earlier request may be undecided.
+    pub fn correction(&mut self, config: &Config, me: &Member, roster: &Roster, changed: Index) -> Option<Profile> {
+        // Two copies that each put their own profile back would never stop.
+        self.has_clone |= self.agreed.as_ref().is_some_and(|agreed| *agreed != me.profile);
+        let wanted = wanted(config, me, roster);
+        let asking = Some((wanted.clone(), changed));
+        if self.has_clone || wanted == me.profile || asking == self.asked {
+            return None;
+        }
+        (self.asked, self.agreed) = (asking, None);
+        Some(wanted)
+    }
+
+    pub fn note_agreed(&mut self) {
+        self.agreed = self.asked.take().map(|(profile, _)| profile);
+    }
+
+    /// Why the roster will not come to say what the configuration does.
+    pub fn obstacle(&self, config: &Config, roster: &Roster) -> Option<Reason> {
+        if self.has_clone {
+            return Some(Cause::Cloned.into());
+        }
+        namesake(&config.profile, roster).map(|other| Cause::NameTaken.about([other.profile.key]))
+    }
+}
+
+/// A name that is taken must not keep a new site or address from spreading.
+fn wanted(config: &Config, me: &Member, roster: &Roster) -> Profile {
+    let mut profile = config.profile.clone();
+    if namesake(&profile, roster).is_some() {
+        profile.name.clone_from(&me.profile.name);
+    }
+    if config.guesses_address && profile.address.is_none() {
+        profile.address.clone_from(&me.profile.address);
+    }
+    profile
+}
+
+fn namesake<'a>(profile: &Profile, roster: &'a Roster) -> Option<&'a Member> {
+    roster.by_name(&profile.name).filter(|bearer| bearer.profile.key != profile.key && !bearer.standing.is_final())
+}

@@ -1,21 +1,26 @@
 //! A client of a peer's HTTP API.
 
 use crate::folder::Folder;
+use crate::http::proof::knows_token;
 use crate::problem::Problem;
 use anyhow::{Context, Result};
-use axum::http::{Method, Request, header};
+use axum::http::{Method, Request, Uri, header};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::TokioExecutor;
+use hyper_util::client::legacy;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Serialize, de::DeserializeOwned};
+use std::error::Error;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::task::Poll;
+use tokio::net::TcpStream;
 
 /// If the peer rejects a request, the error holds a [`Problem`].
 #[derive(Clone)]
 pub struct Client {
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    http: legacy::Client<Connector, Full<Bytes>>,
     pub address: SocketAddr,
     pub token: String,
 }
@@ -26,19 +31,24 @@ pub fn document_path(name: &str) -> String {
 }
 
 impl Client {
-    pub fn new(mut address: SocketAddr, token: String) -> Client {
-        if address.ip().is_unspecified() {
-            address.set_ip(Ipv4Addr::LOCALHOST.into());
-        }
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        Client { http: legacy::Client::builder(TokioExecutor::new()).build(connector), address, token }
+    /// For an address that the caller trusts.
+    pub fn new(address: SocketAddr, token: String) -> Client {
+        Client::through(Connector { address, must_know: None }, token)
     }
 
-    /// For the peer that runs in `folder`.
+    /// For the peer that runs in `folder`. Whatever else may hold its port is sent nothing.
     pub fn of(folder: &Folder) -> Result<Client> {
         let address = folder.running().map_or_else(|| folder.settings().map(|it| it.http), |it| Ok(it.http))?;
-        Ok(Client::new(address, folder.token()?))
+        let token = folder.token()?;
+        Ok(Client::through(Connector { address, must_know: Some(token.clone()) }, token))
+    }
+
+    fn through(mut connector: Connector, token: String) -> Client {
+        if connector.address.ip().is_unspecified() {
+            connector.address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        let address = connector.address;
+        Client { http: legacy::Client::builder(TokioExecutor::new()).build(connector), address, token }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -61,9 +71,11 @@ impl Client {
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
             .header(header::CONTENT_TYPE, "application/json")
             .body(body.into())?;
-        let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
-            true => anyhow::anyhow!("no peer answers at {address}; start it with `driftline run`"),
-            false => anyhow::Error::new(error).context("the peer did not finish its answer"),
+        let response = self.http.request(request).await.map_err(|error| {
+            match error.source().and_then(|source| source.downcast_ref::<NoPeer>()) {
+                Some(&no_peer) => no_peer.into(),
+                None => anyhow::Error::new(error).context("the peer did not finish its answer"),
+            }
         })?;
         let succeeded = response.status().is_success();
         let body = response.into_body().collect().await.context("the peer did not finish its answer")?.to_bytes();
@@ -73,5 +85,49 @@ impl Client {
         } else {
             Err(serde_json::from_slice::<Problem>(&body).with_context(strange)?.into())
         }
+    }
+}
+
+/// Why a request was not even sent.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NoPeer {
+    #[error("no peer answers at {0}; start it with `driftline run`")]
+    Silence(SocketAddr),
+    #[error(
+        "what answers at {0} is not this folder's peer, so nothing was sent; \
+         stop it, or change `http` in config.toml, and then start the peer"
+    )]
+    Impostor(SocketAddr),
+}
+
+#[derive(Clone)]
+struct Connector {
+    address: SocketAddr,
+    /// The token, if the other end has to prove that it knows it.
+    must_know: Option<String>,
+}
+
+impl tower_service::Service<Uri> for Connector {
+    type Response = TokioIo<TcpStream>;
+    type Error = NoPeer;
+    type Future = BoxFuture<'static, Result<Self::Response, NoPeer>>;
+
+    fn poll_ready(&mut self, _: &mut std::task::Context) -> Poll<Result<(), NoPeer>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let Connector { address, must_know } = self.clone();
+        Box::pin(async move {
+            let silence = |_| NoPeer::Silence(address);
+            let mut stream = TcpStream::connect(address).await.map_err(silence)?;
+            stream.set_nodelay(true).map_err(silence)?;
+            match must_know {
+                Some(token) if !knows_token(&mut stream, &token).await.map_err(silence)? => {
+                    Err(NoPeer::Impostor(address))
+                }
+                _ => Ok(TokioIo::new(stream)),
+            }
+        })
     }
 }

@@ -77,6 +77,18 @@ pub struct Problem {
     pub detail: String,
 }
 
+impl Problem {
+    /// For an error from a [`Client`](crate::Client). None if the peer gave no answer.
+    pub fn code_of(error: &anyhow::Error) -> Option<Code> {
+        error.downcast_ref::<Problem>().map(|problem| problem.code)
+    }
+
+    /// Whether the same request may succeed later, or may even have taken effect.
+    pub fn may_pass(error: &anyhow::Error) -> bool {
+        Problem::code_of(error).is_none_or(|code| code.status().is_server_error())
+    }
+}
+
 impl From<Rejection> for Problem {
     fn from(rejection: Rejection) -> Problem {
         let code = match rejection {

@@ -1,22 +1,13 @@
-//! `ls`, `cat`, `append`, `search` and `reports`.
+//! `ls`, `cat`, `search` and `reports`.
 
 use super::words::{date, table};
 use super::{Format, print};
 use crate::client::{Client, document_path};
-use crate::http::documents::{Append, Created, Document, Listed, Report, Saved};
+use crate::http::documents::{Document, Listed, Report};
 use crate::http::search::Found;
-use crate::problem::Problem;
-use crate::{hex, random};
 use anyhow::{Context, Result};
 use driftline_protocol::api::Outcome;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use std::io::Read;
-use std::time::{Duration, Instant};
-
-/// The most that goes into one edit.
-pub const PIECE_BYTES: usize = 1 << 20;
-/// Long enough for a peer to be restarted.
-const TIME_TO_RECOVER: Duration = Duration::from_secs(30);
 
 pub async fn list(peer: &Client, format: Format) -> Result<()> {
     format.print(&peer.get::<Vec<Listed>>("/v1/docs").await?, |all| {
@@ -31,42 +22,6 @@ pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
         eprintln!("note: this peer has not been in contact since its start, so the text may be old");
     }
     print(&document.text)
-}
-
-/// Sends whole lines as they come, so that an instrument can be piped in for weeks.
-pub async fn append(peer: &Client, doc: &str) -> Result<()> {
-    peer.put::<Created>(&document_path(doc), &()).await.with_context(|| format!("cannot create {doc}"))?;
-    let (mut unsent, mut buffer) = (Vec::new(), vec![0; PIECE_BYTES]);
-    loop {
-        let len = std::io::stdin().read(&mut buffer)?;
-        unsent.extend_from_slice(&buffer[..len]);
-        let ready = match unsent.iter().rposition(|byte| *byte == b'\n') {
-            _ if len == 0 => unsent.len(),
-            Some(last) => last + 1,
-            None if unsent.len() < PIECE_BYTES => 0,
-            None => unsent.utf8_chunks().next().map_or(0, |chunk| chunk.valid().len().max(1)),
-        };
-        let text = String::from_utf8(unsent.drain(..ready).collect()).context("the input is not UTF-8 text")?;
-        append_once(peer, doc, text).await?;
-        if len == 0 {
-            return Ok(());
-        }
-    }
-}
-
-/// Asks again while the peer is away, under one id.
-pub async fn append_once(peer: &Client, doc: &str, text: String) -> Result<()> {
-    let (append, started) = (Append { id: hex(&random::<12>()), text }, Instant::now());
-    while !append.text.is_empty()
-        && let Err(error) = peer.post::<Saved>(&format!("{}/append", document_path(doc)), &append).await
-    {
-        let may_pass = error.downcast_ref::<Problem>().is_none_or(|problem| problem.status == 503);
-        if !may_pass || started.elapsed() > TIME_TO_RECOVER {
-            return Err(error.context(format!("cannot append to {doc}")));
-        }
-        tokio::time::sleep(Duration::from_millis(250)).await;
-    }
-    Ok(())
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {

@@ -1,11 +1,12 @@
 //! The command line. `init`, `join` and `run` work on a peer's folder; the rest are clients of its API.
 
+mod append;
 mod documents;
+mod files;
 mod fleet;
 mod run;
 mod setup;
 mod status;
-mod transfer;
 pub mod words;
 
 use crate::demo::Demo;
@@ -63,10 +64,10 @@ enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Make documents of a text file, or of all those in a folder
-    Import(transfer::Import),
+    /// Bring a text file, or all those in a folder, into the documents
+    Import(files::Import),
     /// Write every document to a file in a folder
-    Export { path: PathBuf },
+    Export(files::Export),
     /// Say what became of this peer's edits after a removal or a restore
     Reports(Format),
     /// List the roster and its history, and who holds up cleanup
@@ -121,18 +122,22 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
     let folder = Folder::new(&dir);
     let run_line = if is_default { "driftline run".into() } else { format!("driftline run --dir {}", dir.display()) };
     let peer = connect(&folder);
+    if matches!(command, Command::Init(_) | Command::Join(_) | Command::Run(_)) {
+        // All that a peer writes is private, even in a folder that other users can enter.
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    }
     match command {
         Command::Init(place) => setup::init(&folder, place, &run_line),
         Command::Join(join) => setup::join(&folder, join, &run_line),
         Command::Run(run) => run::run(&folder, run).await,
-        Command::Open { print } => open(&peer.await?, print).await,
+        Command::Open { print } => open(&folder, &peer.await?, print).await,
         Command::Status(ask) => status::status(&peer.await?, ask).await,
         Command::Ls(format) => documents::list(&peer.await?, format).await,
         Command::Cat { doc } => documents::cat(&peer.await?, &doc).await,
-        Command::Append { doc } => documents::append(&peer.await?, &doc).await,
+        Command::Append { doc } => append::append(&folder, peer.await?, &doc).await,
         Command::Search { words, format } => documents::search(&peer.await?, &words.join(" "), format).await,
-        Command::Import(import) => transfer::import(&peer.await?, import).await,
-        Command::Export { path } => transfer::export(&peer.await?, &path).await,
+        Command::Import(import) => import.run(&peer.await?).await,
+        Command::Export(export) => export.run(&peer.await?).await,
         Command::Reports(format) => documents::reports(&peer.await?, format).await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
@@ -157,12 +162,14 @@ async fn connect(folder: &Folder) -> Result<Client> {
     }
 }
 
-async fn open(peer: &Client, only_print: bool) -> Result<()> {
+async fn open(folder: &Folder, peer: &Client, only_print: bool) -> Result<()> {
     let SignInCode { code } = peer.post("/v1/sign-in-codes", &()).await?;
     let link = format!("http://{}/#code={code}", peer.address);
     if !only_print {
+        // Other users can read a program's arguments, so the browser is given a private file that leads to the link.
+        let file = folder.save_link(&link)?;
         let mut browser = std::process::Command::new(if cfg!(target_os = "macos") { "open" } else { "xdg-open" });
-        let _ = browser.arg(&link).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        let _ = browser.arg(file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
         eprintln!("If no browser opens, use this link. It works once, within two minutes.");
     }
     say(link)

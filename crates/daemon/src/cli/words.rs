@@ -5,6 +5,8 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use std::time::{Duration, SystemTime};
 
 const NAMES_IN_A_LIST: usize = 6;
+/// A longer cell sticks out, so that it does not widen every other row.
+const WIDEST_COLUMN: usize = 80;
 
 /// "1 marker", "5,120 markers".
 pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
@@ -52,9 +54,14 @@ pub fn harmless(text: &str) -> String {
 pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows = rows.into_iter().map(|row| row.map(|cell| harmless(&cell)));
     let rows: Vec<_> = [header.map(str::to_uppercase)].into_iter().chain(rows).collect();
-    let widths: [_; N] = std::array::from_fn(|at| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0));
+    let width = |at: usize| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0).min(WIDEST_COLUMN);
+    let widths: [_; N] = std::array::from_fn(width);
     let line = |row: &[String; N]| {
-        let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        let cells: String = row
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| format!("{cell}{}  ", " ".repeat(width.saturating_sub(cell.chars().count()))))
+            .collect();
         format!("{}\n", cells.trim_end())
     };
     rows.iter().map(line).collect()
@@ -64,4 +71,11 @@ pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [
 pub fn progress(doing: &'static str, documents: usize) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len} documents, {eta} left");
     ProgressBar::new(documents as u64).with_message(doing).with_style(style.expect("the template is right"))
+}
+
+#[test]
+fn a_cell_of_any_length_is_printed_whole_and_widens_no_other_row() {
+    let long = "x".repeat(70_000);
+    let printed = table(["text", "after"], [[long.clone(), "1".into()], ["short".into(), "2".into()]]);
+    assert!(printed.contains(&long) && printed.len() < long.len() + 3 * WIDEST_COLUMN);
 }

@@ -27,7 +27,9 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 const RUNNING: &str = "running.json";
+const LINK: &str = "open.html";
 const PRIVATE: u32 = 0o600;
+const PRIVATE_FOLDER: u32 = 0o700;
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -75,7 +77,7 @@ impl Folder {
         let shown = self.path.display();
         let has_data = fs::read_dir(self.data()).is_ok_and(|mut files| files.next().is_some());
         ensure!(!self.holds_a_peer() && !has_data, "{shown} already holds a peer; run it, or choose another --dir");
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
+        let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(&self.path);
         made.with_context(|| format!("cannot create {shown}"))?;
         self.write(KEY, &format!("{}\n", hex(&secret.0)))?;
         self.ensure_token()?;
@@ -127,10 +129,11 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     pub fn keep_secrets_private(&self) -> Result<()> {
-        for path in [KEY, TOKEN, CONTACTS].map(|file| self.path.join(file)) {
+        let files = [KEY, TOKEN, CONTACTS].map(|file| (self.path.join(file), PRIVATE));
+        for (path, mode) in files.into_iter().chain([(self.data(), PRIVATE_FOLDER)]) {
             if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
                 tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
-                let private = fs::Permissions::from_mode(PRIVATE);
+                let private = fs::Permissions::from_mode(mode);
                 fs::set_permissions(&path, private).with_context(|| format!("make {} private", path.display()))?;
             }
         }
@@ -156,6 +159,14 @@ impl Folder {
 
     pub fn withdraw_announcement(&self) {
         let _ = fs::remove_file(self.path.join(RUNNING));
+    }
+
+    /// Writes a page that sends a browser on to `link`, and returns its path.
+    pub fn save_link(&self, link: &str) -> Result<PathBuf> {
+        let page = format!(
+            "<!doctype html><meta http-equiv=refresh content=\"0;url={link}\"><a href=\"{link}\">Driftline</a>"
+        );
+        self.write(LINK, &page).map(|()| self.path.join(LINK))
     }
 
     fn require_peer(&self) -> Result<()> {

@@ -142,6 +142,7 @@ pub(super) async fn authors(State(app): State<App>, Path(Named { name }): Path<N
 }
 
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct WhichEdit {
     #[param(value_type = String)]
     ids: Ids,

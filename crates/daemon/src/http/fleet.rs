@@ -18,6 +18,8 @@ const MARKER_BYTES: u64 = 12;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
+    /// Tells this fleet from any other.
+    pub id: String,
     pub epoch: u64,
     pub checkpoint: u64,
     pub stable: u64,
@@ -185,6 +187,7 @@ impl Fleet {
             at: epoch.wall.unix_seconds,
         });
         Fleet {
+            id: format!("{:016x}", ledger.fleet()),
             epoch: ledger.epoch(),
             checkpoint: ledger.newest().index.0,
             stable: ledger.stable().index.0,

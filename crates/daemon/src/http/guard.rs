@@ -1,6 +1,7 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
-use super::server::Seat;
+use super::proof::{CHALLENGE, PROOF, proof};
+use super::server::{Dialled, Seat};
 use super::sign_in::Codes;
 use crate::folder::Settings;
 use crate::problem::{Code, Problem};
@@ -87,7 +88,10 @@ impl Guard {
     async fn pass(&self, mut request: Request, next: Next) -> Result<Response, Problem> {
         let path = request.uri().path();
         if request.method() == Method::OPTIONS {
-            return Ok(StatusCode::NO_CONTENT.into_response());
+            let challenge = text(request.headers(), CHALLENGE);
+            let dialled = request.extensions().get::<Dialled>().filter(|_| !challenge.is_empty());
+            let proof = dialled.map(|Dialled(address)| [(PROOF, proof(&self.token, *address, challenge))]);
+            return Ok((StatusCode::NO_CONTENT, proof, ()).into_response());
         } else if path == "/v1/sign-in" {
             request =
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));

@@ -7,6 +7,7 @@ mod guard;
 mod metrics;
 pub mod operate;
 pub mod page;
+pub(crate) mod proof;
 pub mod search;
 mod server;
 pub mod sign_in;
@@ -27,10 +28,10 @@ use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-const MAX_REQUEST_BYTES: usize = 32 << 20;
+pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 
 #[derive(Clone)]
 struct App {
@@ -104,6 +105,13 @@ fn describe() -> utoipa::openapi::OpenApi {
         .build();
     for path in description.paths.paths.values_mut() {
         for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+            for (status, response) in &mut operation.responses.responses {
+                if let RefOr::T(response) = response {
+                    // OpenAPI 3.1 demands a description, and the operation's summary has said the rest.
+                    let status = status.parse::<StatusCode>().ok().and_then(|status| status.canonical_reason());
+                    response.description = status.unwrap_or_default().into();
+                }
+            }
             operation.responses.responses.insert("default".into(), problem.clone().into());
         }
     }

@@ -24,6 +24,7 @@ const SPARE_CONTACTS: usize = 2;
 const RESTORE_WAIT_SECONDS: u32 = 180;
 
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Wait {
     /// How many seconds to wait for the council; 60 if left out, or 180 for a restoration.
     wait: Option<u32>,

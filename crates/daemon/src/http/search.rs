@@ -30,6 +30,7 @@ const HITS: usize = 3;
 const CONTEXT_CHARS: usize = 40;
 
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Question {
     /// Words, all of which must be in a document's name or text.
     q: String,

@@ -10,6 +10,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -46,6 +47,10 @@ impl Seat {
     }
 }
 
+/// This end of a connection. Each request carries it.
+#[derive(Clone, Copy)]
+pub struct Dialled(pub SocketAddr);
+
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
     // Oldest first.
     let mut seats: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
@@ -80,7 +85,9 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat, limits: Limits)
     // The keepalive frees the seat of a WebSocket whose other end has vanished.
     let _ = (stream.set_nodelay(true), rustix::net::sockopt::set_socket_keepalive(&stream, true));
     let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&seat.0));
+    let Ok(dialled) = stream.local_addr().map(Dialled) else { return };
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(dialled);
         request.extensions_mut().insert(seat.clone());
         router.call(request)
     });
@@ -113,7 +120,7 @@ mod tests {
     use super::*;
     use axum::{Extension, routing::get};
     use std::io::Read;
-    use std::net::{SocketAddr, TcpStream};
+    use std::net::TcpStream;
 
     const NEVER: Duration = Duration::from_secs(3600);
     const SOON: Duration = Duration::from_millis(200);

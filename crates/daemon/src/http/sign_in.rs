@@ -1,4 +1,4 @@
-//! Signing the page in. A link is seen by the browser's history and by `ps`, so it carries a code that works once.
+//! Signing the page in. A link is seen by the browser's history, so it carries a code that works once.
 
 use super::{Answer, App, Body};
 use crate::problem::Code;

@@ -22,6 +22,7 @@ use utoipa::IntoParams;
 const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Manner {
     /// Whether the document counts as open, and so catches up first; true if left out.
     open: Option<bool>,

@@ -88,6 +88,7 @@ pub struct Removal {
 }
 
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Detail {
     /// False leaves `members` empty.
     members: Option<bool>,

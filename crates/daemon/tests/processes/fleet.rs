@@ -48,8 +48,7 @@ async fn a_ship_joins_with_one_ticket_and_only_dials_out() {
     assert!(bo.says("status").contains("Every member has them"));
 
     fs::write(ada.path("in/ice/core 7.md"), "Åland").unwrap();
-    ada.refuses("import in", "--replace");
-    ada.says("import in --replace");
+    ada.says("import in");
     assert_eq!(ada.read("ice/core 7.md").await.unwrap().text, "Åland");
 }
 

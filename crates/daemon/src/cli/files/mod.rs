@@ -1,0 +1,58 @@
+//! `import` and `export`: documents as a folder of plain files.
+//!
+//! The folder remembers each file's [base](bases), the text that it had when it was last exported or imported. `import`
+//! [merges](merge) what has changed since then into the document, so it never undoes a colleague's work. Both commands
+//! stay inside the folder, carry on past a file that fails, and say so at the end.
+
+mod bases;
+mod diff;
+mod export;
+mod import;
+mod merge;
+mod names;
+
+pub use export::Export;
+pub use import::Import;
+
+use super::say;
+use super::words::{count, harmless, progress};
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+
+/// Enough for the peer to commit them in groups.
+const FILES_AT_ONCE: usize = 16;
+
+/// What became of one file.
+enum Outcome {
+    Unchanged,
+    Changed,
+    /// Changed, and its user should look at the result.
+    Warning(String),
+}
+
+async fn finish_all(
+    doing: &'static str,
+    done: &str,
+    work: impl ExactSizeIterator<Item = impl Future<Output = Result<Outcome>>>,
+) -> Result<()> {
+    let (total, mut unchanged, mut failed) = (work.len(), 0, 0);
+    let bar = progress(doing, total);
+    let mut results = stream::iter(work).buffer_unordered(FILES_AT_ONCE);
+    while let Some(result) = results.next().await {
+        bar.inc(1);
+        match result {
+            Ok(Outcome::Unchanged) => unchanged += 1,
+            Ok(Outcome::Changed) => {}
+            Ok(Outcome::Warning(warning)) => bar.suspend(|| eprintln!("warning: {}", harmless(&warning))),
+            Err(error) => {
+                bar.suspend(|| eprintln!("{}", harmless(&format!("{error:#}"))));
+                failed += 1;
+            }
+        }
+    }
+    bar.finish_and_clear();
+    let unchanged = if unchanged > 0 { format!(", of which {unchanged} had no changes") } else { String::new() };
+    say(format!("{done} {}{unchanged}.", count(total - failed, "document")))?;
+    ensure!(failed == 0, "{} failed", count(failed, "document"));
+    Ok(())
+}

@@ -1,0 +1,216 @@
+//! Which file stands for which document. Any member can name a document anything, and a folder may be carried to any
+//! system, so a file's path is spelt to be safe everywhere and still to give the name back:
+//!
+//! | In a path | Means |
+//! |---|---|
+//! | `%2E`, `%3A`, … | A character that would hide the file, lead out of the folder, or be refused by Windows. |
+//! | `%` alone | An empty part of the name. |
+//! | `%~2` | Nothing. It sets a name apart from one that is reserved, differs only in case, or is also a folder. |
+//! | `%+/` | Nothing. It breaks a part that is too long for a file name. |
+
+use cap_std::fs::Dir;
+use percent_encoding::percent_decode_str;
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use unicode_normalization::UnicodeNormalization;
+
+const COUNTER: &str = "%~";
+const BREAK: &str = "%+";
+/// Systems allow 255. This leaves room for both marks.
+const MAX_PART_BYTES: usize = 240;
+
+/// The document that a path below the folder stands for. None if the path is not UTF-8.
+pub fn document_of(file: &Path) -> Option<String> {
+    let parts = file.iter().map(|part| part.to_str().map(without_counter)).collect::<Option<Vec<_>>>()?;
+    let unbroken = parts.join("/").replace(&format!("{BREAK}/"), "");
+    Some(unbroken.split('/').map(unescape).collect::<Vec<_>>().join("/"))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    File,
+    Folder,
+}
+
+/// Gives documents their paths in one folder. A document keeps the file that it has there already.
+pub struct Paths<'a> {
+    root: &'a Dir,
+    listings: HashMap<PathBuf, Listing>,
+}
+
+/// What is in one folder, or soon will be.
+#[derive(Default)]
+struct Listing {
+    /// By the escaped part of a name that each stands for.
+    entries: HashMap<(String, Kind), String>,
+    /// Folded. Links count too, so that none is followed or replaced.
+    taken: HashSet<String>,
+}
+
+impl Paths<'_> {
+    pub fn new(root: &Dir) -> Paths<'_> {
+        Paths { root, listings: HashMap::new() }
+    }
+
+    pub fn of(&mut self, document: &str) -> io::Result<PathBuf> {
+        let mut parts = document.split('/').map(escape).flat_map(break_up).peekable();
+        let mut path = PathBuf::new();
+        while let Some(part) = parts.next() {
+            if !self.listings.contains_key(&path) {
+                self.listings.insert(path.clone(), Listing::read(self.root, &path)?);
+            }
+            let kind = if parts.peek().is_some() { Kind::Folder } else { Kind::File };
+            let entry = self.listings.entry(path.clone()).or_default().place(part, kind);
+            path.push(entry);
+        }
+        Ok(path)
+    }
+}
+
+impl Listing {
+    fn read(root: &Dir, folder: &Path) -> io::Result<Listing> {
+        let mut listing = Listing::default();
+        let entries = match root.read_dir(Path::new(".").join(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(listing),
+            entries => entries?,
+        };
+        for entry in entries {
+            let entry = entry?;
+            let (Ok(name), kind) = (entry.file_name().into_string(), entry.file_type()?) else { continue };
+            listing.taken.insert(folded(&name));
+            if !name.starts_with('.') && (kind.is_file() || kind.is_dir()) {
+                let (part, kind) = (without_counter(&name), if kind.is_dir() { Kind::Folder } else { Kind::File });
+                // Somebody's own "12:30" serves as well as "12%3A30".
+                listing.entries.entry((escape(&unescape(&part)), kind)).or_insert(name.clone());
+                listing.entries.insert((part, kind), name);
+            }
+        }
+        Ok(listing)
+    }
+
+    fn place(&mut self, part: String, kind: Kind) -> &str {
+        self.entries.entry((part.clone(), kind)).or_insert_with(|| {
+            // Before the first dot, so that the file keeps its type. A name that is reserved is so with any type.
+            let (stem, rest) = part.split_at(part.find('.').unwrap_or(part.len()));
+            let counted = (2..).map(|count| format!("{stem}{COUNTER}{count}{rest}"));
+            let mut spellings = (!is_reserved(stem)).then(|| part.clone()).into_iter().chain(counted);
+            spellings.find(|spelling| self.taken.insert(folded(spelling))).expect("there are always more numbers")
+        })
+    }
+}
+
+fn escape(part: &str) -> String {
+    let escaped = part.char_indices().map(|(at, c)| {
+        let after = &part.as_bytes()[at + c.len_utf8()..];
+        let is_unsafe = match c {
+            // A long row of dots could not be broken anywhere.
+            '.' => at == 0 || after.is_empty() || part[..at].ends_with("........"),
+            ' ' => after.is_empty(),
+            '%' => match after {
+                [] => at == 0,
+                [b'~' | b'+', ..] => true,
+                _ => after.first_chunk::<2>().is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit)),
+            },
+            _ => c.is_ascii_control() || r#"<>:"\|?*"#.contains(c),
+        };
+        if is_unsafe { format!("%{:02X}", c as u8) } else { c.into() }
+    });
+    if part.is_empty() { "%".into() } else { escaped.collect() }
+}
+
+/// Only what [`escape`] would have written is undone, so somebody's own "my%20notes" keeps its name.
+fn unescape(part: &str) -> String {
+    let plain = if part == "%" { "".into() } else { percent_decode_str(part).decode_utf8_lossy() };
+    if escape(&plain) == part { plain.into() } else { part.into() }
+}
+
+fn break_up(mut part: String) -> Vec<String> {
+    let mut pieces = Vec::new();
+    while part.len() > MAX_PART_BYTES {
+        // What follows must not begin with a dot, which would hide it.
+        let mut places = (MAX_PART_BYTES / 2..=MAX_PART_BYTES).rev();
+        let Some(at) = places.find(|&at| part.get(at..).is_some_and(|rest| !rest.starts_with('.'))) else { break };
+        let rest = part.split_off(at);
+        pieces.push(std::mem::replace(&mut part, rest) + BREAK);
+    }
+    pieces.push(part);
+    pieces
+}
+
+fn without_counter(entry: &str) -> String {
+    let (stem, rest) = entry.split_at(entry.find('.').unwrap_or(entry.len()));
+    match stem.rsplit_once(COUNTER) {
+        Some((stem, count)) if count.parse::<u32>().is_ok() => format!("{stem}{rest}"),
+        _ => entry.into(),
+    }
+}
+
+/// The same for any two names that Windows or macOS takes for one.
+fn folded(entry: &str) -> String {
+    entry.to_uppercase().to_lowercase().nfd().collect()
+}
+
+fn is_reserved(stem: &str) -> bool {
+    let stem = stem.trim_end().to_ascii_uppercase();
+    let port = stem.strip_suffix(|c: char| c.is_ascii_digit() || "¹²³".contains(c));
+    ["CON", "PRN", "AUX", "NUL", "CONIN$", "CONOUT$"].contains(&&*stem) || matches!(port, Some("COM" | "LPT"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+    fn empty_folder() -> (tempfile::TempDir, Dir) {
+        let folder = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(&folder, cap_std::ambient_authority()).unwrap();
+        (folder, root)
+    }
+
+    #[test]
+    fn ordinary_names_stay_as_they_are_and_awkward_ones_are_spelt_out() {
+        let (_folder, root) = empty_folder();
+        let mut paths = Paths::new(&root);
+        for (name, file) in [
+            ("logs/ice 100%.md", "logs/ice 100%.md"),
+            ("Logs/a", "Logs%~2/a"),
+            ("logs", "logs%~3"),
+            ("../up", "%2E%2E/up"),
+            ("/etc/passwd", "%/etc/passwd"),
+            ("%/etc/passwd", "%25/etc/passwd"),
+            (".profile", "%2Eprofile"),
+            ("%2Eprofile", "%252Eprofile"),
+            ("a/", "a/%"),
+            ("con.txt", "con%~2.txt"),
+            ("12:30?", "12%3A30%3F"),
+            ("\u{e5}", "\u{e5}"),
+            ("a\u{30a}", "a\u{30a}%~2"),
+        ] {
+            assert_eq!(paths.of(name).unwrap(), Path::new(file));
+            assert_eq!(document_of(Path::new(file)).unwrap(), name);
+        }
+        assert_eq!(document_of(Path::new("my%20notes")).unwrap(), "my%20notes");
+    }
+
+    #[test]
+    fn any_name_has_a_file_of_its_own_that_gives_it_back_and_keeps_it_next_time() {
+        let ((_folder, root), mut rng) = (empty_folder(), SmallRng::seed_from_u64(1));
+        let long = [":".repeat(90), ".".repeat(250), "é".repeat(122)];
+        let bits =
+            ["a", "A", "/", ".", " ", "%", "~", "+", "2", "E", ":", "NUL", "%~2", "%+", &long[0], &long[1], &long[2]];
+        let mut name = || (0..rng.random_range(1..6)).map(|_| *bits.choose(&mut rng).unwrap()).collect::<String>();
+        let names: HashSet<_> = (0..3000).map(|_| name()).filter(|name| name.len() <= 255).collect();
+        let (mut paths, mut files) = (Paths::new(&root), HashMap::new());
+        for name in &names {
+            let file = paths.of(name).unwrap();
+            assert_eq!(&document_of(&file).unwrap(), name, "{file:?}");
+            assert!(file.iter().all(|part| !part.to_str().unwrap().starts_with('.')), "{file:?}");
+            root.create_dir_all(file.parent().unwrap()).unwrap();
+            root.write(&file, name).unwrap();
+            assert_eq!(files.insert(folded(file.to_str().unwrap()), name), None);
+        }
+        let mut paths = Paths::new(&root);
+        names.iter().for_each(|name| assert_eq!(&root.read_to_string(paths.of(name).unwrap()).unwrap(), name));
+    }
+}

@@ -1,0 +1,208 @@
+//! `import`, `export` and `append`, as people and their scripts use them.
+
+use crate::station::{Station, fleet, until};
+use driftline::client::document_path;
+use driftline::http::documents::{Created, Listed, Saved};
+use rustix::process::{Resource, Rlimit, prlimit};
+use serde_json::json;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::symlink;
+use std::process::{Command, Stdio};
+
+async fn write(station: &Station, doc: &str, text: &str) {
+    let (client, path) = (station.client(), document_path(doc));
+    client.put::<Created>(&path, &()).await.unwrap();
+    let id = driftline::hex(&driftline::random::<8>());
+    client.post::<Saved>(&format!("{path}/append"), &json!({"id": id, "text": text})).await.unwrap();
+}
+
+async fn everything(station: &Station) -> Vec<(String, String)> {
+    let mut all = Vec::new();
+    for Listed { name, .. } in station.client().get::<Vec<Listed>>("/v1/docs").await.unwrap() {
+        all.push((name.clone(), station.read(&name).await.unwrap().text));
+    }
+    all
+}
+
+fn put_file(station: &Station, file: &str, text: &str) {
+    fs::create_dir_all(station.path(file).parent().unwrap()).unwrap();
+    fs::write(station.path(file), text).unwrap();
+}
+
+#[tokio::test]
+async fn an_import_changes_only_what_its_user_changed() {
+    let [ada] = fleet(["ada"], "Step 1.\nTorque: 120 Nm\n").await;
+    write(&ada, "ice/route", "Drive.\n").await;
+    ada.says("export work");
+    write(&ada, "log", "A colleague's line.\n").await;
+    write(&ada, "ice/route", "DO NOT DRIVE\n").await;
+    put_file(&ada, "work/log", "Step one.\nTorque: 120 Nm\n");
+    ada.refuses("export work", "import it first");
+    fs::rename(ada.path("work"), ada.path("moved")).unwrap();
+    assert_eq!(ada.says("import moved"), "Imported 2 documents, of which 1 had no changes.\n");
+    assert_eq!(ada.read("log").await.unwrap().text, "Step one.\nTorque: 120 Nm\nA colleague's line.\n");
+    assert_eq!(ada.read("ice/route").await.unwrap().text, "Drive.\nDO NOT DRIVE\n");
+
+    ada.client().post::<Saved>("/v1/docs/log/edits", &json!({"id": "x", "patches": [[18, 3, "130"]]})).await.unwrap();
+    put_file(&ada, "moved/log", "Step one.\nTorque: 140 Nm\n");
+    let warning = String::from_utf8(ada.output("import moved/log", "").stderr).unwrap();
+    assert!(warning.contains("look at line 2"), "{warning}");
+    let text = ada.read("log").await.unwrap().text;
+    assert_eq!(text, "Step one.\nTorque: 130 Nm\nA colleague's line.\nTorque: 140 Nm\n");
+
+    ada.says("import moved --replace");
+    assert_eq!(ada.read("log").await.unwrap().text, "Step one.\nTorque: 140 Nm\n");
+}
+
+#[tokio::test]
+async fn imports_on_peers_that_are_apart_merge_by_line() {
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "Tank 1: shut\nTank 2: shut\nTank 3: shut\n").await;
+    ada.says("export work");
+    bo.says("export work");
+    bo.stop();
+    put_file(&ada, "work/log", "Tank 0: new\nTank 1: open\nTank 2: shut\nTank 3: shut\n");
+    ada.says("import work");
+    ada.stop();
+    bo.start().await;
+    put_file(&bo, "work/log", "Tank 1: shut\nTank 2: shut\nTank 3: leaks\n");
+    bo.says("import work");
+    ada.start().await;
+    ada.shows("Tank 0: new\nTank 1: open\nTank 2: shut\nTank 3: leaks\n").await;
+}
+
+#[tokio::test]
+async fn one_file_keeps_its_folder_and_one_that_was_never_exported_overwrites_nothing() {
+    let [ada] = fleet(["ada"], "one").await;
+    put_file(&ada, "ice/core", "7");
+    ada.says("import ice/core");
+    ada.says("export work");
+    put_file(&ada, "work/ice/core", "8");
+    put_file(&ada, "work/ice/new", "9");
+    ada.says(&format!("import {}", ada.path("work/ice/core").display()));
+    ada.says("import work/ice");
+    put_file(&ada, "log", "two");
+    ada.refuses("import log", "--replace");
+    let expected = [("ice/core", "8"), ("ice/new", "9"), ("log", "one")].map(|(name, text)| (name.into(), text.into()));
+    assert_eq!(everything(&ada).await, expected);
+}
+
+#[tokio::test]
+async fn a_backup_restores_every_name_into_another_fleet() {
+    let ([ada], [bo]) = (fleet(["ada"], "one").await, fleet(["bo"], "o").await);
+    for name in ["dir/x", "dir", ".hidden", "Log", "CON", "../up", "a//b.", "%2E", &":".repeat(255)] {
+        write(&ada, name, &format!("text of {name}")).await;
+    }
+    ada.says("export out");
+    bo.says(&format!("import {}", ada.path("out").display()));
+    assert_eq!(everything(&bo).await, everything(&ada).await);
+}
+
+#[tokio::test]
+async fn no_link_is_followed_out_of_the_folder() {
+    let [ada] = fleet(["ada"], "one").await;
+    write(&ada, "ice/core", "7").await;
+    put_file(&ada, "private/core", "secret");
+    fs::create_dir(ada.path("work")).unwrap();
+    symlink("../private", ada.path("work/ice")).unwrap();
+    symlink("../private/core", ada.path("work/log")).unwrap();
+    let before = everything(&ada).await;
+    ada.says("export work");
+    ada.says("import work --replace");
+    assert_eq!(fs::read_to_string(ada.path("private/core")).unwrap(), "secret");
+    assert_eq!(everything(&ada).await, before);
+}
+
+#[tokio::test]
+async fn an_export_that_runs_out_of_room_leaves_the_last_backup() {
+    let text = "Calm.\n".repeat(10_000);
+    let [ada] = fleet(["ada"], &text).await;
+    ada.says("export backup");
+    write(&ada, "log", "Gale.\n").await;
+    let export = ada.command("export backup");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"trap "" XFSZ; ulimit -f 8; exec "$@""#, "sh"]).arg(export.get_program());
+    assert!(!limited.args(export.get_args()).current_dir(ada.path("")).output().unwrap().status.success());
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), text);
+    ada.says("export backup");
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), text + "Gale.\n");
+}
+
+#[tokio::test]
+async fn overlapping_imports_double_nothing() {
+    let [ada] = fleet(["ada"], "sample log\n").await;
+    for (folder, n) in ["in", "copy"].into_iter().flat_map(|folder| (0..300).map(move |n| (folder, n))) {
+        put_file(&ada, &format!("{folder}/{n}"), &format!("sample {n}\n"));
+    }
+    let imports = ["in", "in", "copy"].map(|it| ada.command(&format!("import {it}")).stdout(Stdio::null()).spawn());
+    assert!(imports.into_iter().all(|import| import.unwrap().wait().unwrap().success()));
+    let all = everything(&ada).await;
+    assert!(all.len() == 301 && all.iter().all(|(name, text)| *text == format!("sample {name}\n")));
+}
+
+/// Each import is killed at another moment. A colleague then rewrites whatever arrived, so that comparing texts cannot
+/// tell that it did.
+#[tokio::test]
+async fn a_killed_import_is_finished_by_the_next_and_doubles_nothing() {
+    let [ada] = fleet(["ada"], "Readings\n").await;
+    ada.says("export work");
+    let mut file = fs::File::options().append(true).open(ada.path("work/log")).unwrap();
+    for n in 0..40 {
+        writeln!(file, "reading {n};").unwrap();
+        let mut import = ada.command("import work").stdout(Stdio::null()).spawn().unwrap();
+        let has_proposed = || {
+            let mut bases = fs::read_dir(ada.path("work/.driftline-bases")).unwrap();
+            bases.any(|entry| entry.unwrap().path().extension().is_some_and(|it| it == "next"))
+        };
+        while !has_proposed() && import.try_wait().unwrap().is_none() {}
+        std::thread::sleep(std::time::Duration::from_micros(n * n * 10));
+        import.kill().and_then(|()| import.wait()).unwrap();
+        let document = ada.read("log").await.unwrap();
+        let patches: Vec<_> = document.text.match_indices("reading").map(|(at, _)| json!([at, 7, "checked"])).collect();
+        let edit = json!({"id": n.to_string(), "base": document.version, "patches": patches});
+        ada.client().post::<Saved>("/v1/docs/log/edits", &edit).await.unwrap();
+    }
+    ada.says("import work");
+    let text = ada.read("log").await.unwrap().text;
+    assert!((0..40).all(|n| text.matches(&format!(" {n};")).count() == 1), "{text}");
+}
+
+#[tokio::test]
+async fn more_changes_than_one_edit_holds_are_imported_in_steps() {
+    let [ada] = fleet(["ada"], &"a, b, c, d\n".repeat(4000)).await;
+    ada.says("export work");
+    write(&ada, "log", "A colleague's line.\n").await;
+    let (table, large) = ("a; b; c; d\n".repeat(4000), "\0å".repeat(3 << 20));
+    put_file(&ada, "work/log", &table);
+    put_file(&ada, "work/large", &large);
+    ada.says("import work");
+    assert!(everything(&ada).await == [("large".into(), large), ("log".into(), table + "A colleague's line.\n")]);
+}
+
+#[tokio::test]
+async fn an_instrument_outlasts_a_full_disk_a_restart_and_a_bad_byte() {
+    let [mut ada] = fleet(["ada"], "0\n").await;
+    let complaints = fs::File::create(ada.path("complaints")).unwrap();
+    let mut append = ada.command("append log").stdin(Stdio::piped()).stderr(complaints).spawn().unwrap();
+    let (mut pipe, complaints) = (append.stdin.take().unwrap(), ada.path("complaints"));
+    let complains_of = async |fault| {
+        until(fault, async || fs::read_to_string(&complaints).unwrap().contains(fault).then_some(())).await
+    };
+    pipe.write_all(b"1\n\xff\n").unwrap();
+    ada.shows("0\n1\n\u{fffd}\n").await;
+
+    let limit_files = |bytes| prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current: bytes, maximum: None });
+    limit_files(Some(1)).unwrap();
+    pipe.write_all(b"2\n").unwrap();
+    complains_of("disk is full").await;
+    limit_files(None).unwrap();
+    ada.shows("0\n1\n\u{fffd}\n2\n").await;
+
+    ada.kill();
+    pipe.write_all(b"3\nend").unwrap();
+    drop(pipe);
+    complains_of("no peer answers").await;
+    ada.start().await;
+    assert!(append.wait().unwrap().success());
+    ada.shows("0\n1\n\u{fffd}\n2\n3\nend").await;
+}

@@ -1,0 +1,70 @@
+//! What another user of the same machine can get.
+
+use crate::station::{Station, fleet, until};
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Stdio;
+
+/// The impostor even passes the challenge on to the real peer, which has moved to another port.
+#[tokio::test]
+async fn whatever_holds_the_port_is_not_given_the_token() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    let (usual, token) = (ada.settings.http, ada.client().token);
+    ada.stop();
+    let mut moved = ada.settings.clone();
+    moved.http.set_port(17705);
+    ada.folder.save_settings(&moved).unwrap();
+    ada.start().await;
+    ada.folder.save_settings(&ada.settings).unwrap();
+    until("it has announced itself", async || ada.folder.running()).await;
+    ada.folder.withdraw_announcement();
+
+    let (impostor, mut heard) = (TcpListener::bind(usual).unwrap(), Vec::new());
+    let command = ada.command("ls").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    while heard.is_empty() {
+        let (mut client, mut peer) = (impostor.accept().unwrap().0, TcpStream::connect(moved.http).unwrap());
+        let mut bytes = [0; 4096];
+        while let Ok(len @ 1..) = client.read(&mut bytes) {
+            heard.extend(&bytes[..len]);
+            peer.write_all(&bytes[..len]).unwrap();
+            let len = peer.read(&mut bytes).unwrap();
+            client.write_all(&bytes[..len]).unwrap();
+        }
+    }
+    assert!(!String::from_utf8_lossy(&heard).contains(&token));
+    let error = command.wait_with_output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&error).contains("is not this folder's peer"));
+}
+
+#[tokio::test]
+async fn the_sign_in_code_is_in_no_program_s_arguments() {
+    let [ada] = fleet(["ada"], "one").await;
+    for browser in ["xdg-open", "open"].map(|name| ada.path(name)) {
+        fs::write(&browser, "#!/bin/sh\necho \"$@\" > arguments\n").unwrap();
+        fs::set_permissions(browser, Permissions::from_mode(0o755)).unwrap();
+    }
+    let link = String::from_utf8(ada.command("open").env("PATH", ada.path("")).output().unwrap().stdout).unwrap();
+    let opened = async || fs::read_to_string(ada.path("arguments")).ok().filter(|it| it.ends_with('\n'));
+    let file = until("the browser opens", opened).await;
+    assert!(!file.contains(link.trim().split_once("#code=").unwrap().1));
+    assert!(fs::read_to_string(file.trim()).unwrap().contains(link.trim()) && is_private(file.trim().as_ref()));
+}
+
+#[tokio::test]
+async fn a_folder_that_others_can_enter_shows_them_nothing() {
+    let mut ada = Station::new("ada");
+    fs::create_dir(ada.folder.path()).unwrap();
+    fs::set_permissions(ada.folder.path(), Permissions::from_mode(0o755)).unwrap();
+    ada.says(&format!("init --listen {} --http {}", ada.settings.listen, ada.settings.http));
+    assert!(fs::read_dir(ada.folder.path()).unwrap().all(|entry| is_private(&entry.unwrap().path())));
+    fs::set_permissions(ada.folder.data(), Permissions::from_mode(0o755)).unwrap();
+    ada.start().await;
+    assert!(is_private(&ada.folder.data()));
+}
+
+fn is_private(path: &Path) -> bool {
+    path.metadata().unwrap().permissions().mode() & 0o077 == 0
+}

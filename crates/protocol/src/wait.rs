@@ -88,11 +88,15 @@ pub enum Cause {
     LacksCut,
     /// This is the only voter, and nobody can tell it what its disk may lack.
     CopiedDisk,
+    /// Most voters' disks are copies or empty, so the council waits for every member. They have not answered.
+    CopiedDisks,
 
     /// They are out of contact, and have not acknowledged the newest edits.
     Silent,
     /// They are in contact, and have not acknowledged the newest edits.
     Behind,
+    /// They have been warned, but the policy has removed as many members as it may.
+    PolicyLimit,
 
     /// Nothing is known to stand in the way, and the next step is theirs. `progress` changes as the work advances.
     UnderWay { progress: u64 },
@@ -110,6 +114,8 @@ pub enum Remedy {
     ConnectOrRemove,
     /// The same, or else restore the council.
     ConnectOrRestore,
+    /// The same, or else restore the council, by which an operator vouches that no disk has gone back.
+    ConnectOrVouch,
     /// Bring this peer and them into contact with the rest of the fleet.
     ConnectToFleet,
     /// Their own status says more.
@@ -133,7 +139,8 @@ impl Cause {
         match self {
             Cause::CatchingUp { .. } => Remedy::Patience,
             Cause::OutOfContact | Cause::NoMemberInReach => Remedy::Connect,
-            Cause::Silent => Remedy::ConnectOrRemove,
+            Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
+            Cause::CopiedDisks => Remedy::ConnectOrVouch,
             Cause::NoQuorum | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
             Cause::UnknownToNeighbour
             | Cause::UnknownNeighbour
@@ -162,7 +169,7 @@ impl Cause {
                 | Remedy::ConnectToFleet
                 | Remedy::AskThem
         );
-        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard)
+        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard | Cause::PolicyLimit)
     }
 
     /// How long it may last in a healthy fleet, and is not worth a word.
@@ -170,6 +177,7 @@ impl Cause {
         Duration::from_secs(match self {
             Cause::UnderWay { .. } => 120,
             Cause::OldRoster => 60,
+            Cause::CopiedDisks => 30,
             Cause::UnknownToNeighbour | Cause::UnknownNeighbour => 10,
             _ => 0,
         })

@@ -3,7 +3,7 @@
 use crate::folder::{Contact, Contacts, Folder};
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
-use driftline_protocol::ledger::Ledger;
+use driftline_protocol::ledger::{Ledger, Standing};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -73,8 +73,12 @@ impl Directory {
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
         self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
-        let members = roster.members().map(|member| &member.profile);
-        let (peers, as_of) = (Contacts::among(me, members).peers, ledger.roster_index().0);
+        let among = |standing| {
+            Contacts::among(me, roster.iter().filter(|it| it.standing == standing).map(|it| &it.profile)).peers
+        };
+        // If this disk is lost, removed ships may be all who have the documents.
+        let peers = [Standing::Member, Standing::Removed].map(among).concat();
+        let as_of = ledger.roster_index().0;
         let contacts = &mut self.contacts;
         if (&peers, invitation) != (&contacts.peers, contacts.invitation) && as_of >= contacts.as_of {
             (contacts.peers, contacts.invitation, contacts.as_of) = (peers, invitation, as_of);

@@ -175,7 +175,9 @@ impl Host {
     pub fn close(&mut self) -> Result<Vec<Output>, DiskError> {
         let error = DiskError::Failed("it is closed".into());
         match std::mem::replace(&mut self.mode, Mode::Troubled { error, retry: self.opened, stand_in: None }) {
-            Mode::Working(peer) => peer.close(),
+            Mode::Working(peer) => peer.close().inspect(|_| {
+                let _or_it_passes_for_a_crash = self.folder.note_clean_stop();
+            }),
             Mode::Troubled { .. } => Ok(Vec::new()),
         }
     }
@@ -187,8 +189,9 @@ impl Host {
     }
 
     fn open_for_real(&mut self, clock: &Clock) -> Result<Peer, DiskError> {
-        let disk = FileDisk::open(&self.folder.data())?;
         let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
+        self.folder.note_start().map_err(failure)?;
+        let disk = FileDisk::open(&self.folder.data())?;
         self.config.birthmark = self.folder.birthmark().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
         self.has_synced = true;

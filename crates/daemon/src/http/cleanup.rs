@@ -27,7 +27,14 @@ pub fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
                 let since = scene.history.last_contact.get(&peer).copied().unwrap_or(ledger.wall());
                 let silent_for =
                     Duration::from_secs(scene.clock.wall().unix_seconds.saturating_sub(since.unix_seconds));
-                blockers.push(Blocker { peer, acknowledged: ledger.row(peer), since, silent_for, warned: false });
+                blockers.push(Blocker {
+                    peer,
+                    acknowledged: ledger.row(peer),
+                    since,
+                    silent_for,
+                    warned: false,
+                    removal_at: None,
+                });
             }
         }
         blockers.sort_by_key(|blocker| blocker.since);

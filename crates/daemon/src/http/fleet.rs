@@ -241,7 +241,7 @@ fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
             acked: blocker.acknowledged.0,
             since,
             warned: blocker.warned,
-            removal_at: ledger.policy().remove_after.map(|limit| since.saturating_add(limit.as_secs())),
+            removal_at: blocker.removal_at.map(|wall| wall.unix_seconds),
         })
     });
     blockers.collect()

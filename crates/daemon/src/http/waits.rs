@@ -124,6 +124,12 @@ fn reason(cause: Cause, them: &str) -> String {
             "this peer is the only voter, and its data is a copy or was lost, so it may lack what it once decided"
                 .into()
         }
+        Cause::CopiedDisks => {
+            format!("most voters' data was copied, moved or lost, so the council must first hear from {them}")
+        }
+        Cause::PolicyLimit => {
+            format!("the policy will not remove {them}, since it never removes more than a quarter of the members")
+        }
         Cause::Silent => format!("the newest edits have not been acknowledged by {them}, out of contact"),
         Cause::Behind => format!("the newest edits have not been acknowledged by {them}, though in contact"),
         Cause::UnderWay { .. } => "nothing has moved for minutes, and this peer cannot see why".into(),
@@ -139,6 +145,9 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::ConnectOrRestore => {
             format!("{connect}. Only if that can never be, an operator should run `driftline restore-council`.")
         }
+        Remedy::ConnectOrVouch => format!(
+            "{connect}. If no voter was given an old backup, an operator can run `driftline restore-council` instead."
+        ),
         Remedy::ConnectToFleet => "It goes on once there is contact with the rest of the fleet.".into(),
         Remedy::AskThem => format!("Run `driftline status` on {them} to see what holds it up there."),
         Remedy::RestoreCouncil => {
@@ -156,6 +165,8 @@ fn advice(remedy: Remedy, them: &str) -> String {
              `driftline join` with an empty folder."
                 .into()
         }
-        Remedy::AbandonOneSide => "Export the smaller side's documents, and join its peers anew.".into(),
+        Remedy::AbandonOneSide => {
+            "Export the smaller side's documents, join its peers anew, and retire their old names.".into()
+        }
     }
 }

@@ -6,6 +6,7 @@ mod council;
 mod figures;
 mod fuzzer;
 mod limits;
+mod lost_council;
 mod promises;
 mod reach;
 mod retiring;

@@ -167,7 +167,9 @@ impl Confirmation {
 
     fn unanswered(&self, turn: &Turn, witnesses: &[PeerId]) -> Reason {
         let silent = witnesses.iter().copied().filter(|witness| !self.answers.contains_key(witness));
-        Cause::Unconfirmed.about_peers(turn.ledger.roster(), silent)
+        let voters = turn.ledger.voters();
+        let asks_everyone = voters.len() > 1 && witnesses.iter().any(|witness| !voters.contains(witness));
+        if asks_everyone { Cause::CopiedDisks } else { Cause::Unconfirmed }.about_peers(turn.ledger.roster(), silent)
     }
 
     fn has_waited(&mut self, turn: &mut Turn) -> bool {

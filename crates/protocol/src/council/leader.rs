@@ -3,7 +3,8 @@
 use super::checkpoints::Checkpoints;
 use super::consensus::Consensus;
 use super::election::LOOK;
-use super::seating::{Presence, Seating};
+use super::presence::Presence;
+use super::seating::Seating;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
@@ -21,6 +22,9 @@ const HOLD: Duration = Duration::from_secs(30);
 
 /// The last leader may have changed the voters for a petition. A new one undoes nothing until it can have heard that.
 const SETTLE: Duration = Duration::from_secs(5);
+
+/// How long members have to tell a new leader that they stay on.
+const TIME_TO_INTRODUCE: Duration = Duration::from_secs(30);
 
 /// After a time without a quorum, and under a new leader, which has none of their rows, members have this long to be
 /// heard before the policy judges them.
@@ -149,7 +153,8 @@ impl Leader {
         let leaving = named.chain(overdue.iter().copied()).collect();
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
-        Seating { turn, presence, leaving, able, is_settled }.next()
+        let knows_attendance = turn.now - established >= TIME_TO_INTRODUCE;
+        Seating { turn, presence, leaving, able, is_settled, knows_attendance }.next()
     }
 
     fn hear_petitions(&mut self, turn: &mut Turn, consensus: &mut Consensus) {

@@ -38,6 +38,8 @@ pub(super) enum Message {
         above: Index,
         kept: Option<Kept>,
     },
+    /// To the leader: its sender is not shut at night.
+    StaysOn,
 }
 
 /// Each message says where its sender's council was last restored, and means nothing to any other council.

@@ -64,13 +64,14 @@ impl Motions {
 
     pub fn advance(&mut self, turn: &mut Turn, decisions: &mut Decisions) {
         let (me, ledger) = (turn.me, &*turn.ledger);
-        let outsider = (!ledger.roster().is_member(me)).then_some(Err(Denial::NotMember));
+        let is_member = ledger.roster().is_member(me);
         self.pending.retain(|pending| {
-            let decision = ledger.decision(me, pending.token).or(outsider);
+            let may_ask = is_member || matches!(pending.motion, Motion::Restore { .. });
+            let decision = ledger.decision(me, pending.token).or((!may_ask).then_some(Err(Denial::NotMember)));
             decisions.extend(decision.map(|decision| (pending.id, decision)));
             decision.is_none()
         });
-        if self.pending.is_empty() || !turn.has_quorum() {
+        if self.pending.is_empty() || !is_member || !turn.has_quorum() {
             return self.sent = None;
         }
 
@@ -109,9 +110,7 @@ impl Motions {
             return None;
         }
         let Pending { id, on_behalf_of, motion, .. } = self.pending.remove(at);
-        // A cut never goes back, so the new council must hold the last one.
-        let holds_cut = if turn.cx.have.includes(&turn.ledger.newest().cut) { Ok(()) } else { Err(Denial::Behind) };
-        let decision = turn.ledger.check(turn.me, on_behalf_of, &motion).and(holds_cut);
+        let decision = turn.ledger.check(turn.me, on_behalf_of, &motion);
         decisions.push_back((id, decision));
         match (motion, decision) {
             (Motion::Restore { reason }, Ok(())) => Some(reason),

@@ -8,7 +8,7 @@ use super::election::Election;
 use super::leader::Leader;
 use super::log::Log;
 use super::message::Message;
-use super::seating::Presence;
+use super::presence::Presence;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::identity::PeerId;
@@ -114,6 +114,7 @@ impl Seat {
         let term = self.consensus.log().term;
         match (message, &mut self.confirmation, &mut self.leader) {
             (Message::Ask(ask), ..) => self.bear_witness(turn, from, ask),
+            (Message::StaysOn, ..) => self.presence.note_stays_on(turn.now, from),
             (Message::Recall { above }, ..) => self.waiting.answer(turn, from, above),
             (Message::Kept { above, kept }, ..) => self.waiting.receive(turn, above, kept),
             (Message::Answer(answer), Some(confirmation), _) => confirmation.receive(from, answer),

@@ -3,56 +3,20 @@
 //! The voters change one at a time, and only if those that are known to answer still make a majority afterwards.
 
 use super::majority;
+use super::presence::Presence;
 use super::turn::Turn;
 use crate::identity::{PeerId, PeerSet};
-use crate::time::Time;
+use crate::ledger::{Attendance, COUNCIL_SIZE};
 use std::time::Duration;
 
-/// A voter is replaced after this long out of contact. Satellite links stall for up to 70 s.
-const ABSENT: Duration = Duration::from_secs(90);
+/// Longer than a weekend.
+const LONG_GONE: Duration = Duration::from_secs(3 * 86_400);
 
 /// A member must have been in contact this long to take a sitting voter's place.
 const STEADY: Duration = Duration::from_secs(20);
 
 /// A member that has been behind for this long could not vote for much.
 const LAGGING: Duration = Duration::from_secs(120);
-
-/// Since when each peer has been in contact, or out of it. Every voter keeps this, so a new leader need not start over.
-pub(super) struct Presence {
-    contact: PeerSet,
-    since: Vec<Time>,
-    quorum_since: Option<Time>,
-}
-
-impl Presence {
-    pub fn new(turn: &Turn) -> Presence {
-        Presence { contact: turn.cx.contact.clone(), since: Vec::new(), quorum_since: None }
-    }
-
-    pub fn update(&mut self, turn: &Turn) {
-        self.since.resize(turn.ledger.roster().len(), turn.now);
-        if self.contact != *turn.cx.contact {
-            for (peer, since) in turn.ledger.roster().iter().zip(&mut self.since) {
-                if self.contact.contains(peer.id) != turn.cx.contact.contains(peer.id) {
-                    *since = turn.now;
-                }
-            }
-            self.contact.clone_from(turn.cx.contact);
-        }
-        self.quorum_since = turn.has_quorum().then(|| self.quorum_since.unwrap_or(turn.now));
-    }
-
-    /// Since when a majority of the voters has been in contact.
-    pub fn quorum_since(&self) -> Option<Time> {
-        self.quorum_since
-    }
-
-    /// Time during which this voter was itself cut off says nothing about the others.
-    fn unchanged_for(&self, now: Time, peer: PeerId) -> Duration {
-        let since = self.since.get(usize::from(peer.0)).copied().unwrap_or(now);
-        now - since.max(self.quorum_since.unwrap_or(now))
-    }
-}
 
 pub(super) struct Seating<'a> {
     pub turn: &'a Turn<'a, 'a>,
@@ -63,6 +27,8 @@ pub(super) struct Seating<'a> {
     pub able: Vec<PeerId>,
     /// Until then, only what is urgent is done.
     pub is_settled: bool,
+    /// Those that stay on have had time to tell this leader so. Until then, the voters are taken to.
+    pub knows_attendance: bool,
 }
 
 impl Seating<'_> {
@@ -90,9 +56,13 @@ impl Seating<'_> {
     fn may_drop(&self, voter: PeerId, wanted: usize, has_successor: bool) -> bool {
         let seats = self.turn.ledger.voters().len();
         let is_leaving = self.leaving.contains(&voter);
-        let spare = if is_leaving || self.is_absent(voter) {
+        let spare = if is_leaving {
             // A council of one has no witness for its disk, so only a removal leads there.
-            seats > 2 || (seats == 2 && is_leaving && !has_successor)
+            seats > 2 || (seats == 2 && !has_successor)
+        } else if self.is_absent(voter) {
+            // An even council has the majority of the odd one above it, and needs one witness fewer after a restart. To
+            // shrink any further would leave the fleet depending on the last laptops to be shut.
+            seats > 2 && (has_successor || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {
             self.is_settled && seats > wanted
         };
@@ -102,16 +72,18 @@ impl Seating<'_> {
 
     fn wanted(&self, candidates: &PeerSet) -> Vec<PeerId> {
         let ledger = &self.turn.ledger;
-        let stays = |peer: &PeerId| ledger.roster().is_member(*peer) && !self.leaving.contains(peer);
-        let pinned: Vec<PeerId> = ledger.pinned_voters().iter().copied().filter(stays).collect();
-        if !pinned.is_empty() {
-            return pinned;
-        }
-        let sits = |peer| ledger.voters().contains(&peer) && stays(&peer) && !self.is_absent(peer);
+        let stays = |peer| ledger.roster().is_member(peer) && !self.leaving.contains(&peer);
+        let sits = |peer| ledger.voters().contains(&peer) && stays(peer) && !self.is_absent(peer);
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;
-        let mut wanted = ledger.choose_voters(|peer| sits(peer) || (candidates.contains(peer) && steady(peer)));
-        if wanted.len() < crate::ledger::COUNCIL_SIZE {
-            wanted = ledger.choose_voters(|peer| sits(peer) || candidates.contains(peer));
+        let choose = |may_stand: &dyn Fn(PeerId) -> bool| {
+            ledger.choose_voters(stays, |peer| match sits(peer) {
+                true if !self.knows_attendance => Some(Attendance::StaysOn),
+                sits => (sits || may_stand(peer)).then(|| self.presence.attendance(self.turn.now, peer)),
+            })
+        };
+        let mut wanted = choose(&|peer| candidates.contains(peer) && steady(peer));
+        if wanted.len() < COUNCIL_SIZE {
+            wanted = choose(&|peer| candidates.contains(peer));
         }
         wanted
     }
@@ -122,11 +94,17 @@ impl Seating<'_> {
         let lagging = ledger.behind().filter(|&(_, since)| turn.age.since(since) >= LAGGING);
         let unfit: PeerSet =
             lagging.map(|(peer, _)| peer).chain(self.leaving.iter().chain(ledger.voters()).copied()).collect();
-        let has_caught_up = ledger.roster().members().filter(|member| ledger.row(member.id) >= member.admitted);
+        // A peer that went on under the old council is in contact, but can acknowledge nothing of a restored one.
+        let members = ledger.roster().members();
+        let has_caught_up = members.filter(|member| ledger.row(member.id) >= member.admitted.max(ledger.restored()));
         has_caught_up.map(|member| member.id).filter(|&peer| turn.reaches(peer) && !unfit.contains(peer)).collect()
     }
 
     fn is_absent(&self, voter: PeerId) -> bool {
-        !self.turn.reaches(voter) && self.presence.unchanged_for(self.turn.now, voter) >= ABSENT
+        self.presence.is_absent(self.turn, voter)
+    }
+
+    fn is_long_gone(&self, voter: PeerId) -> bool {
+        self.turn.ledger.behind().any(|(peer, since)| peer == voter && self.turn.age.since(since) >= LONG_GONE)
     }
 }

@@ -7,7 +7,7 @@ use super::table::Table;
 use super::{Age, Checkpoint, Claim, Event, Ledger, Petition, Position};
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
-use crate::identity::PeerId;
+use crate::identity::{PeerId, PeerSet};
 use crate::time::Wall;
 use driftline_rules::Rule;
 use driftline_text::Version;
@@ -119,6 +119,9 @@ impl Ledger {
         if grew && self.voters().len() == 1 {
             self.head.cut_alone = index;
         }
+        if grew && self.site_with_majority().is_some() {
+            self.head.cut_at_one_site = index;
+        }
         self.table = self.table.next(&rows, (grew || self.epoch_is_new()).then_some(index), self.age());
         self.newest = Checkpoint { index, cut: if grew { Arc::new(cut) } else { self.newest.cut.clone() } };
         Some(())
@@ -133,14 +136,18 @@ impl Ledger {
     }
 
     /// Begins a new council of `by` alone, `leap` places further on. Every member stays one and keeps its row, so
-    /// nothing is discarded that the old council could not have discarded.
-    pub(crate) fn restore(&mut self, by: PeerId, reason: String, leap: u64, age: Age, wall: Wall) {
+    /// nothing is discarded that the old council could not have discarded. If `by` was removed, this admits it.
+    /// Named voters stay so only if they are all in `contact`.
+    pub(crate) fn restore(&mut self, by: PeerId, contact: &PeerSet, reason: String, leap: u64, age: Age, wall: Wall) {
         let Position { term, index: follows } = self.position();
         let index = Index(follows.0 + leap);
         self.head.position = Position { term: term + 1, index };
         (self.head.leader, self.head.age, self.head.wall) = (Some(by), age.max(self.age()), wall);
         let given_up = std::mem::replace(self.voters.change(index), vec![by]);
-        self.settings.change(index).pinned.clear();
+        if !self.pinned_voters().iter().all(|&voter| voter == by || contact.contains(voter)) {
+            self.settings.change(index).pinned.clear();
+        }
+        self.readmit(by, follows);
         self.begin_epoch(Event::Restored, given_up, Some(by), reason, follows);
         // Nobody takes edits from a peer that has not read the newest claim, and a forked peer cannot read this one.
         let nothing = Version::default;

@@ -89,6 +89,11 @@ impl Ledger {
         self.history.push(epoch);
     }
 
+    /// Whether a restored council left out this place, so that whoever has read it went on under the old one.
+    pub(crate) fn leapt_over(&self, index: Index) -> bool {
+        self.history.iter().any(|epoch| epoch.follows < index && index < epoch.index)
+    }
+
     /// The epoch that gave `peer` its present standing.
     pub fn epoch_of(&self, peer: PeerId) -> Option<&Epoch> {
         self.history.get(usize::try_from(self.roster.get(peer)?.epoch.checked_sub(1)?).ok()?)

@@ -97,8 +97,6 @@ pub enum Denial {
     LockedOut { wait: Duration },
     #[error("the council still works, so there is nothing to restore")]
     CouncilAlive,
-    #[error("this peer does not hold the newest checkpoint; let it catch up, or restore from one that does")]
-    Behind,
 }
 
 /// One peer's undecided motions.
@@ -186,7 +184,10 @@ impl Ledger {
 
     /// Whether `from` may ask for this.
     pub(crate) fn check(&self, from: PeerId, on_behalf_of: PeerId, motion: &Motion) -> Result<(), Denial> {
-        let sender = self.roster.get(from).filter(|sender| sender.is_member()).ok_or(Denial::NotMember)?;
+        // Only a council admits anyone, so a removed operator must be able to begin one.
+        let restores =
+            |sender: &Member| sender.standing == Standing::Removed && matches!(motion, Motion::Restore { .. });
+        let sender = self.roster.get(from).filter(|it| it.is_member() || restores(it)).ok_or(Denial::NotMember)?;
         let operator = require(sender.operator && on_behalf_of == from, Denial::NotOperator);
         match motion {
             Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
@@ -266,6 +267,7 @@ impl Ledger {
                 None => {
                     let ticket = self.use_ticket(&invitation)?;
                     let peer = self.enrol(profile, ticket.operator);
+                    self.inherit_seat(peer);
                     self.begin_epoch(Event::Joined, vec![peer], Some(ticket.by), String::new(), follows);
                 }
             },
@@ -296,7 +298,7 @@ impl Ledger {
         Ok(ticket)
     }
 
-    fn readmit(&mut self, peer: PeerId, follows: Index) {
+    pub(super) fn readmit(&mut self, peer: PeerId, follows: Index) {
         if !self.roster.is_member(peer) {
             self.begin_epoch(Event::Returned, vec![peer], None, String::new(), follows);
         }

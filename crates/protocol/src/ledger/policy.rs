@@ -14,6 +14,9 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// A member is named as holding up cleanup once it has had this long to acknowledge.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(15);
 
+/// A removal counts towards the policy's limit for this many times the silence that leads to one.
+const REMOVAL_COUNTS_FOR: u32 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     pub warn_after: Duration,
@@ -47,6 +50,8 @@ pub struct Blocker {
     /// How long it had been silent at the ledger's newest entry.
     pub silent_for: Duration,
     pub warned: bool,
+    /// The earliest that the policy removes it. None if the policy removes nobody, or has no room for it.
+    pub removal_at: Option<Wall>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,11 +67,22 @@ impl Ledger {
         let blockers = late.map(|(peer, since)| {
             let silent_for = self.age().since(since);
             let since = Wall { unix_seconds: self.wall().unix_seconds.saturating_sub(silent_for.as_secs()) };
-            Blocker { peer, acknowledged: self.row(peer), since, silent_for, warned: self.warning(peer).is_some() }
+            let (acknowledged, warned) = (self.row(peer), self.warning(peer).is_some());
+            Blocker { peer, acknowledged, since, silent_for, warned, removal_at: None }
         });
         let mut blockers: Vec<Blocker> = blockers.collect();
         blockers.sort_by_key(|blocker| blocker.since);
+        for blocker in blockers.iter_mut().take(self.room_for_removals(self.age())) {
+            let after = |limit: Duration| blocker.since.unix_seconds.saturating_add(limit.as_secs());
+            blocker.removal_at = self.policy().remove_after.map(|limit| Wall { unix_seconds: after(limit) });
+        }
         blockers
+    }
+
+    /// The members that have been warned, and that the policy has no room to remove.
+    pub fn spared_by_policy_limit(&self) -> Vec<PeerId> {
+        let is_spared = |it: &Blocker| it.warned && it.removal_at.is_none() && self.policy().remove_after.is_some();
+        self.blockers().into_iter().filter(is_spared).map(|blocker| blocker.peer).collect()
     }
 
     /// Whether the table shows a member that has had time to answer by `age`, and that `blockers` does not name yet.
@@ -112,13 +128,20 @@ impl Ledger {
             return Vec::new();
         }
         overdue.sort_by_key(|&(_, since)| since);
-        // When much of the fleet is silent, the fault is more likely with those who are counting.
-        let by_policy = |peer: &&Member| {
-            peer.standing == Standing::Removed && self.epoch_of(peer.id).is_some_and(|epoch| epoch.by.is_none())
+        overdue.into_iter().take(self.room_for_removals(age)).map(|(peer, _)| peer).collect()
+    }
+
+    /// How many more members the policy may remove at `age`. When much of the fleet falls silent, the fault is more
+    /// likely with those who are counting, so it stops at a quarter. Laptops that died long ago say nothing about that.
+    fn room_for_removals(&self, age: Age) -> usize {
+        let Some(remove_after) = self.policy().remove_after else { return 0 };
+        let counts = |peer: &&Member| {
+            peer.standing == Standing::Removed
+                && self.epoch_of(peer.id).is_some_and(|epoch| epoch.by.is_none())
+                && age.since(peer.since) < remove_after.saturating_mul(REMOVAL_COUNTS_FOR)
         };
-        let removed = self.roster.iter().filter(by_policy).count();
-        let room = ((self.roster.members().count() + removed) / 4).saturating_sub(removed);
-        overdue.into_iter().take(room).map(|(peer, _)| peer).collect()
+        let removed = self.roster.iter().filter(counts).count();
+        ((self.roster.members().count() + removed) / 4).saturating_sub(removed)
     }
 
     pub(super) fn review(&mut self, follows: Index) {

@@ -1,16 +1,10 @@
-//! Everyone who has ever been admitted, and which of them make the best council.
+//! Everyone who has ever been admitted.
 
 use super::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-
-pub(crate) const COUNCIL_SIZE: usize = 5;
-
-/// A voter keeps its seat against a link up to this many times faster.
-const INCUMBENCY: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -116,33 +110,4 @@ impl Roster {
         peer.changed = index;
         peer
     }
-}
-
-/// Up to five candidates, best first. A site gets a second seat only when every site has one, so that no one link or
-/// power cut takes the majority; after that, faster links win.
-pub(super) fn choose_voters<'a>(
-    candidates: impl Iterator<Item = &'a Member> + Clone,
-    incumbents: &[PeerId],
-) -> Vec<PeerId> {
-    let mut chosen: Vec<&Member> = Vec::new();
-    while chosen.len() < COUNCIL_SIZE {
-        let merit = |peer: &&Member| {
-            let site_mates = chosen.iter().filter(|voter| voter.profile.site == peer.profile.site).count();
-            let kbit = u64::from(peer.profile.up_kbit.min(peer.profile.down_kbit));
-            let incumbent = incumbents.contains(&peer.id);
-            let speed = if incumbent { kbit * INCUMBENCY } else { kbit };
-            (Reverse(site_mates), speed, incumbent, peer.profile.address.is_some(), Reverse(peer.id))
-        };
-        let rest = candidates.clone().filter(|peer| chosen.iter().all(|voter| voter.id != peer.id));
-        let Some(best) = rest.max_by_key(merit) else { break };
-        chosen.push(best);
-    }
-    // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
-    let seats = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats])).unwrap_or(chosen.len());
-    chosen[..seats].iter().map(|voter| voter.id).collect()
-}
-
-fn can_spare_any_site(voters: &[&Member]) -> bool {
-    let seats_at = |site| voters.iter().filter(|voter| voter.profile.site == site).count();
-    voters.iter().all(|voter| 2 * seats_at(voter.profile.site.as_str()) < voters.len())
 }

@@ -32,7 +32,7 @@ impl Inspector<'_> {
 
     /// A neighbour whose ledger has another history than this peer's, so that nothing can pass between them.
     pub fn forked_from(&self) -> Option<Key> {
-        self.0.forked_from
+        self.0.forked_from.first().copied()
     }
 
     /// The ids that it holds, leaving out those in bases that came ahead of the rest.
@@ -153,12 +153,9 @@ impl Inspector<'_> {
     pub fn reach(&self, ids: Span) -> Reach {
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
         let Some(ledger) = self.ledger().filter(|_| !peer.library.is_stranded(ids)) else { return Reach::ThisPeer };
-        // A cut is held by a majority of the voters, so by one elsewhere unless this site has the majority.
-        let voters = ledger.voters().iter().filter_map(|&voter| ledger.roster().get(voter));
-        let cut_is_elsewhere = voters.filter(|voter| voter.profile.site == *site).count() * 2 <= ledger.voters().len();
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
             Reach::Everyone
-        } else if (cut_is_elsewhere && ledger.newest().cut.covers(ids))
+        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site))
             || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
         {
             Reach::AnotherSite

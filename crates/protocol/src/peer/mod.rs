@@ -30,7 +30,7 @@ use crate::time::{Time, Wall};
 use motions::Motions;
 use profile::OwnProfile;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Others would rather not have a parent that is owed more documents than this.
 const FAR_BEHIND_DOCS: u32 = 20;
@@ -57,8 +57,8 @@ pub struct Peer {
     confirmed: bool,
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
-    /// The last neighbour whose ledger has another history.
-    forked_from: Option<Key>,
+    /// The neighbours whose ledgers have another history, until they follow this one or cease to be members.
+    forked_from: BTreeSet<Key>,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
     links_deadline: Time,
@@ -86,7 +86,7 @@ impl Peer {
             newest_claim: Index(0),
             confirmed: false,
             denied: None,
-            forked_from: None,
+            forked_from: BTreeSet::new(),
             awaited: VecDeque::new(),
             links_deadline: now,
             synced: Vec::new(),
@@ -245,13 +245,16 @@ impl Peer {
                 if ours.is_some_and(|ours| ours.index == theirs.index && ours.term != theirs.term) {
                     return Err(self.refuse(key, BadUpdate::Fork));
                 }
+                // The link stays until the neighbour has been sent this ledger, and so knows it too.
+                if self.council.ledger().is_some_and(|ledger| ledger.leapt_over(theirs.index)) {
+                    self.forked_from.insert(key);
+                }
             }
             Some(Ask::Learn(update)) => {
                 let before = self.council.ledger().map(Ledger::index);
                 if let Err(why) = self.council.learn(&mut self.library.store, update) {
                     return Err(self.refuse(key, why));
                 }
-                self.forked_from.take_if(|forked| *forked == key);
                 if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
                     link.note_read(index);
                     self.read_ledger(Some(id));
@@ -259,6 +262,7 @@ impl Peer {
             }
             Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
             Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
+            None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}
         }
         Ok(())
@@ -267,7 +271,7 @@ impl Peer {
     fn refuse(&mut self, key: Key, why: BadUpdate) -> Garbage {
         if why == BadUpdate::Fork {
             self.library.counts.bump("fork refused");
-            self.forked_from = Some(key);
+            self.forked_from.insert(key);
         }
         Garbage
     }
@@ -283,6 +287,7 @@ impl Peer {
         if roster_changed {
             cx.network.set_roster(cx.now, ledger.roster());
             cx.library.renew_row();
+            self.forked_from.retain(|key| ledger.roster().by_key(key).is_none_or(Member::is_member));
         }
         for link in &mut self.links {
             if roster_changed {

@@ -12,7 +12,7 @@ impl Inspector<'_> {
         let mut waits = Vec::new();
         let mut add =
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
-        let fork = Vec::from_iter(self.0.forked_from.map(|key| Cause::Fork.about([key])));
+        let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forked_from.iter().copied())));
         add(Work::Delivery, fork);
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
             (State::Revoked, _) => {}
@@ -112,6 +112,8 @@ impl Inspector<'_> {
         if !behind.is_empty() && self.0.council.obstacle().is_none() {
             reasons.push(Cause::Behind.about_peers(roster, behind));
         }
+        let spared = ledger.spared_by_policy_limit().into_iter().filter(|&peer| Some(peer) != self.me());
+        reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
         if reasons.is_empty() {
             let holds_all = library.held().index >= ledger.newest().index;
             reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });

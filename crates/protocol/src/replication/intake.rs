@@ -77,6 +77,11 @@ impl Intake {
         self.freshness.fresh.clear();
     }
 
+    /// Then the neighbour has read as far as this peer, and found no fork.
+    pub fn is_fed(&self) -> bool {
+        self.stage == Stage::Fed
+    }
+
     pub fn push_message(&mut self, bytes: Vec<u8>) {
         self.unheard_bytes += bytes.len();
         self.unheard.push_back(bytes);

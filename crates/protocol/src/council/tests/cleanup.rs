@@ -90,7 +90,7 @@ fn a_removal_waits_two_days_at_most_for_another_silent_member_even_if_every_vote
     fleet.stop(11);
     type_for(&mut fleet, 0, 300);
     fleet.within(MINUTE, |fleet| fleet.ledger().row(id(10)) >= fleet.ledger().news());
-    let (row, _) = (fleet.ledger().row(id(10)), fleet.stop(10));
+    let (row, _) = (fleet.ledger().news(), fleet.stop(10));
     type_for(&mut fleet, 0, 3000);
     assert_eq!(fleet.ask(0, Motion::SetVoters((5..10).map(id).collect())), Ok(()));
     fleet.within(MINUTE * 10, |fleet| fleet.voters() == [5, 6, 7, 8, 9]);

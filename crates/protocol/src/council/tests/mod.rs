@@ -3,6 +3,7 @@
 mod cleanup;
 mod fleet;
 mod fuzz;
+mod habits;
 mod membership;
 mod oracle;
 mod peer;

@@ -1,0 +1,122 @@
+//! Which members make the best council: one that no single cause can take.
+//!
+//! A power cut takes a site, a failed cable takes the fast sites, and the evening takes the laptops. The roster shows
+//! sites and link speeds, and the leader knows who stays on.
+
+use super::{Ledger, Member};
+use crate::identity::PeerId;
+use std::cmp::Reverse;
+
+pub(crate) const COUNCIL_SIZE: usize = 5;
+
+/// A voter keeps its seat against a link up to this many times faster.
+const INCUMBENCY: u64 = 8;
+
+/// How likely a member is to be there when the council needs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Attendance {
+    /// It was away for a while, not long ago.
+    Lapsed,
+    Unknown,
+    /// It has run for longer than anyone's working day.
+    StaysOn,
+}
+
+struct Candidate<'a> {
+    member: &'a Member,
+    attendance: Attendance,
+    /// Which fifth of the members it is in, from the fastest link to the slowest, and then in the order of joining.
+    band: usize,
+    /// Its link is faster than most members'.
+    is_fast: bool,
+}
+
+impl Ledger {
+    /// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
+    ///
+    /// Named voters keep their seats, and others stand in for those that do not `stay`.
+    pub(crate) fn choose_voters(
+        &self,
+        stays: impl Fn(PeerId) -> bool,
+        attendance: impl Fn(PeerId) -> Option<Attendance>,
+    ) -> Vec<PeerId> {
+        let is_named = |peer| self.pinned_voters().contains(&peer) && stays(peer);
+        let candidates = self.candidates(|peer| attendance(peer).or(is_named(peer).then_some(Attendance::Unknown)));
+        let (mut chosen, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| is_named(it.member.id));
+        let named_seats = (!chosen.is_empty()).then_some(self.pinned_voters().len());
+        while chosen.len() < named_seats.unwrap_or(COUNCIL_SIZE)
+            && let Some(best) = (0..rest.len()).max_by_key(|&at| rest[at].merit(&chosen, self.voters()))
+        {
+            chosen.push(rest.swap_remove(best));
+        }
+        // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
+        let spread = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats]));
+        chosen.truncate(named_seats.or(spread).unwrap_or(COUNCIL_SIZE));
+        chosen.iter().map(|voter| voter.member.id).collect()
+    }
+
+    /// An operator names a voter by its name, so a laptop that takes over the name takes over the seat.
+    pub(super) fn inherit_seat(&mut self, heir: PeerId) {
+        let name = |peer| self.roster.get(peer).map(|peer| &peer.profile.name);
+        if let Some(seat) = self.pinned_voters().iter().position(|&voter| name(voter) == name(heir)) {
+            self.settings.change(self.head.position.index).pinned[seat] = heir;
+        }
+    }
+
+    fn candidates(&self, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
+        let mut members: Vec<&Member> = self.roster.members().collect();
+        members.sort_by_key(|member| Reverse(kbit(member)));
+        let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
+            let (band, is_fast) =
+                (place * COUNCIL_SIZE / members.len(), kbit(member) > kbit(members[members.len() / 2]));
+            Some(Candidate { member, attendance: attendance(member.id)?, band, is_fast })
+        });
+        candidates.collect()
+    }
+}
+
+impl Candidate<'_> {
+    /// For the next seat. Each part counts only where those before it are equal.
+    fn merit(&self, chosen: &[Candidate], incumbents: &[PeerId]) -> impl Ord + use<> {
+        let Member { id, profile, .. } = self.member;
+        let site_mates = chosen.iter().filter(|voter| voter.member.profile.site == profile.site).count();
+        let fast_seats = chosen.iter().filter(|voter| voter.is_fast).count();
+        let leaves_the_majority_to_others = !self.is_fast || fast_seats < COUNCIL_SIZE / 2;
+        let band_mates = chosen.iter().filter(|voter| site_mates == 0 && voter.band == self.band).count();
+        let is_incumbent = incumbents.contains(id);
+        let speed = kbit(self.member) * if is_incumbent { INCUMBENCY } else { 1 };
+        (
+            Reverse(site_mates),
+            leaves_the_majority_to_others,
+            self.attendance,
+            Reverse(band_mates),
+            (speed, is_incumbent, profile.address.is_some(), Reverse(*id)),
+        )
+    }
+}
+
+fn kbit(member: &Member) -> u64 {
+    member.profile.up_kbit.min(member.profile.down_kbit).into()
+}
+
+fn can_spare_any_site(voters: &[Candidate]) -> bool {
+    let sites = || voters.iter().map(|voter| &voter.member.profile.site);
+    sites().all(|site| 2 * sites().filter(|&other| other == site).count() < voters.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::found;
+
+    #[test]
+    fn the_seats_are_spread_from_the_fastest_sites_to_the_slowest() {
+        assert_eq!(found(600).voters(), [0, 120, 240, 360, 480].map(PeerId));
+    }
+
+    #[test]
+    fn the_fast_sites_get_no_majority_even_if_only_they_stay_on() {
+        let attendance = |peer: PeerId| Some(if peer.0 < 20 { Attendance::StaysOn } else { Attendance::Lapsed });
+        assert_eq!(found(600).choose_voters(|_| true, attendance), [0, 5, 120, 240, 360].map(PeerId));
+    }
+}

@@ -17,10 +17,11 @@ pub struct FromClient {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum Wish {
-    Watch { open: Option<bool> },
+    Watch { open: Option<bool>, runs: Option<bool> },
     Unwatch,
     Edit { id: String, base: Option<Version>, patches: Vec<Patch> },
     Append { id: String, text: String },
+    Recall { id: String },
     Await { ids: Ids, tag: u64 },
 }
 
@@ -33,6 +34,8 @@ pub enum FromPeer {
         version: Version,
         confirmed: bool,
         markers: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        runs: Option<Vec<Ids>>,
     },
     Change {
         doc: Arc<str>,
@@ -41,6 +44,8 @@ pub enum FromPeer {
         ids: Option<Ids>,
         id: Option<String>,
         author: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        runs: Option<Vec<Ids>>,
     },
     Saved {
         doc: Arc<str>,

@@ -26,6 +26,8 @@ pub enum Request {
     Edit { doc: Arc<str>, id: String, base: Option<Revision>, patches: Vec<Splice> },
     /// Answers `Saved`.
     Append { doc: Arc<str>, id: String, text: String },
+    /// Answers `Saved` if an edit with this `id` is remembered, and changes nothing either way.
+    Recall { doc: Arc<str>, id: String },
     /// Answers `Text`; each later change is an [`Output::Changed`]. An `open` document catches up first.
     Watch { doc: Arc<str>, open: bool },
     /// Ends one `Watch` that had the same `open`, and answers `Done`.
@@ -41,6 +43,8 @@ pub enum Reply {
         markers: u64,
         /// False from a start until this peer has caught up with another member.
         confirmed: bool,
+        /// The ids of the text, from left to right. Only a `Watch` is told.
+        runs: Vec<Span>,
     },
     /// On disk. `ids` name the edit for good, on every peer.
     Saved {
@@ -56,6 +60,8 @@ pub enum Rejection {
     Joining,
     #[error("there is no such document")]
     NoSuchDocument,
+    #[error("no edit with that id is remembered")]
+    NoSuchEdit,
     #[error("a document's name has 1 to 255 bytes and no control characters")]
     BadName,
     #[error("an edit's id has 1 to 255 bytes")]
@@ -89,6 +95,8 @@ pub enum Output {
         doc: Arc<str>,
         revision: Revision,
         splices: Vec<Splice>,
+        /// The ids of the characters that the splices leave new in the text, from left to right.
+        runs: Vec<Span>,
         /// The edit that caused it. None if the copy was replaced as a whole, as in catching up.
         ids: Option<Span>,
         /// The client's id for it, if it was made here.

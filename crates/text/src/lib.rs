@@ -33,6 +33,7 @@ mod pieces;
 mod purge;
 mod reanchor;
 mod remote;
+mod runs;
 mod sequence;
 mod snapshot;
 mod survivors;

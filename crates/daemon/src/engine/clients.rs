@@ -1,6 +1,6 @@
 //! Turns what clients ask into the peer's inputs, and its outputs into their answers.
 
-use super::followers::{FollowerId, Followers};
+use super::followers::{FollowerId, Followers, Manner};
 use super::handle::Answer;
 use super::host::Host;
 use crate::ids::{Ids, Version};
@@ -26,7 +26,7 @@ pub struct Clients {
 
 pub enum Waiter {
     Caller(Answer<Reply>),
-    Watcher { follower: FollowerId, doc: Arc<str>, open: bool, _done: Option<oneshot::Sender<()>> },
+    Watcher { follower: FollowerId, doc: Arc<str>, manner: Manner, _done: Option<oneshot::Sender<()>> },
     Editor { follower: FollowerId, doc: Arc<str>, id: String },
     Nobody,
 }
@@ -66,9 +66,10 @@ impl Clients {
         }
         let editor = |id: &String| Waiter::Editor { follower, doc: doc.clone(), id: id.clone() };
         let (waiter, request) = match wish {
-            Wish::Watch { open } => {
-                let open = open.unwrap_or(true);
-                (Waiter::Watcher { follower, doc: doc.clone(), open, _done: done }, Request::Watch { doc, open })
+            Wish::Watch { open, runs } => {
+                let manner = Manner { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
+                let watch = Request::Watch { doc: doc.clone(), open: manner.open };
+                (Waiter::Watcher { follower, doc, manner, _done: done }, watch)
             }
             Wish::Unwatch => {
                 let unwatch = self.followers.unwatch(follower, doc);
@@ -79,6 +80,7 @@ impl Clients {
                 (editor(&id), Request::Edit { doc, id, base, patches })
             }
             Wish::Append { id, text } => (editor(&id), Request::Append { doc, id, text }),
+            Wish::Recall { id } => (editor(&id), Request::Recall { doc, id }),
             Wish::Await { ids, tag } => {
                 if let Err(problem) = self.followers.await_edit(follower, doc.clone(), ids.0, tag) {
                     self.followers.tell(follower, &FromPeer::error(Some(doc), None, problem));
@@ -94,12 +96,13 @@ impl Clients {
         let (follower, message) = match (self.waiting.remove(&id), result) {
             (Some(Waiter::Caller(answer)), result) => return drop(answer.send(result)),
             (
-                Some(Waiter::Watcher { follower, doc, open, .. }),
-                Ok(Reply::Text { text, revision, markers, confirmed }),
+                Some(Waiter::Watcher { follower, doc, manner, .. }),
+                Ok(Reply::Text { text, revision, markers, confirmed, runs }),
             ) => {
-                let replaced = self.followers.watch(follower, doc.clone(), open);
+                let replaced = self.followers.watch(follower, doc.clone(), manner);
                 self.unwatch(host, now, replaced);
-                (follower, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers })
+                let runs = manner.runs.then(|| runs.into_iter().map(Ids).collect());
+                (follower, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs })
             }
             (Some(Waiter::Editor { follower, doc, id }), Ok(Reply::Saved { revision, ids })) => {
                 self.followers.note_saved(follower, &doc, ids);

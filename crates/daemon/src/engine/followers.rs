@@ -8,6 +8,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::{Reach, Request};
 use driftline_text::Span;
 use rustc_hash::FxHashMap;
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -69,8 +70,23 @@ struct Follower {
     awaits: Vec<(Arc<str>, Span, u64)>,
 }
 
+/// How a follower watches a document.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    /// The document catches up first.
+    pub open: bool,
+    /// Its text and changes come with the ids of their characters.
+    pub runs: bool,
+}
+
+impl Manner {
+    fn unwatch(self, doc: Arc<str>) -> Request {
+        Request::Unwatch { doc, open: self.open }
+    }
+}
+
 struct Watch {
-    open: bool,
+    manner: Manner,
     last_saved: Option<Span>,
     /// What it was last told: fresh, confirmed, and the reach of `last_saved`.
     told: Option<(bool, bool, Option<Reach>)>,
@@ -120,20 +136,20 @@ impl Followers {
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
     pub fn sweep(&mut self) -> Vec<Request> {
         let gone = self.all.extract_if(|_, follower| follower.outbox.is_closed());
-        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| Request::Unwatch { doc, open: watch.open }).collect()
+        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| watch.manner.unwatch(doc)).collect()
     }
 
-    pub fn watch(&mut self, id: FollowerId, doc: Arc<str>, open: bool) -> Option<Request> {
-        let Some(follower) = self.all.get_mut(&id) else { return Some(Request::Unwatch { doc, open }) };
+    pub fn watch(&mut self, id: FollowerId, doc: Arc<str>, manner: Manner) -> Option<Request> {
+        let Some(follower) = self.all.get_mut(&id) else { return Some(manner.unwatch(doc)) };
         let last_saved = follower.watches.get(&doc).and_then(|watch| watch.last_saved);
-        let replaced = follower.watches.insert(doc.clone(), Watch { open, last_saved, told: None });
+        let replaced = follower.watches.insert(doc.clone(), Watch { manner, last_saved, told: None });
         self.states.not_before = None;
-        replaced.map(|watch| Request::Unwatch { doc, open: watch.open })
+        replaced.map(|watch| watch.manner.unwatch(doc))
     }
 
     pub fn unwatch(&mut self, id: FollowerId, doc: Arc<str>) -> Option<Request> {
         let watch = self.all.get_mut(&id)?.watches.remove(&doc)?;
-        Some(Request::Unwatch { doc, open: watch.open })
+        Some(watch.manner.unwatch(doc))
     }
 
     pub fn await_edit(&mut self, id: FollowerId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
@@ -161,9 +177,18 @@ impl Followers {
         }
     }
 
-    pub fn tell_watchers(&self, doc: &str, message: &FromPeer) {
-        let text = encode(message);
-        self.all.values().filter(|it| it.watches.contains_key(doc)).for_each(|it| it.outbox.push(text.clone()));
+    pub fn tell_watchers(&self, doc: &str, mut change: FromPeer) {
+        self.tell_some_watchers(doc, &change, |manner| manner.runs);
+        if let FromPeer::Change { runs, .. } = &mut change {
+            *runs = None;
+        }
+        self.tell_some_watchers(doc, &change, |manner| !manner.runs);
+    }
+
+    fn tell_some_watchers(&self, doc: &str, message: &FromPeer, is_meant: impl Fn(Manner) -> bool) {
+        let text = LazyCell::new(|| encode(message));
+        let watchers = self.all.values().filter(|it| it.watches.get(doc).is_some_and(|watch| is_meant(watch.manner)));
+        watchers.for_each(|it| it.outbox.push(text.clone()));
     }
 
     /// Tells followers what they can only be told by looking. `stirred` says that anything may have changed.

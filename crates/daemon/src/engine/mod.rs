@@ -280,7 +280,7 @@ impl Engine {
                     self.clients.reply(&mut self.host, time, id, result.map_err(Into::into))
                 }
                 Output::Decided { id, result } => self.clients.decided(id, result),
-                Output::Changed { doc, revision, splices, ids, edit_id } => {
+                Output::Changed { doc, revision, splices, runs, ids, edit_id } => {
                     let change = FromPeer::Change {
                         doc: doc.clone(),
                         version: Version(revision),
@@ -288,8 +288,9 @@ impl Engine {
                         ids: ids.map(Ids),
                         id: edit_id,
                         author: ids.and_then(|ids| self.directory.name(PeerId::author_of(ids.start.stream))),
+                        runs: Some(runs.into_iter().map(Ids).collect()),
                     };
-                    self.clients.followers.tell_watchers(&doc, &change);
+                    self.clients.followers.tell_watchers(&doc, change);
                 }
                 Output::Witness(_) => {}
             }

@@ -70,7 +70,7 @@ pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Name
     let doc = name.clone();
     let fresh = app.engine.inspect(move |scene| Ok(scene.peer.is_fresh(&doc))).await?;
     match app.engine.request(Request::Read { doc: name }).await? {
-        Reply::Text { text, revision, markers, confirmed } => {
+        Reply::Text { text, revision, markers, confirmed, .. } => {
             Ok(Json(Document { text, version: Version(revision), confirmed, markers, fresh }))
         }
         other => unreachable!("a read was answered with {other:?}"),

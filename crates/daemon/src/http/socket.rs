@@ -26,6 +26,8 @@ const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 pub(super) struct Manner {
     /// Whether the document counts as open, and so catches up first; true if left out.
     open: Option<bool>,
+    /// Whether the text and its changes come with the ids of their characters; false if left out.
+    runs: Option<bool>,
 }
 
 /// Follow and edit one document, over a WebSocket
@@ -33,13 +35,13 @@ pub(super) struct Manner {
 pub(super) async fn follow_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
-    Query(Manner { open }): Query<Manner>,
+    Query(Manner { open, runs }): Query<Manner>,
     Extension(seat): Extension<Seat>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open }))))
+    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open, runs }))))
 }
 
 /// Follow, edit and await any documents, over a WebSocket

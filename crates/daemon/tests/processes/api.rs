@@ -1,6 +1,9 @@
 use crate::station::{Station, code, fleet};
 use driftline::http::documents::{Authors, Saved};
+use driftline::ids::Ids;
 use driftline::problem::Code;
+use driftline_protocol::api::State;
+use driftline_text::Span;
 use serde_json::{Value, json};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -87,6 +90,36 @@ async fn a_live_socket_takes_edits_in_order_and_tells_how_far_they_got() {
     assert_eq!(there.next("change")["id"], "end");
     let authors: Authors = bo.client().get("/v1/docs/log/authors").await.unwrap();
     assert_eq!(authors.runs, [("ada".into(), 10), ("bo".into(), 1)]);
+}
+
+#[tokio::test]
+async fn a_watcher_that_asks_is_told_the_id_of_every_character_and_may_recall_an_edit() {
+    let [ada] = fleet(["ada"], "").await;
+    let first = ada.append("one", "ice").await.unwrap().ids;
+    let part = |offset, len| json!(Ids(Span { start: first.0.start.plus(offset), len }));
+    let (mut told, mut plain) =
+        (Socket::open(&ada, "/v1/docs/log/live?runs=true"), Socket::open(&ada, "/v1/docs/log/live"));
+    assert_eq!(told.next("text")["runs"], json!([first]));
+    assert!(plain.next("text").get("runs").is_none());
+
+    told.send(json!({"type": "edit", "id": "second", "patches": [[3, 0, "s"], [0, 1, "🐧a"]]}));
+    assert_eq!(told.next("change")["runs"], json!([part(5, 2), part(3, 1)]));
+    assert!(plain.next("change").get("runs").is_none());
+    told.next("saved");
+
+    ["one", "never"].into_iter().for_each(|id| told.send(json!({"type": "recall", "id": id})));
+    assert_eq!(told.next("saved")["ids"], json!(first));
+    assert_eq!(told.next("error")["code"], "no-such-edit");
+}
+
+#[tokio::test]
+async fn a_revoked_peer_still_answers_the_retry_of_an_edit_that_it_saved() {
+    let [ada, bo, _cy] = fleet(["ada", "bo", "cy"], "ice").await;
+    let saved = bo.append("before", " floe").await.unwrap();
+    ada.says("revoke bo");
+    bo.reaches("revoked", |status| status.state == State::Revoked).await;
+    assert_eq!(bo.append("before", " floe").await.unwrap().ids, saved.ids);
+    assert_eq!(code(bo.append("after", "!").await), Code::Revoked);
 }
 
 #[tokio::test]

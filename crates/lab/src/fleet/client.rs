@@ -118,7 +118,7 @@ impl Fleet {
             self.poll(peer);
         }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
-            [Ok(Reply::Text { text, revision, markers, confirmed })] => {
+            [Ok(Reply::Text { text, revision, markers, confirmed, .. })] => {
                 Some(Reading { doc: doc.into(), text, revision, markers, confirmed })
             }
             [Err(Rejection::Joining | Rejection::NoSuchDocument)] => None,
@@ -245,7 +245,7 @@ impl Fleet {
                     sent.saved_as = Some(ids);
                 }
                 (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier => {}
-                (Err(Rejection::Revoked), _) => {}
+                (Err(Rejection::Revoked), None) => {}
                 (Err(Rejection::OutOfRange | Rejection::BaseTooOld), None) => {
                     record.outdated(sent.number);
                     return false;

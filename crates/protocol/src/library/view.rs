@@ -209,7 +209,8 @@ impl Library {
         entry.revision.0 += 1;
         if entry.watchers > 0 {
             let (doc, revision, edit_id) = (entry.name.clone(), entry.revision, edit_id.map(String::from));
-            self.outputs.push(Output::Changed { doc, revision, splices, ids, edit_id });
+            let runs = entry.view.as_ref().map(|view| view.document.runs_added_by(&splices)).unwrap_or_default();
+            self.outputs.push(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
     }
 

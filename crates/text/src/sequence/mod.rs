@@ -120,6 +120,28 @@ impl Sequence {
         slice
     }
 
+    /// The ids of the visible characters in `range`, from left to right.
+    pub fn ids(&self, range: std::ops::Range<usize>) -> Vec<crate::Span> {
+        let mut ids = Vec::new();
+        if range.is_empty() || range.start >= self.len() {
+            return ids;
+        }
+        let (first, before) = self.tree.descend(range.start, |summary| summary.live as usize);
+        let (mut leaf, mut position) = (Some(first), before.live as usize);
+        while let Some(at) = leaf.filter(|_| position < range.end) {
+            for run in self.leaves[at].runs().iter() {
+                let (start, end) = (position.max(range.start), range.end.min(position + run.live()));
+                if start < end {
+                    let first = self.streams.id(run.name).plus((start - position) as u64);
+                    ids.push(crate::Span { start: first, len: (end - start) as u64 });
+                }
+                position += run.live();
+            }
+            leaf = self.tree.next(at, |summary| summary.live > 0);
+        }
+        ids
+    }
+
     pub fn to_utf16(&self, position: usize) -> usize {
         let (leaf, before) = self.tree.descend(position, |summary| summary.live as usize);
         let text = utf8::take(&mut self.leaves[leaf].text.as_str(), (position - before.live as usize) as u64);

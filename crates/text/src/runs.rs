@@ -1,0 +1,69 @@
+//! The ids of the visible text, for an editor that keeps its place by them.
+
+use crate::{Document, Span, Splice, utf8};
+use std::ops::Range;
+
+impl Document {
+    /// The ids of the whole text, from left to right, in as few spans as can be.
+    pub fn runs(&self) -> Vec<Span> {
+        self.runs_in(std::iter::once(0..self.len()))
+    }
+
+    /// The ids of the characters that `splices`, which led to this text, have added to it, from left to right.
+    pub fn runs_added_by(&self, splices: &[Splice]) -> Vec<Span> {
+        self.runs_in(added_by(splices).into_iter())
+    }
+
+    fn runs_in(&self, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {
+        let mut runs = Vec::<Span>::new();
+        for span in ranges.flat_map(|range| self.sequence.ids(range)) {
+            match runs.last_mut() {
+                Some(last) if last.end() == span.start => last.len += span.len,
+                _ => runs.push(span),
+            }
+        }
+        runs
+    }
+}
+
+/// Where the text that `splices` inserted stands once all of them are applied, in order.
+fn added_by(splices: &[Splice]) -> Vec<Range<usize>> {
+    let mut added = Vec::<Range<usize>>::new();
+    for Splice { position, deleted, inserted } in splices {
+        let (start, len) = (*position, utf8::count(inserted));
+        let shifted = |later: usize| later.max(start + deleted) - deleted + len;
+        let later = added.split_off(added.partition_point(|range| range.end <= start));
+        let cut_short = later.first().map(|range| range.start..start);
+        let later = later.iter().map(|range| shifted(range.start)..shifted(range.end));
+        let ranges = cut_short.into_iter().chain(std::iter::once(start..start + len)).chain(later);
+        added.extend(ranges.filter(|range| !range.is_empty()));
+    }
+    added
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Id, StreamId};
+
+    const STREAM: StreamId = StreamId(7);
+
+    #[test]
+    fn splices_that_overlap_each_other_name_only_the_new_text_that_is_left() {
+        let (mut document, mut next) = (Document::new(), Id { stream: STREAM, counter: 0 });
+        let splices = [(0, 0, "ice"), (3, 0, " floe"), (0, 0, "🐧 "), (7, 2, "-"), (1, 2, "")]
+            .map(|(position, deleted, inserted)| Splice { position, deleted, inserted: inserted.into() });
+        for Splice { position, deleted, inserted } in &splices {
+            if *deleted > 0 {
+                next = document.delete(next, *position, *deleted).unwrap().span().end();
+            }
+            if !inserted.is_empty() {
+                next = document.insert(next, *position, inserted).unwrap().span().end();
+            }
+        }
+        let spans = |ranges: &[Range<u64>]| Vec::from_iter(ranges.iter().map(|range| Span::new(STREAM, range.clone())));
+        assert_eq!(document.text(), "🐧ce f-e");
+        assert_eq!(document.runs(), spans(&[8..9, 1..5, 11..12, 7..8]));
+        assert_eq!(document.runs_added_by(&splices[1..]), spans(&[8..9, 3..5, 11..12, 7..8]));
+    }
+}

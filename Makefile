@@ -1,4 +1,4 @@
-.PHONY: demo test promises promises-short test-page bench-page screenshots chromium page toolchain
+.PHONY: demo test promises promises-short test-page fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -31,6 +31,12 @@ promises-short: toolchain
 test-page: toolchain page chromium
 	cargo build --workspace --locked
 	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser
+	cd web && npm run --silent test:random
+
+# The page's sync code against real peers, at random: see docs/page.md.
+fuzz-page: toolchain page
+	cargo build --workspace --locked
+	cd web && RUNS=$${RUNS:-2000} npm run --silent test:random
 
 bench-page: toolchain page chromium
 	cargo build --release --locked -p driftline

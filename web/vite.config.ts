@@ -3,12 +3,16 @@ import { defineConfig } from "vitest/config";
 // These limits only end a test that hangs. Speed is judged by the benchmark.
 const patient = { testTimeout: 600_000, hookTimeout: 600_000, expect: { poll: { timeout: 180_000, interval: 100 } } };
 
+// Node.js has them by default from version 22.
+const WEBSOCKETS = "WebSocket" in globalThis ? [] : ["--experimental-websocket"];
+
 export default defineConfig({
   build: { rolldownOptions: { input: ["index.html", "demo.html"] }, chunkSizeWarningLimit: 600 },
   test: {
     projects: [
       { test: { name: "unit", include: ["src/**/*.test.ts"], ...patient } },
       { test: { name: "browser", include: ["tests/*.test.ts"], ...patient } },
+      { test: { name: "random", include: ["tests/random/*.test.ts"], execArgv: WEBSOCKETS, ...patient } },
       { test: { name: "bench", include: ["tests/benchmark.ts"], ...patient } },
       { test: { name: "screenshots", include: ["tests/screenshots.ts"], ...patient } },
     ],

@@ -11,6 +11,7 @@ import { ReportPage } from "./report/report-page";
 import { route } from "./route";
 import { Notices } from "./status/notices";
 import { StatusLine } from "./status/status-line";
+import { UnsavedTyping } from "./status/unsaved-typing";
 import icon from "./style/icon.svg";
 
 export function App() {
@@ -19,6 +20,7 @@ export function App() {
     <div class="frame">
       <TopBar />
       <Notices />
+      <UnsavedTyping />
       <main>
         <Page />
       </main>

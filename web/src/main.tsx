@@ -3,7 +3,7 @@ import { App } from "./app";
 import { signIn } from "./peer/api";
 import { followStatus } from "./peer/status";
 import { followRoute } from "./route";
-import { handInDrafts } from "./sync/shelf";
+import { lookAfterTyping } from "./sync/this-tab";
 import "./style/base.css";
 import "./style/frame.css";
 
@@ -11,5 +11,5 @@ const arrive = () => signIn().then(followRoute);
 addEventListener("hashchange", arrive);
 await arrive();
 followStatus();
-handInDrafts();
+lookAfterTyping();
 render(<App />, document.body);

@@ -122,3 +122,24 @@ test("an input method's composition survives edits to the same line", async () =
   await peer.comesToShow(DOC, "3210ice: 氷!");
   await comesToShow(page, "3210ice: 氷!");
 });
+
+test("a carriage return is drawn unless it is part of a line end", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "12\r5\r\n7\r\r\n8\r");
+  await comesToShow(await openDoc(peer, DOC), "12␍5\n7␍\n8␍");
+});
+
+test("printing gives the whole document, as text and as a preview", async () => {
+  const peer = await lonePeer();
+  const text = Array.from({ length: 600 }, (_, line) => `Reading ${line}`).join("\n\n");
+  await peer.create(DOC, text);
+  const page = await openDoc(peer, DOC);
+  const sheets = async () => (await page.pdf()).toString("latin1").match(/\/Type \/Page\b/g)!.length;
+  expect(await sheets()).toBeGreaterThan(15);
+  await page.emulateMedia({ media: "print" });
+  await expect.poll(() => page.locator("main").innerText()).toContain(text);
+  await page.emulateMedia({ media: null });
+  await page.getByRole("button", { name: "Preview" }).click();
+  await page.locator(".preview").getByText("Reading 599").waitFor();
+  expect(await sheets()).toBeGreaterThan(15);
+});

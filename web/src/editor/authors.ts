@@ -80,7 +80,7 @@ export function showAuthors(view: EditorView, session: Session, onNames: (names:
     if (view.state.field(authorColours)?.isIncomplete ?? true) {
       const authors = await ask<Authors>("GET", `${docPath(session.doc)}/authors`).catch(() => undefined);
       // The text has usually moved on by now. If the answer is ahead of it instead, the next round asks again.
-      const since = authors && session.replica.peek()?.since(authors.version, status.peek()!.name);
+      const since = authors && session.replica.since(authors.version, status.peek()!.name);
       if (!since || !isShown) return;
       const names = [...(view.state.field(authorColours)?.names ?? [])];
       let position = 0;

@@ -1,22 +1,24 @@
 import type { EditorView } from "@codemirror/view";
-import { effect, untracked } from "@preact/signals";
+import { effect, untracked, useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
 import { isCutOff, status } from "../peer/status";
 import { route } from "../route";
-import { Session } from "../sync/session";
+import type { Session } from "../sync/session";
+import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
-import { createEditor, reveal } from "./editor";
+import { createEditor, makeReadOnly, reveal } from "./editor";
 import { addLogEntry } from "./log-entry";
 import { Preview } from "./preview";
+import { Printed } from "./printed";
 import "./editor.css";
 
 const AUTHORS_NAMED = 12;
 
 export function EditorPage({ name }: { name: string }) {
-  const [session] = useState(() => new Session(name));
+  const [session] = useState(() => thisTab.open(name));
   const [view, setView] = useState<EditorView>();
   const [isPreview, setPreview] = useState(false);
   const [showsAuthors, setShowsAuthors] = useState(false);
@@ -24,6 +26,7 @@ export function EditorPage({ name }: { name: string }) {
   const me = status.peek()!.name;
   const { folder, file } = splitName(name);
   const { query } = route.value;
+  const isReadOnly = useComputed(() => session.isRevoked.value || status.value!.state === "revoked").value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
 
@@ -31,8 +34,7 @@ export function EditorPage({ name }: { name: string }) {
     let view: EditorView | undefined;
     // An effect runs at once, so no change can slip in between the text's arrival and the editor's start.
     const stop = effect(() => {
-      const replica = session.replica.value;
-      if (replica) untracked(() => setView((view = createEditor(host.current!, session, replica.shown, me))));
+      if (session.hasText.value) untracked(() => setView((view = createEditor(host.current!, session, me))));
     });
     return () => {
       stop();
@@ -49,6 +51,10 @@ export function EditorPage({ name }: { name: string }) {
     if (!isPreview) view?.focus();
   }, [view, isPreview]);
 
+  useLayoutEffect(() => {
+    if (view && isReadOnly) makeReadOnly(view);
+  }, [view, isReadOnly]);
+
   const refusal = view ? undefined : session.refusal.value;
   return (
     <div class="editor-page">
@@ -62,9 +68,14 @@ export function EditorPage({ name }: { name: string }) {
             May be out of date
           </span>
         )}
+        {view && isReadOnly && <span class="tag">Read only</span>}
         {view && (
           <div class="tools">
-            <button onClick={() => (setPreview(false), addLogEntry(view, me))} title={`F2 or ${MODIFIER} Enter`}>
+            <button
+              hidden={isReadOnly}
+              onClick={() => (setPreview(false), addLogEntry(view, me))}
+              title={`F2 or ${MODIFIER} Enter`}
+            >
               New entry <kbd class="wide-only">F2</kbd>
             </button>
             <button class="quiet" aria-pressed={showsAuthors} onClick={() => setShowsAuthors(!showsAuthors)}>
@@ -91,7 +102,7 @@ export function EditorPage({ name }: { name: string }) {
         </Empty>
       )}
       <div class="editor" ref={host} hidden={isPreview} />
-      {view && isPreview && <Preview view={view} />}
+      {view && (isPreview ? <Preview view={view} /> : <Printed view={view} />)}
     </div>
   );
 }

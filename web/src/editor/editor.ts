@@ -1,8 +1,8 @@
 // CodeMirror, bound to a session.
 
-import { history, historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
+import { historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
-import { EditorSelection, EditorState, type Text, Transaction } from "@codemirror/state";
+import { Compartment, EditorSelection, EditorState, Transaction } from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import { toOffset } from "../sync/positions";
 import type { Session } from "../sync/session";
@@ -10,6 +10,7 @@ import { authorColours, writtenBy } from "./authors";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
+import { fromPeer, ownHistory } from "./undo";
 
 const FIND_LABELS = {
   next: "Next",
@@ -22,14 +23,16 @@ const FIND_LABELS = {
   "replace all": "Replace all",
 };
 
-export function createEditor(parent: HTMLElement, session: Session, text: Text, me: string): EditorView {
+const access = new Compartment();
+
+export function createEditor(parent: HTMLElement, session: Session, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
   const view = new EditorView({
     parent,
-    doc: text,
+    doc: session.replica.shown,
     extensions: [
-      // The history holds positions and text, and no ids. So cleanup cannot take away anything that undo needs.
-      history({ minDepth: 1000 }),
+      ownHistory,
+      access.of([]),
       lineEnds,
       markdown,
       authorColours,
@@ -55,11 +58,13 @@ export function createEditor(parent: HTMLElement, session: Session, text: Text, 
     },
   });
   session.onChanges = (changes, author) => {
-    if (changes.empty) return;
-    const annotations = [Transaction.remote.of(true), Transaction.addToHistory.of(false), writtenBy.of(author)];
-    view.dispatch({ changes, annotations, filter: false });
+    if (!changes.empty) view.dispatch(fromPeer(changes), { annotations: writtenBy.of(author) });
   };
   return view;
+}
+
+export function makeReadOnly(view: EditorView): void {
+  view.dispatch({ effects: access.reconfigure(EditorState.readOnly.of(true)) });
 }
 
 /** Selects a stretch given in code points, and brings it to the middle of the screen. */

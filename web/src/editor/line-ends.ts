@@ -1,8 +1,16 @@
 // Line ends survive editing. A "\r" stays in the text, so that positions agree with the peer's, but the user never
-// meets it: it is not drawn, the cursor cannot rest after it, and it comes and goes with its "\n".
+// meets the one in "\r\n": it is not drawn, the cursor cannot rest after it, and it comes and goes with its "\n". Any
+// other is drawn as a symbol, like all control characters.
 
 import { type ChangeSpec, EditorSelection, EditorState, Prec, type Text, type Transaction } from "@codemirror/state";
-import { highlightSpecialChars, keymap } from "@codemirror/view";
+import {
+  Decoration,
+  highlightSpecialChars,
+  keymap,
+  MatchDecorator,
+  ViewPlugin,
+  type ViewUpdate,
+} from "@codemirror/view";
 
 function splitsLineEnd(text: Text, offset: number): boolean {
   return offset > 0 && text.sliceString(offset - 1, offset + 1) === "\r\n";
@@ -41,15 +49,26 @@ const keepPairsWhole = EditorState.transactionFilter.of((transaction) => {
 /** At the end of a line, End would look like a step to the right. */
 const isAtLineEnd = ({ state }: { state: EditorState }) => splitsLineEnd(state.doc, state.selection.main.head + 1);
 
+const hidden = Decoration.replace({});
+const returnsOfPairs = new MatchDecorator({
+  regexp: /\r/g,
+  decoration: (_match, view, offset) => (splitsLineEnd(view.state.doc, offset + 1) ? hidden : null),
+});
+
+const hideReturnsOfPairs = ViewPlugin.define(
+  (view) => ({
+    decorations: returnsOfPairs.createDeco(view),
+    update(update: ViewUpdate) {
+      if (update.docChanged || update.viewportChanged) this.decorations = returnsOfPairs.createDeco(view);
+    },
+  }),
+  { decorations: (plugin) => plugin.decorations },
+);
+
 export const lineEnds = [
   EditorState.lineSeparator.of("\n"),
   keepPairsWhole,
   Prec.high(keymap.of([{ key: "End", run: isAtLineEnd, shift: isAtLineEnd }])),
-  highlightSpecialChars({
-    render(code, _description, placeholder) {
-      const span = document.createElement("span");
-      if (code !== 13) Object.assign(span, { className: "cm-specialChar", textContent: placeholder });
-      return span;
-    },
-  }),
+  Prec.high(hideReturnsOfPairs),
+  highlightSpecialChars(),
 ];

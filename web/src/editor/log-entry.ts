@@ -4,7 +4,8 @@ import { utc } from "../format";
 
 /** Starts an entry at the end of the document, headed with the time and the writer's name. */
 export function addLogEntry(view: EditorView, name: string): void {
-  const { doc } = view.state;
+  const { doc, readOnly } = view.state;
+  if (readOnly) return;
   const ending = doc.sliceString(Math.max(0, doc.length - 4)).replaceAll("\r", "");
   const gap = doc.length === 0 || ending.endsWith("\n\n") ? "" : ending.endsWith("\n") ? "\n" : "\n\n";
   const insert = `${gap}## ${utc(Date.now() / 1000)}, ${name}\n\n`;

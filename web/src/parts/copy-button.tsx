@@ -3,16 +3,28 @@ import { useState } from "preact/hooks";
 export function CopyButton({ text }: { text: string }) {
   const [label, setLabel] = useState("Copy");
   async function copy() {
-    try {
-      await navigator.clipboard.writeText(text);
-      setLabel("Copied");
-    } catch {
-      setLabel("Select the text to copy it");
-    }
+    setLabel((await toClipboard(text)) ? "Copied" : "Select the text to copy it");
   }
   return (
     <button type="button" onClick={copy} onBlur={() => setLabel("Copy")}>
       {label}
     </button>
   );
+}
+
+async function toClipboard(text: string): Promise<boolean> {
+  try {
+    await navigator.clipboard.writeText(text);
+    return true;
+  } catch {
+    // On plain HTTP from another machine, a browser has only the older way.
+    const supply = (event: ClipboardEvent) => {
+      event.clipboardData?.setData("text/plain", text);
+      event.preventDefault();
+    };
+    addEventListener("copy", supply);
+    const isCopied = document.execCommand("copy");
+    removeEventListener("copy", supply);
+    return isCopied;
+  }
 }

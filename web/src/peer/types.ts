@@ -14,19 +14,28 @@ export interface Snapshot {
   version: string;
 }
 
+/** With the ids of its characters, from left to right. */
+export interface Watched extends Snapshot {
+  runs: string[];
+}
+
 export interface Change {
   version: string;
   patches: Patch[];
+  /** The ids of the characters that are new, from left to right. */
+  runs: string[];
+  /** Null if the peer's copy was replaced as a whole. */
+  ids: string | null;
   id: string | null;
   author: string | null;
 }
 
 export type LiveMessage =
-  | ({ type: "text" } & Snapshot)
+  | ({ type: "text" } & Watched)
   | ({ type: "change" } & Change)
-  | { type: "saved"; id: string }
+  | { type: "saved"; id: string; ids: string }
   | { type: "state"; fresh: boolean }
-  | { type: "error"; id: string | null; code: string; detail: string };
+  | { type: "error"; id: string | null; code: string; status: number; detail: string };
 
 export interface Listing {
   name: string;
@@ -74,6 +83,8 @@ export interface Status {
   state: "joining" | "member" | "removed" | "rejoining" | "revoked";
   confirmed: boolean;
   epoch: number;
+  checkpoint: number;
+  stable: number;
   markers: number;
   reach: Reach;
   stranded: number;

@@ -15,7 +15,7 @@ import { docLink } from "../route";
 import { textOf } from "../sync/positions";
 import { Excerpt } from "./excerpt";
 import { end, type Passage, type Refused, start, type Summary, summarise } from "./passages";
-import { isRead, markRead, reportsRead } from "./reading";
+import { markRead, reportsRead } from "./reading";
 import "./report.css";
 
 export function ReportPage() {
@@ -30,7 +30,8 @@ export function ReportPage() {
     });
   }, [reportCount]);
 
-  const unread = useMemo(() => known?.reports.filter((report) => !isRead(report)) ?? [], [known, reportsRead.value]);
+  const read = reportsRead.value;
+  const unread = useMemo(() => known?.reports.filter((report) => !read.has(report)) ?? [], [known, read]);
   const reports = unread.length > 0 ? unread : known?.reports;
   const summaries = useMemo(() => summarise(reports ?? []), [reports]);
   if (!known) return loading.error ? <Empty title="The report cannot be read">{loading.error}</Empty> : null;
@@ -53,9 +54,7 @@ export function ReportPage() {
     <div class="page report">
       <div class="heading">
         <h1>What became of your {reports!.length === 1 ? "edit" : count(reports!.length, "edit")}</h1>
-        {known.reports.length > reportsRead.value.count && (
-          <button onClick={() => markRead(known.reports)}>Mark as read</button>
-        )}
+        {unread.length > 0 && <button onClick={() => markRead(known.reports)}>Mark as read</button>}
       </div>
       <p class="story">{story(known.fleet)}</p>
       <dl class="tiles">

@@ -4,8 +4,7 @@ import { useComputed } from "@preact/signals";
 import { useEffect, useState } from "preact/hooks";
 import { count, duration, number } from "../format";
 import { contact, isCutOff, reach, status } from "../peer/status";
-import { unsavedSessions } from "../sync/session";
-import { draftsLeft } from "../sync/shelf";
+import { thisTab } from "../sync/this-tab";
 
 const STAGES = ["unsaved", "this-peer", "another-site", "everyone"] as const;
 
@@ -29,20 +28,22 @@ export function StatusLine() {
 }
 
 function SaveState() {
-  const isUnsaved = useComputed(() => unsavedSessions.value.length + draftsLeft.value > 0).value;
+  const isPending = useComputed(() => thisTab.pending.value.length + thisTab.draftsElsewhere.value > 0).value;
+  const isListed = thisTab.unsaved.entries.value.length > 0;
   const hasStatus = useComputed(() => status.value !== undefined).value;
-  const isSlow = useLasting(isUnsaved, FLICKER_MS);
+  const isSlow = useLasting(isPending, FLICKER_MS);
   if (!hasStatus) return null;
-  const stage = isUnsaved && (isSlow || reach.value !== "this-peer") ? "unsaved" : reach.value;
-  const refusal = unsavedSessions.value.find((session) => session.refusal.value)?.refusal.value;
+  const isAwaited = isPending && (isSlow || (!isListed && reach.value !== "this-peer"));
+  const stage = isAwaited || isListed ? "unsaved" : reach.value;
+  const refusal = thisTab.pending.value.find((session) => session.refusal.value)?.refusal.value;
   return (
-    <span class="save-state" role="status" data-stage={stage} data-pending={isUnsaved}>
+    <span class="save-state" role="status" data-stage={stage} data-pending={isPending}>
       <span class="meter" aria-hidden="true">
         {STAGES.slice(1).map((step) => (
           <i class={STAGES.indexOf(step) <= STAGES.indexOf(stage) ? "reached" : ""} title={LABELS[step]} />
         ))}
       </span>
-      {LABELS[stage]}
+      {isListed && !isAwaited ? "Some typing was not saved" : LABELS[stage]}
       {refusal && `: ${refusal.detail}`}
     </span>
   );
@@ -66,7 +67,12 @@ function Connection() {
       {text}
     </span>
   );
-  if (contact.value === "silent") return line("waiting", "Driftline is not running. This browser keeps your typing.");
+  if (contact.value === "silent") {
+    const keeping = thisTab.isOverflowing.value
+      ? "Keep this tab open: your typing is too much for the browser to store."
+      : "This browser keeps your typing.";
+    return line("waiting", `Driftline is not running. ${keeping}`);
+  }
   if (!peer) return null;
   if (contact.value === "signed-out") return line("waiting", "Signed out. Run “driftline open” to go on.");
   if (peer.catch_up) {

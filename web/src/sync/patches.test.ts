@@ -1,9 +1,9 @@
-import { ChangeSet } from "@codemirror/state";
+import { ChangeSet, type ChangeSpec } from "@codemirror/state";
 import { expect, test } from "vitest";
 import { Chance } from "../../tests/support/chance";
 import { applyPatches } from "../../tests/support/patching";
 import type { Patch } from "../peer/types";
-import { composeAll, difference, fromPatches, toPatches } from "./patches";
+import { composeAll, fromPatches, inWholeCharacters, toPatches } from "./patches";
 import { textOf, toOffset, toPosition } from "./positions";
 
 test("offsets and positions agree with counting by hand, all through a deep tree", () => {
@@ -30,16 +30,15 @@ test("patches mean the same after a trip through the editor's changes", () => {
       return patch;
     });
     const text = textOf(before);
-    const ways = [false, true].map((refine) => composeAll(fromPatches(text, patches, refine)));
-    for (const changes of [...ways, difference(text, textOf(after))]) {
-      expect(changes.apply(text).toString(), `seed ${seed}`).toBe(after);
-      expect(applyPatches(before, toPatches(text, changes)), `seed ${seed}`).toBe(after);
-    }
+    const changes = composeAll(fromPatches(text, patches));
+    expect(changes.apply(text).toString(), `seed ${seed}`).toBe(after);
+    expect(applyPatches(before, toPatches(text, changes)), `seed ${seed}`).toBe(after);
   }
 });
 
 test("a change to half of an emoji is sent as the whole character", () => {
   const text = textOf("a🐧b");
-  expect(toPatches(text, ChangeSet.of({ from: 2, to: 3, insert: "🐳"[1] }, 4))).toEqual([[1, 1, "🐳"]]);
-  expect(toPatches(text, ChangeSet.of({ from: 0, insert: "🐳"[0] }, 4))).toEqual([[0, 0, "\ufffd"]]);
+  const sent = (change: ChangeSpec) => toPatches(text, inWholeCharacters(text, ChangeSet.of(change, 4))).flat();
+  expect(sent({ from: 2, to: 3, insert: "🐳"[1] })).toEqual([1, 1, "", 1, 0, "🐳"]);
+  expect(sent({ from: 0, insert: "🐳"[0] })).toEqual([0, 0, "\ufffd"]);
 });

@@ -1,41 +1,40 @@
 // Translates between the peer's patches and the editor's change sets.
 
-import { diff } from "@codemirror/merge";
-import { ChangeSet, type Text } from "@codemirror/state";
+import { ChangeSet, type ChangeSpec, type Text } from "@codemirror/state";
 import type { Patch } from "../peer/types";
-import { splitsPair, textOf, toOffset, toPosition } from "./positions";
+import { splitsPair, toOffset, toPosition, wholeStart } from "./positions";
 
-interface Replacement {
-  from: number;
-  to: number;
-  insert: string;
-}
-
-/** What `changes` does to `text`, first to last, in whole characters: half of an emoji cannot be sent. */
-export function replacements(text: Text, changes: ChangeSet): Replacement[] {
-  const list: Replacement[] = [];
+/** The same changes in whole characters: half of an emoji has no id, and cannot be sent. */
+export function inWholeCharacters(text: Text, changes: ChangeSet): ChangeSet {
+  const specs: ChangeSpec[] = [];
   changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
-    const start = splitsPair(text, from) ? from - 1 : from;
-    const end = splitsPair(text, to) ? to + 1 : to;
+    const [start, end] = [wholeStart(text, from), splitsPair(text, to) ? to + 1 : to];
     const insert = text.sliceString(start, from) + inserted.toString() + text.sliceString(to, end);
-    list.push({ from: start, to: end, insert: insert.toWellFormed() });
+    specs.push({ from: start, to: end, insert: insert.toWellFormed() });
   });
-  return list;
+  return ChangeSet.of(specs, text.length, "\n");
 }
 
-/** Last to first, so that no patch moves the ones after it. */
+/** All the deletes, and then the inserts from left to right. So the last ids of the edit are those of its text. */
 export function toPatches(text: Text, changes: ChangeSet): Patch[] {
-  return replacements(text, changes)
-    .reverse()
-    .map(({ from, to, insert }) => [toPosition(text, from), toPosition(text, to) - toPosition(text, from), insert]);
+  const after = changes.apply(text);
+  const [deletes, inserts]: Patch[][] = [[], []];
+  changes.iterChanges((from, to, fromAfter, _toAfter, inserted) => {
+    if (from < to) deletes.push([toPosition(text, from), toPosition(text, to) - toPosition(text, from), ""]);
+    if (inserted.length > 0) inserts.push([toPosition(after, fromAfter), 0, inserted.toString()]);
+  });
+  return deletes.reverse().concat(inserts);
 }
 
-/** One step for each patch. `refine` keeps what a patch replaces with the same, as catching up may do at length. */
-export function fromPatches(text: Text, patches: Patch[], refine = false): ChangeSet[] {
-  const steps = patches.map(([position, deleted, inserted]) => {
+export function insertedBy(patches: Patch[]): string {
+  return patches.map(([, , inserted]) => inserted).join("");
+}
+
+/** One step for each patch. */
+export function fromPatches(text: Text, patches: Patch[]): ChangeSet[] {
+  const steps = patches.map(([position, deleted, insert]) => {
     const [from, to] = [toOffset(text, position), toOffset(text, position + deleted)];
-    const changes = refine ? compare(text.sliceString(from, to), inserted, from) : { from, to, insert: inserted };
-    const step = ChangeSet.of(changes, text.length, "\n");
+    const step = ChangeSet.of({ from, to, insert }, text.length, "\n");
     text = step.apply(text);
     return step;
   });
@@ -47,27 +46,4 @@ export function composeAll(steps: ChangeSet[]): ChangeSet {
   if (steps.length === 1) return steps[0];
   const half = steps.length >> 1;
   return composeAll(steps.slice(0, half)).compose(composeAll(steps.slice(half)));
-}
-
-/** Small changes that turn one text into another, so that the cursor, undo and unsent typing keep their places. */
-export function difference(before: Text, after: Text): ChangeSet {
-  return ChangeSet.of(before.eq(after) ? [] : compare(before.toString(), after.toString(), 0), before.length, "\n");
-}
-
-/** The diff counts UTF-16 units, and goes astray among emoji. So it is shown one stand-in unit for each character. */
-function compare(before: string, after: string, start: number): Replacement[] {
-  const standIns = new Map<string, string>();
-  const disguise = (text: string) =>
-    text.replace(/[^\0-\x7f]/gu, (character) => {
-      if (!standIns.has(character)) standIns.set(character, String.fromCharCode(0x80 + standIns.size));
-      return standIns.get(character)!;
-    });
-  const changes = diff(disguise(before), disguise(after), { timeout: 500 });
-  if (0x80 + standIns.size > 0xd800) return [{ from: start, to: start + before.length, insert: after }];
-  const [a, b] = [textOf(before), textOf(after)];
-  return changes.map(({ fromA, toA, fromB, toB }) => ({
-    from: start + toOffset(a, fromA),
-    to: start + toOffset(a, toA),
-    insert: after.slice(toOffset(b, fromB), toOffset(b, toB)),
-  }));
 }

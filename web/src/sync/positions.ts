@@ -59,3 +59,8 @@ export function toOffset(text: Text, position: number): number {
 export function splitsPair(text: Text, offset: number): boolean {
   return offset > 0 && offset < text.length && countCodePoints(text.sliceString(offset - 1, offset + 1)) === 1;
 }
+
+/** The offset, or the one before it if it is in the middle of a character. */
+export function wholeStart(text: Text, offset: number): number {
+  return splitsPair(text, offset) ? offset - 1 : offset;
+}

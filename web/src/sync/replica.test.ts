@@ -1,19 +1,20 @@
-import { ChangeSet, type Text } from "@codemirror/state";
+import { ChangeSet, Text } from "@codemirror/state";
 import { expect, test } from "vitest";
+import { ModelPeer } from "../../tests/support/model-peer";
 import { applyPatches } from "../../tests/support/patching";
-import type { Patch } from "../peer/types";
-import { ID_MEMORY_MS, place } from "./draft";
-import { Replica } from "./replica";
+import type { Change, Patch } from "../peer/types";
+import { type Answer, type Effect, Replica } from "./replica";
 
-/** A replica and the editor's text, which is changed only by what the replica returns. */
-class Tab {
-  now = 0;
-  readonly replica: Replica;
-  private text: Text;
+/** A replica, its peer, and the editor's text, which is changed only by what the replica returns. */
+class Desk {
+  readonly peer: ModelPeer;
+  replica = new Replica();
+  readonly setAside: string[] = [];
+  private text = Text.empty;
 
   constructor(text: string) {
-    this.replica = new Replica({ text, version: "v0" }, "tab", () => this.now);
-    this.text = this.replica.shown;
+    this.peer = new ModelPeer(text);
+    this.reconnect();
   }
 
   get shown(): string {
@@ -27,105 +28,136 @@ class Tab {
     this.text = changes.apply(this.text);
   }
 
-  hear(version: string, patch: Patch, id: string | null = null) {
-    this.text = this.replica.receive({ version, patches: [patch], id, author: "bo" }).apply(this.text);
+  hear(change: Change | undefined) {
+    this.show(this.replica.receive(change!));
   }
 
-  reconnect(version: string, text: string) {
-    this.text = this.replica.reset({ version, text }).apply(this.text);
+  /** Returns the patches of each edit that it took. */
+  saveAll(): Patch[][] {
+    const edits = [];
+    for (let edit; (edit = this.replica.next(0)); this.hear(this.peer.take(edit))) edits.push(edit.patches);
+    expect(this.shown).toBe(this.peer.text);
+    return edits;
+  }
+
+  reconnect(answer?: Answer) {
+    this.peer.restart();
+    answer ??= this.replica.unanswered && this.peer.retry(this.replica.unanswered.request);
+    this.show(this.replica.reset(this.peer.read(), answer));
+  }
+
+  /** Another tab goes on from the stored draft. */
+  reopen(answer?: Answer) {
+    [this.replica, this.text] = [new Replica(JSON.parse(JSON.stringify(this.replica.draft()))), Text.empty];
+    this.reconnect(answer);
+  }
+
+  show({ changes, unplaced }: Effect) {
+    this.text = changes.apply(this.text);
+    this.setAside.push(...unplaced.map(({ text }) => text));
   }
 }
 
 /** "wind 40" is saved, " k" is sent, and "n" is not. */
-function midWord(): Tab {
-  const tab = new Tab("wind 40");
-  tab.type(7, " k");
-  expect(tab.replica.next()).toEqual({ id: "tab-0", base: "v0", patches: [[7, 0, " k"]] });
-  tab.type(9, "n");
-  expect(tab.replica.next()).toBeUndefined();
-  return tab;
+function midWord() {
+  const desk = new Desk("wind 40");
+  desk.type(7, " k");
+  const sent = desk.replica.next(0)!;
+  desk.type(9, "n");
+  expect([sent.patches, desk.replica.next(0)]).toEqual([[[7, 0, " k"]], undefined]);
+  return { desk, sent };
 }
 
+const GAPS = ["reconnect", "reopen"] as const;
+
 test("typing is carried over others' edits, and stays in one piece where both write at the same place", () => {
-  const tab = midWord();
-  tab.hear("v1", [0, 0, "🐧 "]);
-  tab.hear("v2", [9, 0, "!"]);
-  expect(tab.shown).toBe("🐧 wind 40 kn!");
-  tab.hear("v3", [9, 0, " k"], "tab-0");
-  expect(tab.shown).toBe("🐧 wind 40 kn!");
-  expect(tab.replica.next()).toEqual({ id: "tab-1", base: "v3", patches: [[11, 0, "n"]] });
-  tab.hear("v4", [11, 0, "n"], "tab-1");
-  expect([tab.shown, tab.replica.isSaved]).toEqual(["🐧 wind 40 kn!", true]);
+  const { desk, sent } = midWord();
+  desk.hear(desk.peer.edit([0, 0, "🐧 "]));
+  desk.hear(desk.peer.edit([9, 0, "!"]));
+  expect(desk.shown).toBe("🐧 wind 40 kn!");
+  desk.hear(desk.peer.take(sent));
+  expect([desk.shown, desk.saveAll()]).toEqual(["🐧 wind 40 kn!", [[[11, 0, "n"]]]]);
 });
 
-test("where the peer places an edit differently, the peer is right", () => {
-  const tab = new Tab("ab");
-  tab.type(1, "mine");
-  tab.replica.next();
-  tab.hear("v1", [1, 0, "XY"]);
-  tab.hear("v2", [3, 0, "mine"], "tab-0");
-  expect(tab.shown).toBe("aXYmineb");
+test("where the peer places an edit differently, the peer is right, and what no longer fits is set aside", () => {
+  const { desk, sent } = midWord();
+  desk.hear(desk.peer.edit([7, 0, "XY"]));
+  desk.hear(desk.peer.take({ ...sent, base: desk.peer.read().version, patches: [[9, 0, " k"]] }));
+  expect([desk.shown, desk.setAside]).toEqual(["wind 40XY k", ["n"]]);
 });
 
-test("an edit that landed just before a restart is not doubled", () => {
-  const tab = midWord();
-  tab.replica.markLanded();
-  tab.reconnect("w0", "NW wind 40 k");
-  expect(tab.shown).toBe("NW wind 40 kn");
-  expect(tab.replica.next()).toEqual({ id: "tab-1", base: "w0", patches: [[12, 0, "n"]] });
+test("typing outlives the deletion of all around it, if the tab sees that happen", () => {
+  const { desk } = midWord();
+  desk.hear(desk.peer.edit([0, 7, ""]));
+  expect(desk.shown).toBe(" kn");
 });
 
-test("an edit that a restart lost goes again, under the same id", () => {
-  const tab = midWord();
-  tab.replica.markRejected();
-  tab.reconnect("w0", "NW wind 40");
-  expect(tab.shown).toBe("NW wind 40 kn");
-  expect(tab.replica.next()).toEqual({ id: "tab-0", base: "w0", patches: [[10, 0, " k"]] });
+test.each(GAPS)("an edit arrives once after a %s, whether or not it had landed", (gap) => {
+  for (const hasLanded of [true, false]) {
+    const { desk, sent } = midWord();
+    if (hasLanded) desk.peer.take(sent);
+    desk.peer.edit([0, 0, "NW "]);
+    desk[gap]();
+    desk.saveAll();
+    expect(desk.shown).toBe("NW wind 40 kn");
+  }
 });
 
-test.each(["wind 40", "wind 40 k"])("once the peer may have forgotten the id, its text %j decides", (text) => {
-  const tab = midWord();
-  tab.now = ID_MEMORY_MS + 1;
-  tab.replica.markRejected();
-  tab.reconnect("w0", text);
-  expect(tab.shown).toBe("wind 40 kn");
+test.each(GAPS)("after a %s, an edit whose id may be forgotten goes in only if nothing stands in its place", (gap) => {
+  const [lost, landed] = [midWord(), midWord()];
+  landed.desk.peer.take(landed.sent);
+  for (const { desk } of [lost, landed]) desk[gap]("forgotten");
+  expect([lost.desk.shown, lost.desk.setAside]).toEqual(["wind 40 kn", []]);
+  expect([landed.desk.shown, landed.desk.setAside]).toEqual(["wind 40 k", [" kn"]]);
 });
 
-test("typing outlives the deletion of all around it", () => {
-  const tab = midWord();
-  tab.hear("v1", [0, 7, ""]);
-  expect(tab.shown).toBe(" kn");
+const TANKS = "Tank 2: SHUT\nTank 3: SHUT\n";
+
+/** What is typed, what a colleague does meanwhile, and the result. Without one, the typing is set aside. */
+const MEETINGS: [string, [number, string, number?], Patch, string?][] = [
+  ["a line is added above", [21, "OPEN", 25], [0, 0, "Tank 1: SHUT\n"], "Tank 1: SHUT\nTank 2: SHUT\nTank 3: OPEN\n"],
+  ["a line is added at that very place", [13, "x"], [13, 0, "Tank 9\n"], "Tank 2: SHUT\nTank 9\nxTank 3: SHUT\n"],
+  ["both add a line", [26, "mine"], [26, 0, "theirs\n"], `${TANKS}theirs\nmine`],
+  ["one neighbour is deleted", [19, "a"], [18, 1, ""], "Tank 2: SHUT\nTank a: SHUT\n"],
+  ["what it replaces is deleted", [21, "OPEN", 25], [21, 4, ""], "Tank 2: SHUT\nTank 3: OPEN\n"],
+  ["its line is deleted", [21, "OPEN", 25], [13, 13, ""]],
+  ["its line is deleted, all but the line end", [25, ", leaks"], [12, 13, ""]],
+  ["its line is deleted and written again", [21, "OPEN", 25], [13, 13, "Tank 3: SHUT\n"]],
+];
+
+test.each(MEETINGS)("typing keeps to its own line across a gap in which %s", (_what, typed, patch, result) => {
+  for (const gap of GAPS) {
+    const desk = new Desk(TANKS);
+    desk.type(...typed);
+    desk.peer.edit(patch);
+    desk[gap]();
+    desk.saveAll();
+    expect([desk.shown, desk.setAside]).toEqual(result ? [result, []] : [applyPatches(TANKS, [patch]), [typed[1]]]);
+  }
 });
 
-test("an edit that was too large can be cut down", () => {
-  const tab = midWord();
-  tab.replica.takeBack();
-  tab.type(7, "", 9);
-  expect(tab.replica.next()).toEqual({ id: "tab-0", base: "v0", patches: [[7, 0, "n"]] });
+test("typing whose neighbours have changed sides is set aside, and deletes nothing", () => {
+  const desk = new Desk(TANKS);
+  desk.type(13, "Pump", 17);
+  desk.peer.moveToEnd(0, 13);
+  desk.reconnect();
+  expect([desk.shown, desk.setAside, desk.replica.isSaved]).toEqual(["Tank 3: SHUT\nTank 2: SHUT\n", ["Pump"], true]);
 });
 
-test("a draft has the ids that the tab would use, and fits a text that has moved on", () => {
-  const draft = midWord().replica.draft();
-  expect(draft.map(({ id }) => id)).toEqual(["tab-0", "tab-1"]);
-  const handIn = (text: string) => draft.reduce((text, { pieces }) => applyPatches(text, place(text, pieces)), text);
-  expect(handIn("🐧\nwind 40\nsnow")).toBe("🐧\nwind 40 kn\nsnow");
-  expect(handIn("all new\r\ntext")).toBe("all new kn\r\ntext");
+test("refused typing leaves the editor whole, and later typing is saved", () => {
+  const { desk } = midWord();
+  desk.show(desk.replica.giveUp());
+  desk.type(0, "NW ");
+  desk.saveAll();
+  expect([desk.shown, desk.setAside]).toEqual(["NW wind 40", [" kn"]]);
 });
 
-test("a draft deletes only the text that its user saw", () => {
-  const tab = new Tab("the ice is thin today");
-  tab.type(11, "thick", 15);
-  const [{ pieces }] = tab.replica.draft();
-  const handIn = (text: string) => applyPatches(text, place(text, pieces));
-  expect(handIn("note: the ice is thin today")).toBe("note: the ice is thick today");
-  expect(handIn("the ice is gone today")).toBe("the ice is thickgone today");
-});
-
-test("typing in two places goes as two edits", () => {
-  const tab = new Tab("a b");
-  tab.type(3, "2");
-  tab.type(1, "1");
-  expect(tab.replica.next()?.patches).toEqual([[1, 0, "1"]]);
-  tab.hear("v1", [1, 0, "1"], "tab-0");
-  expect(tab.replica.next()?.patches).toEqual([[4, 0, "2"]]);
+test("typing in two places goes as two edits, and a replacement by the same as none", () => {
+  const desk = new Desk("a b c");
+  desk.type(4, "c", 5);
+  desk.type(3, "2");
+  desk.type(1, "1");
+  expect(desk.saveAll()).toEqual([[[1, 0, "1"]], [[4, 0, "2"]]]);
+  desk.type(0, "a", 1);
+  expect([desk.saveAll(), desk.replica.isSaved]).toEqual([[], true]);
 });

@@ -2,20 +2,25 @@
 //
 //     saved (the peer's text at `version`)  +  sent (at most one edit, not yet answered)  +  unsent (typed since)
 //
-// Whatever the peer says is carried over the two pending parts, and returned as changes for the editor. An edit keeps
-// its id until the peer has saved it, so it can be sent any number of times. Nothing here does I/O.
+// Each change from the peer is carried over the two pending parts, and returned as changes for the editor. Where some
+// were missed, the pending parts are placed in the new text by the ids of their neighbours. Texts are never compared.
+// Nothing here does I/O.
 
 import { ChangeSet, type Text } from "@codemirror/state";
-import type { Change, Edit, Snapshot } from "../peer/types";
-import { type DraftEdit, describe, ID_MEMORY_MS, isAlreadyIn } from "./draft";
-import { composeAll, difference, fromPatches, toPatches } from "./patches";
-import { textOf } from "./positions";
+import { freshId } from "../peer/api";
+import type { Change, Edit, Watched } from "../peer/types";
+import { splitOffBatch } from "./batch";
+import { Copy } from "./copy";
+import { describe, type Hunk, identify, place, standIns } from "./hunks";
+import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
+import { countCodePoints } from "./positions";
+import { parseSpan, type Span } from "./runs";
 import { SAVED, SENT, SHOWN, Weave } from "./weave";
 
 const TRAIL_LENGTH = 512;
 
-/** More places than this were not typed one by one, but replaced all at once. */
-const MOST_PLACES_APART = 64;
+/** Carrying takes a pass for each patch. Past this many, it is quicker to read the text again. */
+const MOST_PATCHES_CARRIED = 200;
 
 export interface Step {
   changes: ChangeSet;
@@ -23,111 +28,138 @@ export interface Step {
   author: string | null;
 }
 
-interface Sent {
-  /** As it went out. Absent once the peer has said that it did not take it. */
-  request?: Edit;
+export interface Sent {
+  /** An id is never used for any other request, so this can be sent any number of times. */
+  request: Edit;
+  /** When it first went, in milliseconds on the browser's clock. */
   at: number;
-  /** The peer has it, but `saved` does not show it yet. */
-  landed: boolean;
+}
+
+/** What the peer said of the sent edit, where no change showed it. "forgotten" is a no that came too late to trust. */
+export type Answer = { savedAs: string } | "rejected" | "forgotten";
+
+/** The pending typing, in a form that outlives its tab. */
+export interface Draft {
+  /** All of it, the sent edit included. */
+  hunks: Hunk[];
+  /** With what is left to do if it was saved. */
+  sent?: Sent & { rest: Hunk[] };
+  /** Whoever goes on uses the ids that the tab would have, so the peer notices if it did get further. */
+  nextId: string;
+}
+
+export interface Effect {
+  /** What the editor must do. */
+  changes: ChangeSet;
+  /** Typing that is no longer pending, and was not saved. */
+  unplaced: Hunk[];
 }
 
 export class Replica {
-  private saved: Text;
-  private version: string;
+  private saved = Copy.empty;
+  private version = "";
+  private weave = new Weave(ChangeSet.empty(0));
   private sent?: Sent;
-  private weave: Weave;
-  private editsSaved = 0;
+  private nextId: string;
+  private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; step: Step }[] = [];
 
-  constructor(
-    snapshot: Snapshot,
-    private readonly idPrefix: string,
-    private readonly clock: () => number = Date.now,
-  ) {
-    this.saved = textOf(snapshot.text);
-    this.version = snapshot.version;
-    this.weave = new Weave(ChangeSet.empty(this.saved.length));
+  /** It is empty until the first `reset`, which places a closed tab's draft if it has `inherited` one. */
+  constructor(private inherited?: Draft) {
+    this.sent = inherited?.sent;
+    this.nextId = inherited?.nextId ?? `${freshId()}-0`;
   }
 
   get shown(): Text {
-    return this.pending.apply(this.saved);
+    return this.shownText;
   }
 
   get isSaved(): boolean {
-    return (!this.sent || this.sent.landed) && this.unsent.empty;
+    return !this.inherited && !this.sent && this.unsent.empty;
   }
 
   /** The edit that may or may not be on the peer's disk. */
-  get unanswered(): Edit | undefined {
-    return this.sent?.landed ? undefined : this.sent?.request;
+  get unanswered(): Sent | undefined {
+    return this.sent;
   }
 
-  type(changes: ChangeSet): void {
+  /** How many places the pending typing has, and how much text. */
+  get size(): { places: number; units: number } {
+    const size = { places: 0, units: 0 };
+    this.pending.iterChangedRanges((_from, _to, from, to) => (size.places++, (size.units += to - from)));
+    return size;
+  }
+
+  type(typed: ChangeSet): void {
+    const changes = inWholeCharacters(this.shown, typed);
     this.weave.type(changes);
+    this.show(changes);
   }
 
   /** The next edit to send, if there is one and the last is answered. */
-  next(): Edit | undefined {
-    if (this.sent ? this.sent.request : this.unsent.empty) return undefined;
+  next(now: number): Edit | undefined {
+    if (this.sent || this.unsent.empty) return undefined;
+    const [batch, rest] = splitOffBatch(this.saved.text, this.unsent);
     // Woven anew from just what the peer will be told.
-    this.weave = this.sent ? new Weave(this.sentChanges, this.unsent) : new Weave(...splitOffFirst(this.unsent));
-    const request = { id: this.id(0), base: this.version, patches: toPatches(this.saved, this.sentChanges) };
-    this.sent = { request, at: this.sent?.at ?? this.clock(), landed: false };
+    this.weave = new Weave(batch, rest);
+    if (batch.empty) return undefined;
+    const request = { id: this.nextId, base: this.version, patches: toPatches(this.saved.text, batch) };
+    this.sent = { request, at: now };
+    this.nextId = this.nextId.replace(/\d+$/, (count) => `${Number(count) + 1}`);
     return request;
   }
 
-  receive({ id, version, patches, author }: Change): ChangeSet {
-    const steps = fromPatches(this.saved, patches, author === null);
+  /** If not, a `reset` is needed. A copy that was replaced may have moved text, which patches cannot say. */
+  canReceive(change: Change): boolean {
+    return this.isSaved || this.isOwn(change) || (change.ids !== null && change.patches.length <= MOST_PATCHES_CARRIED);
+  }
+
+  receive(change: Change): Effect {
+    const steps = fromPatches(this.saved.text, change.patches);
     const changes = composeAll(steps);
-    const text = changes.apply(this.saved);
-    const isOwn = this.sent && id === this.id(0);
-    const effect = isOwn ? this.settle(text) : this.carry(steps, changes);
-    this.moveTo(text, version, { changes, author });
+    const copy = this.saved.apply(changes, change.runs.map(parseSpan));
+    const effect = this.isOwn(change) ? this.settle(copy, changes, change.ids!) : this.carry(steps, changes);
+    this.moveTo(copy, change.version, { changes, author: change.author });
+    this.show(effect.changes);
     return effect;
   }
 
-  /** Takes the whole text, after a gap in which changes were missed. The sent edit must have been answered. */
-  reset(snapshot: Snapshot): ChangeSet {
-    const text = textOf(snapshot.text);
-    const changes = difference(this.saved, text);
-    const hasSent = this.sent && (this.sent.landed || this.landedLongAgo(this.sent, snapshot.text));
-    const effect = hasSent ? this.settle(text) : this.carry([changes], changes);
-    this.moveTo(text, snapshot.version, { changes, author: null });
+  /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
+  reset(text: Watched, answer: Answer = "rejected"): Effect {
+    const copy = Copy.of(text);
+    const effect = this.rebase(copy, answer);
+    this.trail = [];
+    [this.saved, this.version] = [copy, text.version];
+    this.show(effect.changes);
     return effect;
   }
 
-  /** The peer has the sent edit. A `reset` must follow, since no change showed what became of it. */
-  markLanded(): void {
-    if (this.sent) this.sent.landed = true;
+  /** Takes all the pending typing out of the editor, because the peer will not have it. */
+  giveUp(): Effect {
+    const effect = { changes: this.pending.invert(this.saved.text), unplaced: this.hunks() };
+    this.weave = new Weave(ChangeSet.empty(this.saved.text.length));
+    this.sent = this.inherited = undefined;
+    this.nextId = `${freshId()}-0`;
+    this.show(effect.changes);
+    return effect;
   }
 
-  /** The peer did not take the sent edit. It goes again under the same id, from a newer version. */
-  markRejected(): void {
-    if (this.sent) this.sent.request = undefined;
+  hunks(): Hunk[] {
+    return this.inherited?.hunks ?? describe(this.saved, this.pending);
   }
 
-  /** The peer will never take the sent edit as it is. It joins the unsent typing, where its user can cut it down. */
-  takeBack(): void {
-    this.weave = new Weave(ChangeSet.empty(this.saved.length), this.pending);
-    this.sent = undefined;
-  }
-
-  /** The pending edits in a form that outlives this tab, under the ids that they have or would get. */
-  draft(): DraftEdit[] {
-    const afterSent = this.sentChanges.apply(this.saved);
-    const edits = [
-      { id: this.id(0), pieces: this.sent && !this.sent.landed ? describe(this.saved, this.sentChanges) : [] },
-      { id: this.id(this.sent ? 1 : 0), pieces: describe(afterSent, this.unsent) },
-    ];
-    return edits.filter((edit) => edit.pieces.length > 0);
+  draft(): Draft {
+    if (this.inherited) return this.inherited;
+    const rest = this.unsent.empty ? [] : describe(this.saved.apply(this.sentChanges, standIns("sent")), this.unsent);
+    return { hunks: this.hunks(), sent: this.sent && { ...this.sent, rest }, nextId: this.nextId };
   }
 
   /** A recent version's text, and the steps from there to what the editor shows, of which the last is by `me`. */
   since(version: string, me: string): { text: Text; steps: Step[] } | undefined {
     const trail = [
       ...this.trail,
-      { version: this.version, text: this.saved, step: { changes: this.pending, author: me } },
+      { version: this.version, text: this.saved.text, step: { changes: this.pending, author: me } },
     ];
     const start = trail.findLastIndex((entry) => entry.version === version);
     return start < 0 ? undefined : { text: trail[start].text, steps: trail.slice(start).map(({ step }) => step) };
@@ -145,43 +177,59 @@ export class Replica {
     return this.weave.between(SENT, SHOWN);
   }
 
-  private id(ahead: number): string {
-    return `${this.idPrefix}-${this.editsSaved + ahead}`;
-  }
-
-  /** The peer forgets ids after a day, so by then its "no" proves nothing and only the text can tell. */
-  private landedLongAgo(sent: Sent, text: string): boolean {
-    return this.clock() - sent.at > ID_MEMORY_MS && isAlreadyIn(text, describe(this.saved, this.sentChanges));
+  /** The id alone is not enough: a tab that took this one for dead may have used it too. */
+  private isOwn({ id, patches }: Change): boolean {
+    return id === this.sent?.request.id && insertedBy(patches) === insertedBy(this.sent.request.patches);
   }
 
   /** Step by step, as the peer does: their sum does not say which side of a deletion an insert was made on. */
-  private carry(steps: ChangeSet[], sum: ChangeSet): ChangeSet {
-    if (this.sent || !this.unsent.empty) return composeAll(steps.map((step) => this.weave.receive(step)));
+  private carry(steps: ChangeSet[], sum: ChangeSet): Effect {
+    if (!this.isSaved) return { changes: composeAll(steps.map((step) => this.weave.receive(step))), unplaced: [] };
     this.weave = new Weave(ChangeSet.empty(sum.newLength));
-    return sum;
+    return { changes: sum, unplaced: [] };
   }
 
-  /** `text` is the peer's, and has the sent edit. Whatever else differs from this tab's guess, the peer is right. */
-  private settle(text: Text): ChangeSet {
-    const guess = this.sentChanges.apply(this.saved);
-    this.weave = new Weave(ChangeSet.empty(guess.length), this.unsent);
+  /** `changes` is what the peer made of the sent edit. If that is not what this tab expected, the peer is right. */
+  private settle(copy: Copy, changes: ChangeSet, ids: string): Effect {
+    if (rangesOf(changes) !== rangesOf(this.sentChanges)) return this.rebase(copy, { savedAs: ids });
+    this.weave = new Weave(ChangeSet.empty(copy.text.length), this.unsent);
     this.sent = undefined;
-    this.editsSaved++;
-    return this.weave.receive(difference(guess, text));
+    return { changes: ChangeSet.empty(this.shown.length), unplaced: [] };
   }
 
-  private moveTo(text: Text, version: string, step: Step): void {
-    this.trail.push({ version: this.version, text: this.saved, step });
+  /** Places what is still to be saved in `copy`, by id. */
+  private rebase(copy: Copy, answer: Answer): Effect {
+    const draft = this.draft();
+    let [base, typing, hunks] = [this.saved, this.pending, draft.hunks];
+    if (draft.sent && typeof answer === "object") {
+      const ids = idsOfText(draft.sent.request, parseSpan(answer.savedAs));
+      [base, typing, hunks] = [base.apply(this.sentChanges, [ids]), this.unsent, identify(draft.sent.rest, ids)];
+    }
+    const { changes, ids, unplaced } = place(copy, hunks, answer === "forgotten" ? "perhaps-saved" : "not-saved");
+    this.weave = new Weave(ChangeSet.empty(copy.text.length), changes);
+    this.sent = this.inherited = undefined;
+    return { changes: base.apply(typing, standIns("typed")).changesTo(copy.apply(changes, ids)), unplaced };
+  }
+
+  private show(changes: ChangeSet): void {
+    this.shownText = changes.apply(this.shownText);
+  }
+
+  private moveTo(copy: Copy, version: string, step: Step): void {
+    this.trail.push({ version: this.version, text: this.saved.text, step });
     if (this.trail.length > TRAIL_LENGTH) this.trail.shift();
-    this.saved = text;
-    this.version = version;
+    [this.saved, this.version] = [copy, version];
   }
 }
 
-/** After a removal, the peer says of each edit whether it moved. That means most if each edit has one place. */
-function splitOffFirst(changes: ChangeSet): [first: ChangeSet, rest: ChangeSet] {
-  const places: { from: number; to: number; insert: Text }[] = [];
-  changes.iterChanges((from, to, _fromAfter, _toAfter, insert) => places.push({ from, to, insert }));
-  const first = ChangeSet.of(places.splice(0, places.length > MOST_PLACES_APART ? places.length : 1), changes.length);
-  return [first, ChangeSet.of(places, changes.length).map(first)];
+/** See `toPatches`. */
+function idsOfText({ patches }: Edit, all: Span): Span {
+  const length = countCodePoints(insertedBy(patches));
+  return { stream: all.stream, counter: all.counter + all.length - length, length };
+}
+
+function rangesOf(changes: ChangeSet): string {
+  const ends: number[] = [];
+  changes.iterChangedRanges((...range) => ends.push(range[0], range[1], range[3]));
+  return ends.join();
 }

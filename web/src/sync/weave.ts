@@ -16,8 +16,9 @@ interface Piece {
   text?: Text;
 }
 
+/** Every method takes one pass over the row, however many places a change has. */
 export class Weave {
-  private readonly pieces: Piece[];
+  private pieces: Piece[];
 
   constructor(sent: ChangeSet, unsent = ChangeSet.empty(sent.newLength)) {
     this.pieces = [{ length: sent.length, layers: ALL }];
@@ -31,20 +32,21 @@ export class Weave {
 
   /** Takes in a change to the peer's text, and returns what it does to the editor's. */
   receive(changes: ChangeSet): ChangeSet {
-    const effects: ChangeSpec[] = [];
     const arrivals = new Map<Piece, Text>();
     const departures = new Set<Piece>();
-    for (const { from, to, text } of lastToFirst(changes)) {
-      let start = this.boundary(SAVED, from);
-      for (const piece of this.pieces.slice(start, this.boundary(SAVED, to))) {
-        if (piece.layers & SAVED) departures.add(piece);
-      }
+    const cursor = new Cursor(this.pieces, SAVED);
+    changes.iterChanges((from, to, _fromAfter, _toAfter, text) => {
+      cursor.moveTo(from);
       // At the same place, own typing goes first: it stays with the character before it.
-      while (this.pieces[start]?.text) start++;
+      while (cursor.ahead.at(-1)?.text) cursor.behind.push(cursor.ahead.pop()!);
       const arrival = { length: text.length, layers: 0 };
-      this.pieces.splice(start, 0, arrival);
+      cursor.behind.push(arrival);
       arrivals.set(arrival, text);
-    }
+      cursor.moveTo(to, (piece) => departures.add(piece));
+    });
+    this.pieces = cursor.row();
+
+    const effects: ChangeSpec[] = [];
     let offset = 0;
     for (const piece of this.pieces) {
       const end = offset + (piece.layers & SHOWN ? piece.length : 0);
@@ -70,35 +72,49 @@ export class Weave {
   }
 
   private write(changes: ChangeSet, base: number, layers: number): void {
-    for (const { from, to, text } of lastToFirst(changes)) {
-      const start = this.boundary(base, from);
-      const covered = this.pieces.slice(start, this.boundary(base, to));
-      for (const piece of covered) piece.layers &= ~layers;
-      const before = this.pieces[start - 1];
+    const cursor = new Cursor(this.pieces, base);
+    changes.iterChanges((from, to, _fromAfter, _toAfter, text) => {
+      cursor.moveTo(from);
+      const before = cursor.behind.at(-1);
       // Joined, so that an hour's typing while the peer is down is still one piece.
       if (before?.text && before.layers === layers) before.length = (before.text = before.text.append(text)).length;
-      else if (text.length > 0) this.pieces.splice(start, 0, { length: text.length, layers, text });
-    }
-  }
-
-  /** The index at which `offset` begins in a layer, as far left as can be. It splits a piece if it must. */
-  private boundary(layer: number, offset: number): number {
-    let index = 0;
-    for (; offset > 0; index++) {
-      const piece = this.pieces[index];
-      if (!(piece.layers & layer)) continue;
-      if (piece.length > offset) {
-        this.pieces.splice(index + 1, 0, { ...piece, length: piece.length - offset, text: piece.text?.slice(offset) });
-        Object.assign(piece, { length: offset, text: piece.text?.slice(0, offset) });
-      }
-      offset -= piece.length;
-    }
-    return index;
+      else if (text.length > 0) cursor.behind.push({ length: text.length, layers, text });
+      cursor.moveTo(to, (piece) => (piece.layers &= ~layers));
+    });
+    this.pieces = cursor.row().filter(({ text, layers }) => !text || layers !== 0);
   }
 }
 
-function lastToFirst(changes: ChangeSet): { from: number; to: number; text: Text }[] {
-  const list: { from: number; to: number; text: Text }[] = [];
-  changes.iterChanges((from, to, _fromAfter, _toAfter, text) => list.push({ from, to, text }));
-  return list.reverse();
+/** A place in the row, which only moves to the right. Its offsets are those of one layer, as it was at the start. */
+class Cursor {
+  readonly behind: Piece[] = [];
+  /** The nearest is last. */
+  readonly ahead: Piece[];
+  private offset = 0;
+
+  constructor(
+    row: Piece[],
+    private readonly layer: number,
+  ) {
+    this.ahead = row.toReversed();
+  }
+
+  /** Goes no further than it must, and splits a piece if need be. `visit` gets the pieces of the layer that it passes. */
+  moveTo(offset: number, visit?: (piece: Piece) => void): void {
+    while (this.offset < offset) {
+      const [piece, length] = [this.ahead.pop()!, offset - this.offset];
+      this.behind.push(piece);
+      if (!(piece.layers & this.layer)) continue;
+      if (piece.length > length) {
+        this.ahead.push({ ...piece, length: piece.length - length, text: piece.text?.slice(length) });
+        Object.assign(piece, { length, text: piece.text?.slice(0, length) });
+      }
+      this.offset += piece.length;
+      visit?.(piece);
+    }
+  }
+
+  row(): Piece[] {
+    return this.behind.concat(this.ahead.toReversed());
+  }
 }

@@ -11,7 +11,9 @@ let browser: Browser;
 
 beforeAll(async () => {
   const executablePath = execSync("./find-chromium", { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  // The browser takes "hut" for another machine.
+  const args = ["--disable-gpu", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP hut 127.0.0.1"];
+  browser = await chromium.launch({ executablePath, args });
 });
 
 afterAll(() => browser.close());

@@ -1,0 +1,114 @@
+// Typing in a form that needs no version: each hunk names the ids of its neighbours, and of what it deletes. It is
+// small enough to store at every keystroke, and can be placed in whatever the document has become.
+
+import { ChangeSet } from "@codemirror/state";
+import type { Copy } from "./copy";
+import { countCodePoints, toPosition, wholeStart } from "./positions";
+import type { Range, Span } from "./runs";
+
+/** How much of the text around a hunk, and of what it deletes, is kept to show to its user. */
+const EXCERPT_LENGTH = 60;
+
+/** What a person needs to know of one piece of typing. */
+export interface Typing {
+  text: string;
+  /** Excerpts. Of these, only the line ends next to the typing have any part in placing it. */
+  before: string;
+  deleted: string;
+  after: string;
+}
+
+export interface Hunk extends Typing {
+  /** Absent at the start and at the end of the document. */
+  left?: Span;
+  right?: Span;
+  deletes: Span[];
+}
+
+/** Stand-in ids for characters that the peer has not named, counted from the left. */
+export function standIns(stream: "sent" | "typed"): Span[] {
+  return [{ stream, counter: 0, length: Number.MAX_SAFE_INTEGER }];
+}
+
+export function describe(copy: Copy, changes: ChangeSet): Hunk[] {
+  const { text, runs } = copy;
+  const excerpt = (from: number, to: number) => text.sliceString(wholeStart(text, from), wholeStart(text, to));
+  const hunks: Hunk[] = [];
+  changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
+    const [start, end] = [toPosition(text, from), toPosition(text, to)];
+    hunks.push({
+      text: inserted.toString(),
+      before: excerpt(Math.max(0, from - EXCERPT_LENGTH), from),
+      deleted: to - from > EXCERPT_LENGTH ? `${excerpt(from, from + EXCERPT_LENGTH)}…` : excerpt(from, to),
+      after: excerpt(to, Math.min(text.length, to + EXCERPT_LENGTH)),
+      left: runs.slice(start - 1, start)[0],
+      right: runs.slice(end, end + 1)[0],
+      deletes: runs.slice(start, end),
+    });
+  });
+  return hunks;
+}
+
+/** Gives the stand-ins for a sent edit's text the ids that it turned out to get, from `first` on. */
+export function identify(hunks: Hunk[], first: Span): Hunk[] {
+  const real = (span: Span) =>
+    span.stream === "sent" ? { ...span, stream: first.stream, counter: first.counter + span.counter } : span;
+  return hunks.map(({ left, right, deletes, ...typing }) => ({
+    ...typing,
+    left: left && real(left),
+    right: right && real(right),
+    deletes: deletes.map(real),
+  }));
+}
+
+/** Typing that the peer may have saved, and forgotten, can go in only where nothing has come between its neighbours. */
+export type Certainty = "not-saved" | "perhaps-saved";
+
+export interface Placing {
+  changes: ChangeSet;
+  /** Those of `standIns("typed")` that the inserted characters had before, from left to right. */
+  ids: Span[];
+  /** Nothing of these is in `changes`, not even their deletes. */
+  unplaced: Hunk[];
+}
+
+export function place(copy: Copy, hunks: Hunk[], certainty: Certainty): Placing {
+  const parts: (Range & { insert?: string; ids?: Span })[] = [];
+  const unplaced: Hunk[] = [];
+  let counter = 0;
+  for (const hunk of hunks) {
+    const ids = { stream: "typed", counter, length: countCodePoints(hunk.text) };
+    counter += ids.length;
+    const targets = hunk.deletes.flatMap((span) => copy.runs.find(span));
+    if (hunk.text !== "") {
+      const position = positionOf(hunk, targets, copy, certainty);
+      if (position === undefined) {
+        unplaced.push(hunk);
+        continue;
+      }
+      parts.push({ from: position, to: position, insert: hunk.text, ids });
+    }
+    for (const target of targets) parts.push(target);
+  }
+  parts.sort((a, b) => a.from - b.from || a.to - b.to);
+  const specs = parts.map((part) => ({ ...copy.offsets(part), insert: part.insert }));
+  return { changes: ChangeSet.of(specs, copy.text.length, "\n"), ids: parts.flatMap(({ ids }) => ids ?? []), unplaced };
+}
+
+/** `targets` are what is left of the text that the hunk replaces. */
+function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Certainty): number | undefined {
+  const left: number | undefined = hunk.left ? runs.find(hunk.left)[0]?.to : 0;
+  const right: number | undefined = hunk.right ? runs.find(hunk.right)[0]?.from : runs.length;
+  // A return after a removal can put the two the other way round.
+  if (left > right) return undefined;
+  const isUntouched = right - left === targets.reduce((sum, { from, to }) => sum + to - from, 0);
+  if (certainty === "perhaps-saved" && !isUntouched) return undefined;
+  if (targets.length > 0) return targets[0].from;
+
+  // Typing belongs with the neighbours on its own line. A line end that outlived them now ends some other line.
+  const [beginsLine, endsLine] = [/^\r?\n/.test(hunk.text), hunk.text.endsWith("\n")];
+  const joinsLeft = !beginsLine && /[^\n]$/.test(hunk.before);
+  const joinsRight = !endsLine && /^[^\r\n]/.test(hunk.after);
+  if (joinsLeft || joinsRight) return (joinsLeft ? left : undefined) ?? (joinsRight ? right : undefined);
+  return endsLine ? (left ?? right) : (right ?? left);
+}

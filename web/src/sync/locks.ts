@@ -1,0 +1,57 @@
+// Locks that a tab holds until it closes or crashes, by which other tabs know that it lives.
+
+export interface Locks {
+  /** For a name that nobody else can have. */
+  hold(name: string): void;
+  /** False if another tab holds it. */
+  tryHold(name: string): Promise<boolean>;
+}
+
+/** How long a living tab may take to answer. If it takes longer, the peer still saves nothing twice. */
+const ANSWER_MS = 3000;
+
+const forever = () => new Promise<never>(() => {});
+
+class WebLocks implements Locks {
+  hold(name: string): void {
+    void navigator.locks.request(name, forever);
+  }
+
+  tryHold(name: string): Promise<boolean> {
+    return new Promise((resolve) => {
+      void navigator.locks.request(name, { ifAvailable: true }, (lock) => (resolve(!!lock), lock && forever()));
+    });
+  }
+}
+
+/** Asks the other tabs. A heartbeat would not do: browsers slow the timers of hidden tabs, but not their messages. */
+class PolledLocks implements Locks {
+  private readonly channel = new BroadcastChannel("driftline.locks");
+  private readonly held = new Set<string>();
+  private readonly wanted = new Set<string>();
+
+  constructor() {
+    this.channel.onmessage = ({ data: { wants, has } }: MessageEvent<{ wants: string; has: string }>) => {
+      this.wanted.delete(has);
+      if (this.held.has(wants) || this.wanted.has(wants)) this.channel.postMessage({ has: wants });
+    };
+  }
+
+  hold(name: string): void {
+    this.held.add(name);
+  }
+
+  async tryHold(name: string): Promise<boolean> {
+    this.wanted.add(name);
+    this.channel.postMessage({ wants: name });
+    // Two tabs that ask at once both give way. They should not meet again the next time.
+    await new Promise((resolve) => setTimeout(resolve, ANSWER_MS + Math.random() * 500));
+    if (this.wanted.delete(name)) this.hold(name);
+    return this.held.has(name);
+  }
+}
+
+/** Browsers have no locks of their own on plain HTTP, other than on loopback. */
+export function browserLocks(): Locks {
+  return navigator.locks ? new WebLocks() : new PolledLocks();
+}

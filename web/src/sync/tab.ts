@@ -1,0 +1,129 @@
+// All the typing that one tab answers for.
+//
+// At each keystroke a session's pending typing is stored in the browser as a draft, under its tab's name. A tab holds
+// a lock on that name for as long as it lives. Another tab that gets the lock goes on with the drafts, each in a
+// session that has no editor.
+
+import { computed, signal } from "@preact/signals";
+import { freshId } from "../peer/api";
+import type { Locks } from "./locks";
+import { type Draft, Replica } from "./replica";
+import { Session } from "./session";
+import { Shelf, type Store } from "./shelf";
+import { UnsavedList } from "./unsaved";
+
+/** Browsers store about five million units. A draft that cannot fit is not worth making at every keystroke. */
+const MOST_STORED = { places: 20_000, units: 5_000_000 };
+
+export interface Browser {
+  store: Store;
+  locks: Locks;
+  openSocket(): WebSocket;
+  now(): number;
+  /** The key of the peer that serves the page, once it has answered. */
+  peerKey(): string | undefined;
+  noteSaved(): void;
+}
+
+interface StoredDraft extends Draft {
+  doc: string;
+  peerKey: string | undefined;
+}
+
+export class Tab {
+  readonly unsaved: UnsavedList;
+  private readonly sessions = signal(new Map<string, Session>());
+  /** Sessions with typing that is not on the peer's disk. They include documents that the user has left. */
+  readonly pending = computed(() => [...this.sessions.value.values()].filter((session) => !session.isSaved.value));
+  /** How many drafts other tabs have, living or not. */
+  readonly draftsElsewhere = signal(0);
+  /** There is pending typing that the storage has no room for. */
+  readonly isOverflowing = signal(false);
+
+  private readonly name = freshId();
+  private readonly drafts: Shelf<StoredDraft>;
+  /** The closed tabs whose locks it holds. */
+  private readonly succeeded = new Set<string>();
+  private readonly overflowing = new Set<string>();
+  private opened = 0;
+
+  constructor(private readonly browser: Browser) {
+    this.unsaved = new UnsavedList(browser.store);
+    this.drafts = new Shelf(browser.store, "driftline.draft.");
+    browser.locks.hold(this.name);
+    this.refresh();
+  }
+
+  /** Whether the tab could be closed now, and nothing lost. */
+  get isAllStored(): boolean {
+    return !this.isOverflowing.peek() && this.unsaved.isStored;
+  }
+
+  open(doc: string): Session {
+    return this.start(`${this.name}.${this.opened++}`, doc, new Replica());
+  }
+
+  /** Takes in what other tabs have stored. */
+  refresh(): void {
+    this.unsaved.refresh();
+    this.draftsElsewhere.value = this.keysElsewhere().length;
+  }
+
+  /** Goes on with the drafts of tabs that are gone. */
+  async adoptDrafts(): Promise<void> {
+    const peerKey = this.browser.peerKey();
+    for (const name of new Set(peerKey === undefined ? [] : this.keysElsewhere().map(tabOf))) {
+      if (!this.succeeded.has(name) && !(await this.browser.locks.tryHold(name))) continue;
+      this.succeeded.add(name);
+      for (const key of this.keysElsewhere().filter((key) => tabOf(key) === name)) {
+        const draft = this.drafts.get(key);
+        if (!draft) continue;
+        if (draft.peerKey === peerKey) {
+          this.start(key, draft.doc, new Replica(draft)).leave();
+        } else {
+          this.drafts.remove(key);
+          this.unsaved.add(draft.doc, this.browser.now(), "other-peer", draft.hunks);
+        }
+      }
+    }
+    this.refresh();
+  }
+
+  private keysElsewhere(): string[] {
+    return this.drafts.keys().filter((key) => !this.sessions.peek().has(key));
+  }
+
+  private start(key: string, doc: string, replica: Replica): Session {
+    const { browser } = this;
+    const peerKey = browser.peerKey();
+    const session = new Session(doc, replica, {
+      openSocket: browser.openSocket,
+      now: browser.now,
+      noteSaved: browser.noteSaved,
+      keep: () => this.keep(key, { doc, peerKey }, replica),
+      setAside: (typing, reason) => {
+        // The list may need the draft's room. What is still pending is stored again before anything else happens.
+        this.drafts.remove(key);
+        this.unsaved.add(doc, browser.now(), reason, typing);
+      },
+      forget: () => (this.sessions.value = new Map([...this.sessions.peek()].filter(([other]) => other !== key))),
+    });
+    this.sessions.value = new Map(this.sessions.peek()).set(key, session);
+    return session;
+  }
+
+  private keep(key: string, whose: Omit<StoredDraft, keyof Draft>, replica: Replica): void {
+    const { places, units } = replica.size;
+    const mayFit = places <= MOST_STORED.places && units <= MOST_STORED.units;
+    if (replica.isSaved) this.drafts.remove(key);
+    // Otherwise an older draft stays. If the tab has saved more since, whoever goes on with it finds its next id used.
+    const isStored = replica.isSaved || (mayFit && this.drafts.put(key, { ...replica.draft(), ...whose }));
+    if (isStored) this.overflowing.delete(key);
+    else this.overflowing.add(key);
+    this.isOverflowing.value = this.overflowing.size > 0;
+  }
+}
+
+function tabOf(key: string): string {
+  return key.split(".")[0];
+}

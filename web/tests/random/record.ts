@@ -1,0 +1,65 @@
+// What everyone did to one document, and the judgement of what became of it. It shares no code with the page.
+//
+// Every character that a tab types is used only once in a run, and is its own label. The checklist's own characters
+// are much alike, and are labelled by their ids.
+
+import { expect } from "vitest";
+import type { LiveMessage } from "../../src/peer/types";
+
+export interface Character {
+  value: string;
+  label: string;
+}
+
+export const isTyped = (value: string) => value > "\x7f";
+
+export function eachId(runs: string[]): string[] {
+  return runs.flatMap((run) => {
+    const [stream, counter, length] = run.split(":");
+    return Array.from({ length: Number(length) }, (_, index) => `${stream}:${Number(counter) + index}`);
+  });
+}
+
+/** The peer's text once `message` has been heard. */
+export function follow(text: Character[], message: LiveMessage): Character[] {
+  if (message.type !== "text" && message.type !== "change") return text;
+  const unlabelled = (values: string) => [...values].map((value) => ({ value, label: "" }));
+  const after = message.type === "text" ? unlabelled(message.text) : text.slice();
+  for (const [position, count, inserted] of message.type === "change" ? message.patches : []) {
+    after.splice(position, count, ...unlabelled(inserted));
+  }
+  const ids = eachId(message.runs);
+  const added = after.filter(({ label }) => label === "");
+  expect(ids.length, "the peer names each new character").toBe(added.length);
+  added.forEach((character, index) => (character.label = isTyped(character.value) ? character.value : ids[index]));
+  return after;
+}
+
+export class Record {
+  readonly written = new Set<string>();
+  readonly deleted = new Set<string>();
+  /** What an editor showed after each edit. */
+  readonly sights: string[][] = [];
+  private count = 0;
+
+  /** One UTF-16 unit long, or two. */
+  fresh(units: 1 | 2): string {
+    const value = String.fromCodePoint((units === 1 ? 0x4e00 : 0x20000) + this.count++);
+    this.written.add(value);
+    return value;
+  }
+
+  judge(text: Character[], unsaved: string): void {
+    const labels = text.map(({ label }) => label);
+    const left = [...this.written].filter((label) => !this.deleted.has(label));
+    expect([...labels, ...unsaved].sort(), "each character that nobody deleted is there, once").toEqual(left.sort());
+    const places = new Map(labels.map((label, place) => [label, place]));
+    for (const sight of this.sights) {
+      const seen = sight.flatMap((label) => places.get(label) ?? []);
+      if (seen.every((place, index) => index === 0 || seen[index - 1] < place)) continue;
+      const spell = (places: number[]) => places.map((place) => text[place].value).join("");
+      const [was, is] = [spell(seen), spell(seen.toSorted((a, b) => a - b))];
+      expect.fail(`typing is not between its own neighbours:\n${was}\nbecame\n${is}`);
+    }
+  }
+}

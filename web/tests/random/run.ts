@@ -1,0 +1,132 @@
+// One run: a checklist, one or two tabs on the ship, and a colleague at the station.
+
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect } from "vitest";
+import { docPath, freshId } from "../../src/peer/api";
+import type { Patch } from "../../src/peer/types";
+import { Chance } from "../support/chance";
+import type { Peer } from "../support/fleet";
+import { type Character, eachId, follow, Record } from "./record";
+import { Profile, type Setting, Typist } from "./typist";
+import { dial } from "./wire";
+
+/** So that a run on a slow machine does not grow without end. */
+const MOST_STEPS = 400;
+
+export class Run {
+  private readonly setting: Setting;
+  private typists: Typist[] = [];
+  /** What the colleague sees. */
+  private text: Character[] = [];
+  private version = "";
+  private socket?: WebSocket;
+
+  constructor(
+    readonly seed: number,
+    private readonly station: Peer,
+    ship: Peer,
+    count: Setting["count"],
+  ) {
+    const [doc, chance] = [`tanks-${seed}`, new Chance(seed)];
+    this.setting = { peer: ship, doc, profile: new Profile(), record: new Record(), chance, count };
+  }
+
+  async begin(): Promise<void> {
+    const { peer, doc, chance } = this.setting;
+    await this.station.create(doc, "");
+    const socket = (this.socket = dial(this.station));
+    socket.onopen = () => socket.send(JSON.stringify({ type: "watch", doc, runs: true }));
+    socket.onmessage = ({ data }) => {
+      const message = JSON.parse(data);
+      this.text = follow(this.text, message);
+      this.version = message.version ?? this.version;
+    };
+    await once(socket, "message");
+    await this.editAtStation([0, 0, Array.from({ length: 3 + chance.below(5) }, () => this.line()).join("")]);
+    await peer.comesToShow(doc, await this.station.text(doc));
+    this.typists = Array.from({ length: 1 + chance.below(2) }, () => new Typist(this.setting));
+  }
+
+  async play(isOver: () => boolean): Promise<void> {
+    const { chance, count } = this.setting;
+    for (let step = 0; step < MOST_STEPS && !isOver(); step++) {
+      await sleep(chance.pick([0, 10, 50, 200]));
+      const [index, draw] = [chance.below(this.typists.length), chance.below(100)];
+      const typist = this.typists[index];
+      if (draw < 20) await this.colleague();
+      else if (draw < 24) (typist.dropSockets(chance.pick([0, 0, 1000])), count("dropped sockets"));
+      else if (draw < 27) this.reopen(index);
+      else if (draw < 35) await typist.tab.adoptDrafts();
+      else if (!typist.session.hasText.value) continue;
+      else if (draw < 50) typist.undoOrRedo();
+      else typist.type();
+    }
+  }
+
+  /** Once the ship is back with the fleet. */
+  async judge(): Promise<void> {
+    const { peer, doc, record, count } = this.setting;
+    const isAllSaved = async () => {
+      for (const { tab } of this.typists) await tab.adoptDrafts();
+      return this.typists.every(({ tab }) => tab.pending.value.length + tab.draftsElsewhere.value === 0);
+    };
+    await expect.poll(isAllSaved).toBe(true);
+    const texts = async () => {
+      const [ashore, aboard] = [this.text.map(({ value }) => value).join(""), await peer.text(doc)];
+      return [...new Set([ashore, aboard, ...this.typists.map(({ text }) => text.toString())])];
+    };
+    // A mark from each side shows that all before it has crossed, even edits that cancel out.
+    for (const side of [peer, this.station]) {
+      const mark = record.fresh(1);
+      await side.edit(doc, [0, 0, mark]);
+      await expect.poll(texts).toEqual([expect.stringContaining(mark)]);
+    }
+    const unsaved = this.typists[0].tab.unsaved.entries.value.flatMap(({ typing }) => typing.map(({ text }) => text));
+    unsaved.forEach(() => count("passages listed as unsaved"));
+    record.sights.forEach(() => count("edits in tabs"));
+    record.judge(this.text, unsaved.join(""));
+  }
+
+  end(): void {
+    this.socket?.close();
+    for (const typist of this.typists) typist.close();
+  }
+
+  private line(): string {
+    return `- [ ] Tank ${1 + this.setting.chance.below(3)} drained\n`;
+  }
+
+  private reopen(index: number): void {
+    this.setting.count(`tabs closed ${this.typists[index].tab.pending.value.length > 0 ? "with" : "without"} a draft`);
+    this.typists[index].close();
+    this.typists[index] = new Typist(this.setting);
+  }
+
+  /** Adds a line, deletes one, writes one again, or changes a few characters. */
+  private colleague(): Promise<void> {
+    const { chance } = this.setting;
+    const starts = [0, ...this.text.flatMap(({ value }, index) => (value === "\n" ? index + 1 : []))];
+    const line = chance.below(starts.length);
+    const [start, length] = [starts[line], (starts[line + 1] ?? this.text.length) - starts[line]];
+    const within = chance.below(length + 1);
+    return this.editAtStation(
+      chance.pick<Patch>([
+        [start, 0, this.line()],
+        [start, 0, this.line()],
+        [start, length, ""],
+        [start, length, this.line()],
+        [start + within, Math.min(length - within, chance.below(4)), chance.pick(["", "x", " drained"])],
+      ]),
+    );
+  }
+
+  private async editAtStation(patch: Patch): Promise<void> {
+    const { doc, record } = this.setting;
+    const [position, count, inserted] = patch;
+    for (const { label } of this.text.slice(position, position + count)) record.deleted.add(label);
+    const edit = { id: freshId(), base: this.version, patches: [patch] };
+    const { ids } = await this.station.ask<{ ids: string }>("POST", `${docPath(doc)}/edits`, edit);
+    for (const id of inserted ? eachId([ids]).slice(-inserted.length) : []) record.written.add(id);
+  }
+}

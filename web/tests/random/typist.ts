@@ -1,0 +1,158 @@
+// One person at one tab, which runs the page's own sync code and undo, with no screen.
+
+import { redo, undo } from "@codemirror/commands";
+import { ChangeSet, type ChangeSpec, EditorState, Text } from "@codemirror/state";
+import { expect } from "vitest";
+import { fromPeer, ownHistory } from "../../src/editor/undo";
+import type { Session } from "../../src/sync/session";
+import type { Store } from "../../src/sync/shelf";
+import { Tab } from "../../src/sync/tab";
+import type { Chance } from "../support/chance";
+import type { Peer } from "../support/fleet";
+import { type Character, follow, isTyped, type Record } from "./record";
+import { Wire } from "./wire";
+
+/** What the tabs of one browser share. */
+export class Profile implements Store {
+  readonly locks = new Map<string, Typist>();
+  private readonly items = new Map<string, string>();
+
+  get length() {
+    return this.items.size;
+  }
+  key = (index: number) => [...this.items.keys()][index] ?? null;
+  getItem = (key: string) => this.items.get(key) ?? null;
+  setItem = (key: string, value: string) => void this.items.set(key, value);
+  removeItem = (key: string) => void this.items.delete(key);
+}
+
+export interface Setting {
+  peer: Peer;
+  doc: string;
+  profile: Profile;
+  record: Record;
+  chance: Chance;
+  count(what: string): void;
+}
+
+export class Typist {
+  readonly tab: Tab;
+  readonly session: Session;
+  /** Changed only by typing, and by what the session says. */
+  text = Text.empty;
+
+  /** For its history alone. It is as long as `text`, but what undo brings back is written there in new characters. */
+  private editor = EditorState.create({ extensions: [ownHistory, EditorState.lineSeparator.of("\n")] });
+  private readonly wires: Wire[] = [];
+  private isClosed = false;
+  private shutUntil = 0;
+  /** The peer's text as the last message had it, and as of the last that the session took. */
+  private overheard: Character[] = [];
+  private taken: Character[] = [];
+  private readonly typed = new Set<string>();
+  private readonly deleted = new Set<string>();
+
+  constructor(private readonly setting: Setting) {
+    const { locks } = setting.profile;
+    const hold = (name: string) => void locks.set(name, this);
+    this.tab = new Tab({
+      store: setting.profile,
+      locks: { hold, tryHold: async (name) => !!locks.get(name)?.isClosed && (hold(name), true) },
+      openSocket: () => this.openSocket() as unknown as WebSocket,
+      now: Date.now,
+      peerKey: () => "ship",
+      noteSaved: () => {},
+    });
+    this.session = this.tab.open(setting.doc);
+    this.session.onChanges = (changes) => {
+      this.taken = this.overheard;
+      this.text = changes.apply(this.text);
+      if (!changes.empty) this.editor = this.editor.update(fromPeer(changes)).state;
+    };
+  }
+
+  /** Ticks a box, types on from its own last character, or changes any place at all. */
+  type(): void {
+    const { chance, record } = this.setting;
+    const values = [...this.text.toString()];
+    const box = chance.pick(values.flatMap((value, index) => (value === "[" ? index + 1 : [])));
+    const own = values.indexOf([...this.typed].at(-1)!) + 1;
+    const [position, count, length] = chance.pick([
+      [box ?? 0, 1, 1],
+      [own, 0, 1 + chance.below(3)],
+      [Math.max(0, own - 1), 1, chance.below(2)],
+      [chance.below(values.length + 1), chance.pick([0, 0, 1, 4]), chance.below(4)],
+    ]);
+    const [from, to] = [position, position + count].map((end) => values.slice(0, end).join("").length);
+    const insert = Array.from({ length }, () => record.fresh(chance.pick([1, 2]))).join("");
+    const changes = ChangeSet.of({ from, to, insert }, this.text.length);
+    this.editor = this.editor.update({ changes }).state;
+    this.make(changes);
+  }
+
+  undoOrRedo(): void {
+    const { chance, record, count } = this.setting;
+    chance.pick([undo, undo, redo])({
+      state: this.editor,
+      dispatch: (transaction) => {
+        const specs: ChangeSpec[] = [];
+        transaction.changes.iterChanges((from, to, _fromAfter, _toAfter, { length }) => {
+          const foreign = [...this.text.sliceString(from, to)].filter((value) => !this.typed.has(value));
+          expect(foreign, "undo takes out only its user's own characters").toEqual([]);
+          specs.push({ from, to, insert: Array.from({ length }, () => record.fresh(1)).join("") });
+        });
+        this.editor = transaction.state;
+        this.make(ChangeSet.of(specs, this.text.length));
+        count("undos and redos");
+      },
+    });
+  }
+
+  dropSockets(forMs: number): void {
+    this.shutUntil = Date.now() + forMs;
+    for (const wire of this.wires.splice(0)) wire.cut();
+  }
+
+  /** As a crash does: the page is not told. */
+  close(): void {
+    this.isClosed = true;
+    for (const wire of this.wires.splice(0)) wire.close();
+  }
+
+  private make(changes: ChangeSet): void {
+    const { record } = this.setting;
+    const before = this.labels();
+    changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
+      const [start, end] = [from, to].map((offset) => [...this.text.sliceString(0, offset)].length);
+      for (const label of before.slice(start, end)) [this.deleted, record.deleted].forEach((set) => set.add(label));
+      for (const value of inserted.toString()) this.typed.add(value);
+    });
+    this.text = changes.apply(this.text);
+    record.sights.push(this.labels());
+    this.session.type(changes);
+  }
+
+  /** Of the checklist's characters, the editor must show the peer's, less those that were deleted here. */
+  private labels(): string[] {
+    const plain = this.taken.filter(({ value, label }) => !isTyped(value) && !this.deleted.has(label));
+    const values = [...this.text.toString()];
+    const shown = values.filter((value) => !isTyped(value)).join("");
+    expect(shown, "the editor shows the peer's text").toBe(plain.map(({ value }) => value).join(""));
+    let next = 0;
+    return values.map((value) => (isTyped(value) ? value : plain[next++].label));
+  }
+
+  private openSocket(): Partial<Wire> {
+    if (this.isClosed) return { close: () => {} };
+    const { peer, chance, count } = this.setting;
+    let text: Character[] = [];
+    const wire = new Wire(peer, chance, (message) => {
+      this.overheard = text = follow(text, message);
+      if (message.type === "error") count(`answers of ${message.code}`);
+      if (message.type === "change" && message.ids === null) count("copies replaced under a tab");
+    });
+    this.wires.push(wire);
+    if (Date.now() < this.shutUntil) wire.cut();
+    return wire;
+  }
+}

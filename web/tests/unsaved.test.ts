@@ -1,0 +1,199 @@
+// Typing that meets a gap, a limit or a refusal ends up in its own place, or on the list of unsaved typing.
+
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import type { BrowserContext, Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown, visit } from "./support/browser";
+import { lonePeer, type Peer, stationAndShip } from "./support/fleet";
+
+const DOC = "log.md";
+const DAY_MS = 86_400_000;
+
+const listed = (page: Page) => page.locator(".unsaved mark").allTextContents();
+const saveState = (page: Page) => page.locator(".save-state").textContent();
+
+async function press(page: Page, ...keys: string[]) {
+  for (const key of keys) await page.keyboard.press(key);
+}
+
+async function alone(text: string): Promise<{ peer: Peer; profile: BrowserContext }> {
+  const peer = await lonePeer();
+  await peer.create(DOC, text);
+  return { peer, profile: await newProfile({ permissions: ["clipboard-read", "clipboard-write"] }) };
+}
+
+/** Once the page knows that the peer is down, it sends nothing. */
+async function takeDown(peer: Peer, page: Page) {
+  await peer.kill();
+  await comesToSay(page, "May be out of date");
+}
+
+test("a box that is ticked during a restart is ticked on its own line, among lines that are much the same", async () => {
+  const { peer, profile } = await alone("Tanks\n- [ ] Tank 2 drained\n");
+  let isShut = false;
+  await profile.routeWebSocket(/live/, (socket) => (isShut ? socket.close() : void socket.connectToServer()));
+  const page = await openDoc(peer, DOC, profile);
+  isShut = true;
+  await peer.kill();
+  await press(page, "Control+Home", "ArrowDown", "ArrowRight", "ArrowRight", "ArrowRight", "Delete", "x");
+  await peer.start();
+  await peer.edit(DOC, [6, 0, "- [ ] Tank 1 drained\n"]);
+  isShut = false;
+  await becomesSaved(page);
+  await peer.comesToShow(DOC, "Tanks\n- [ ] Tank 1 drained\n- [x] Tank 2 drained\n");
+});
+
+test("undo after a catch-up leaves alone a sentence that shares letters with the one it replaced", async () => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "Runway:\n");
+  await ship.comesToShow(DOC, "Runway:\n");
+  const page = await openDoc(ship, DOC);
+  await page.keyboard.insertText("Safe to land.");
+  await station.comesToShow(DOC, "Runway:\nSafe to land.");
+  link.isCut = true;
+  await station.edit(DOC, [8, 13, "Soft snow, do not land."]);
+  // Once cleanup has passed the ship by, it can catch up only by taking a whole copy.
+  await station.command("remove", "bo");
+  await expect.poll(async () => (await station.status()).markers).toBe(0);
+  link.isCut = false;
+  await comesToShow(page, "Runway:\nSoft snow, do not land.");
+  await press(page, "Control+z", "Control+Home", "#");
+  await expect.poll(() => station.text(DOC)).toContain("#");
+  await becomesSaved(page);
+  expect(await ship.text(DOC)).toBe("#Runway:\nSoft snow, do not land.");
+});
+
+test("a draft that was never sent is handed in after a weekend", async () => {
+  const { peer, profile } = await alone("Ice log\n\n## Friday\nCalm.\n");
+  const page = await openDoc(peer, DOC, profile);
+  await takeDown(peer, page);
+  await page.keyboard.type("Crevasse at marker 12.");
+  await press(page, "Control+Home", "#", "Space");
+  await page.close();
+  await profile.clock.setSystemTime(Date.now() + 2 * DAY_MS);
+  await peer.start();
+  await visit(peer, "#/", profile);
+  await peer.comesToShow(DOC, "# Ice log\n\n## Friday\nCalm.\nCrevasse at marker 12.");
+});
+
+test("an unanswered edit of two days ago is asked about, and listed if something stands in its place", async () => {
+  const { peer, profile } = await alone("Wind:");
+  const page = await openDoc(peer, DOC, profile);
+  peer.freeze();
+  await page.keyboard.type(" 40 kn");
+  await page.close();
+  await peer.kill();
+  await peer.start();
+  await peer.edit(DOC, [5, 0, " calm"]);
+  await profile.clock.setSystemTime(Date.now() + 2 * DAY_MS);
+  const next = await visit(peer, "#/", profile);
+  await comesToSay(next, "It may have been saved");
+  expect([await listed(next), await peer.text(DOC)]).toEqual([[" 40 kn"], "Wind: calm"]);
+});
+
+test("typing whose line is gone is listed in every tab, until its user discards it", async () => {
+  const { peer, profile } = await alone("Tank 2: SHUT\nTank 3: SHUT");
+  const page = await openDoc(peer, DOC, profile);
+  await takeDown(peer, page);
+  await press(page, "Backspace", "Backspace", "Backspace", "Backspace");
+  await page.keyboard.type("OPEN");
+  await page.close();
+  await peer.start();
+  await peer.edit(DOC, [12, 13, ""]);
+  const tabs = [await openDoc(peer, DOC, profile), await visit(peer, "#/fleet", profile)];
+  for (const tab of tabs) await expect.poll(() => listed(tab)).toEqual(["OPEN"]);
+  await tabs[0].keyboard.type("!");
+  await peer.comesToShow(DOC, "Tank 2: SHUT!");
+  await expect.poll(async () => (await peer.status()).reach).toBe("everyone");
+  await tabs[1].reload();
+  await expect.poll(() => saveState(tabs[1])).toBe("Some typing was not saved");
+
+  await tabs[1].getByRole("button", { name: "Copy" }).click();
+  await comesToSay(tabs[1], "Copied");
+  expect(await tabs[1].evaluate(() => navigator.clipboard.readText())).toBe("OPEN");
+  await tabs[1].getByRole("button", { name: "Discard" }).click();
+  await tabs[1].getByRole("button", { name: "Discard for good" }).click();
+  for (const tab of tabs) await comesToSay(tab, "Held by everyone");
+});
+
+test("a draft that its tab went on to save, as a crash of the browser can bring back, is not saved twice", async () => {
+  const { peer, profile } = await alone("Wind:");
+  const page = await openDoc(peer, DOC, profile);
+  await takeDown(peer, page);
+  await page.keyboard.type(" 40 kn");
+  const stored = await page.evaluate(() => Object.entries(localStorage));
+  await peer.start();
+  await becomesSaved(page);
+  await page.close();
+  const next = await visit(peer, "#/", profile);
+  await next.evaluate((stored) => stored.forEach((item) => localStorage.setItem(...item)), stored);
+  await comesToSay(next, "It may have been saved");
+  expect(await peer.text(DOC)).toBe("Wind: 40 kn");
+});
+
+test("ten thousand replacements are saved, and so are their undoing and what is typed next", async () => {
+  const rows = "1,2,3,4,5,6\n".repeat(2001);
+  const { peer, profile } = await alone(rows);
+  const page = await openDoc(peer, DOC, profile);
+  await press(page, "Control+f");
+  await page.locator("input[name=search]").pressSequentially(",");
+  await page.locator("input[name=replace]").pressSequentially(";");
+  await page.locator("[name=replaceAll]").click();
+  await peer.comesToShow(DOC, rows.replaceAll(",", ";"));
+  await page.locator(".cm-content").press("Control+z");
+  await press(page, "Control+End");
+  await page.keyboard.insertText("Pump 2 failed.");
+  await peer.comesToShow(DOC, `${rows}Pump 2 failed.`);
+});
+
+test("a paste that is more than one message can hold stops nothing from being saved", async () => {
+  const { peer, profile } = await alone("Day 1.\n");
+  const page = await openDoc(peer, DOC, profile);
+  await page.locator(".cm-content").evaluate((editor) => {
+    const clipboardData = new DataTransfer();
+    clipboardData.setData("text/plain", `${"x".repeat(999)}\n`.repeat(34_000));
+    editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+  });
+  await expect.poll(async () => (await peer.text(DOC)).length).toBeGreaterThan(1000);
+  await press(page, "Control+z");
+  await page.keyboard.insertText("Day 2.");
+  await becomesSaved(page);
+  expect((await peer.text(DOC)).slice(0, 100)).toBe("Day 1.\nDay 2.");
+});
+
+test("what a revoked laptop refuses is listed, and its editor takes no more", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create(DOC, "Day 1.\n");
+  await ship.comesToShow(DOC, "Day 1.\n");
+  const page = await openDoc(ship, DOC);
+  await page.route("**/v1/status*", () => {});
+  await station.command("revoke", "bo");
+  await expect.poll(async () => (await ship.status()).state).toBe("revoked");
+  await page.keyboard.insertText("Last reading: 4.2");
+  await comesToSay(page, "Read only");
+  await press(page, "x", "F2");
+  expect(await shown(page)).toBe("Day 1.\n");
+  await page.close();
+  const next = await visit(ship, "#/", page.context());
+  await expect.poll(() => listed(next)).toEqual(["Last reading: 4.2"]);
+});
+
+test("where a browser has no locks, a crashed tab's draft is handed in", async () => {
+  const { peer, profile } = await alone("Day 1.\n");
+  const config = join(peer.dir, "config.toml");
+  writeFileSync(config, readFileSync(config, "utf8").replace("allowed_hosts = []", 'allowed_hosts = ["hut"]'));
+  await peer.kill();
+  await peer.start();
+  const fromAfar = Object.create(peer, { url: { value: peer.url.replace("127.0.0.1", "hut") } });
+  fromAfar.ask = peer.ask.bind(peer);
+  const [witness, page] = [await visit(fromAfar, "#/", profile), await openDoc(fromAfar, DOC, profile)];
+  expect(await page.evaluate(() => "locks" in navigator)).toBe(false);
+  await takeDown(peer, page);
+  await page.keyboard.insertText("Day 2.");
+  await witness.waitForFunction(() => JSON.stringify(localStorage).includes("Day 2."));
+  await comesToSay(witness, "Not yet saved");
+  await Promise.all([page.waitForEvent("crash"), page.goto("chrome://crash").catch(() => {})]);
+  await peer.start();
+  await comesToShow(await openDoc(fromAfar, DOC, profile), "Day 1.\nDay 2.");
+});

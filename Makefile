@@ -1,4 +1,4 @@
-.PHONY: demo test promises promises-short test-page fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz test promises promises-short test-page fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -7,9 +7,21 @@ demo: toolchain page
 	cargo build --release --locked --bin driftline
 	@$(TARGET)/release/driftline demo
 
-test: toolchain page
+lint: toolchain page
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# The quick part of `make test`.
+check: lint
+	cargo test --workspace --locked --lib
+	cd web && npm run --silent check && npm test --silent
+
+SEEDS ?= 200000
+fuzz: toolchain
+	cargo build --release --locked --bin driftline-lab
+	$(TARGET)/release/driftline-lab fuzz --seeds $(SEEDS) --first $$(od -An -N4 -tu4 /dev/urandom)
+
+test: lint
 	cargo test --workspace --locked
 	$(MAKE) --no-print-directory --jobs=3 real-smoke real-every-fault real-hosts
 	$(MAKE) --no-print-directory promises-short

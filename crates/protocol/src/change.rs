@@ -14,8 +14,18 @@ pub struct DocId(pub u32);
 
 pub const MAX_NAME_BYTES: usize = 255;
 
-/// The most that one change may take, plainly encoded.
-pub const MAX_CHANGE_BYTES: usize = 16 << 20;
+/// What each edit, and each target of a delete, counts for in memory.
+pub const EDIT_BYTES: u64 = 96;
+pub const TARGET_BYTES: u64 = 24;
+
+/// The highest clock that a document may have, for a peer that has read the ledger this far.
+///
+/// An insert needs a clock above all that it has seen, so one absurd clock would end all typing in its document. No
+/// fixed limit can prevent that, since a clock right at the limit does the same. This one is beyond the reach of honest
+/// typing, and rises with every entry. A receiver has read as far as its sender, so it takes whatever the sender took.
+pub fn highest_clock(read: Index) -> u64 {
+    read.0.saturating_mul(1 << 24).saturating_add(1 << 48)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
@@ -29,5 +39,33 @@ impl Change {
     pub fn span(&self) -> Span {
         let (first, last) = (self.edits[0].id(), self.edits[self.edits.len() - 1].span().end());
         Span::new(first.stream, first.counter..last.counter)
+    }
+
+    /// The highest clock of any character that it inserts.
+    pub fn clock(&self) -> u64 {
+        let last = |edit: &Edit| match edit {
+            Edit::Insert { clock, .. } => clock + edit.span().len - 1,
+            Edit::Delete { .. } => 0,
+        };
+        self.edits.iter().map(last).max().unwrap_or(0)
+    }
+
+    /// What it takes in memory, with its document's name. That is the same however it was coded.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.weigh(|_| 1)
+    }
+
+    /// The most that it can come to take. Issued again, a delete names only what is left of its targets, which at worst
+    /// is every other character.
+    pub fn most_unpacked_bytes(&self) -> u64 {
+        self.weigh(|target| target.len.div_ceil(2))
+    }
+
+    fn weigh(&self, pieces_of: impl Fn(&Span) -> u64) -> u64 {
+        let contents = |edit: &Edit| match edit {
+            Edit::Insert { text, .. } => text.len() as u64,
+            Edit::Delete { targets, .. } => TARGET_BYTES * targets.iter().map(&pieces_of).sum::<u64>(),
+        };
+        MAX_NAME_BYTES as u64 + self.edits.iter().map(|edit| EDIT_BYTES + contents(edit)).sum::<u64>()
     }
 }

@@ -23,7 +23,7 @@ pub struct Config {
     pub thresholds: Thresholds,
 }
 
-/// Sizes at which a peer changes tack. They decide only what things cost, never what is right.
+/// Sizes at which a peer changes tack. But for its `limits`, they decide only what things cost.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
     /// How much the store gathers before a flush, at least.
@@ -54,13 +54,18 @@ pub struct Thresholds {
 pub struct Limits {
     /// How much is read of all that an untrusted key sends: enough for a greeting and a request to join.
     pub untrusted_bytes: u64,
+    /// What one batch of changes may take in memory, and so one change too.
+    pub unpacked_batch_bytes: u64,
+    /// What a delta may take in memory. A heavier document goes as an image, which does not unpack.
+    pub unpacked_delta_bytes: u64,
 }
 
 impl Limits {
-    pub const USUAL: Limits = Limits { untrusted_bytes: 4 << 10 };
+    pub const USUAL: Limits =
+        Limits { untrusted_bytes: 4 << 10, unpacked_batch_bytes: 256 << 20, unpacked_delta_bytes: 1 << 30 };
 
     /// Lets a fuzzer meet each limit with a few edits.
-    pub const TINY: Limits = Limits { untrusted_bytes: 160 };
+    pub const TINY: Limits = Limits { untrusted_bytes: 160, unpacked_batch_bytes: 1400, unpacked_delta_bytes: 2000 };
 }
 
 impl Thresholds {

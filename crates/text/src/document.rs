@@ -55,6 +55,11 @@ impl Document {
         self.sequence.live_bytes()
     }
 
+    /// The highest key that it has ever held.
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
     /// How many deleted characters it still keeps a place for.
     pub fn markers(&self) -> u64 {
         self.sequence.markers()

@@ -54,10 +54,15 @@ impl Document {
         bytes
     }
 
+    /// Such a snapshot takes about as much memory as it has bytes. The other kind may take hundreds of times more.
+    pub fn is_fast_snapshot(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&IMAGE)
+    }
+
     /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
     pub fn from_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
         let bytes = bytes.into();
-        let is_image = bytes.first() == Some(&IMAGE);
+        let is_image = Document::is_fast_snapshot(&bytes);
         let mut document = Document::from_own_snapshot(bytes)?;
         if is_image {
             document.sequence = document.sequence.rebuild(document.clock)?;

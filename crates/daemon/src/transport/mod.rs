@@ -26,7 +26,7 @@ use std::time::Instant;
 use tls::Tls;
 use tuning::Patience;
 
-/// Keys that the roster lacks may connect, to join. Beyond this many, the quietest is forgotten.
+/// Keys that the roster lacks may connect, to join. Beyond this many, one is forgotten.
 const MAX_STRANGERS: usize = 64;
 /// Beyond the first, callers must prove their address. Beyond the second they are ignored.
 const HANDSHAKES_BEFORE_RETRY: usize = 64;
@@ -145,7 +145,7 @@ impl Transport {
         // Idle means unused from one sweep to the next, so a peer that wakes from a long sleep keeps its links.
         let swept = *self.swept.get_or_insert(now);
         if now - swept > self.patience.disuse {
-            self.keep_at_most(MAX_IDLE_CONNECTIONS, |_, connection| connection.used < swept);
+            self.keep_at_most(MAX_IDLE_CONNECTIONS, |connection| connection.used < swept);
             self.swept = Some(now);
         }
     }
@@ -289,11 +289,22 @@ impl Transport {
                 connection.send(now, packet);
             }
         }
-        self.keep_at_most(0, |_, other| other.key == Some(key) && !other.established);
-        self.keep_at_most(MAX_CONNECTIONS_PER_KEY - 1, |_, other| other.key == Some(key));
+        self.keep_at_most(0, |other| other.key == Some(key) && !other.established);
+        self.keep_at_most(MAX_CONNECTIONS_PER_KEY - 1, |other| other.key == Some(key));
         if !self.book.knows(&key) {
-            self.keep_at_most(MAX_STRANGERS - 1, |book, other| other.key.is_some_and(|key| !book.knows(&key)));
+            self.make_space_for_stranger();
         }
+    }
+
+    /// Forgets the quietest at the address that has the most. Keys cost nothing, so by quietness alone one host could
+    /// push out every newcomer.
+    fn make_space_for_stranger(&mut self) {
+        let strangers = self.handles(|other| other.key.is_some_and(|key| !self.book.knows(&key)));
+        let host = |handle: &ConnectionHandle| self.connections[handle].quic.remote_address().ip();
+        let crowd = |handle: &ConnectionHandle| strangers.iter().filter(|other| host(other) == host(handle)).count();
+        let mut by_claim = strangers.clone();
+        by_claim.sort_by_cached_key(|handle| (crowd(handle), std::cmp::Reverse(self.connections[handle].heard)));
+        by_claim.into_iter().skip(MAX_STRANGERS - 1).for_each(|handle| self.forget(handle));
     }
 
     fn report(&mut self, handle: ConnectionHandle, connection: &Connection, reason: &ConnectionError) {
@@ -304,7 +315,7 @@ impl Transport {
             (ConnectionError::Reset | ConnectionError::ApplicationClosed(_), Some(from))
                 if self.routes.get(&from) == Some(&handle) =>
             {
-                self.keep_at_most(0, |_, other| other.key == Some(from) && other.established);
+                self.keep_at_most(0, |other| other.key == Some(from) && other.established);
                 self.dials.remove(&from);
                 self.events.push_back(Event::Reset { from });
             }
@@ -318,8 +329,8 @@ impl Transport {
     }
 
     /// Forgets the quietest of the connections that match.
-    fn keep_at_most(&mut self, limit: usize, matches: impl Fn(&Book, &Connection) -> bool) {
-        let mut handles = self.handles(|connection| matches(&self.book, connection));
+    fn keep_at_most(&mut self, limit: usize, matches: impl Fn(&Connection) -> bool) {
+        let mut handles = self.handles(matches);
         handles.sort_by_key(|handle| std::cmp::Reverse(self.connections[handle].heard));
         handles.into_iter().skip(limit).for_each(|handle| self.forget(handle));
     }

@@ -24,8 +24,9 @@ fn key(end: usize) -> Key {
     Secret([end as u8; 32]).key()
 }
 
+/// All but end 2 are at one host.
 fn address(end: usize) -> SocketAddr {
-    ([127, 0, 0, 1], 1000 + end as u16).into()
+    ([127, 0, 0, if end == 2 { 2 } else { 1 }], 1000 + end as u16).into()
 }
 
 /// Ends 0 and 1 know each other. The rest are strangers to them.
@@ -204,6 +205,15 @@ fn strangers_are_few_and_do_not_push_members_out() {
     sky.run(30.0);
     assert_eq!(sky.ends[0].connections.len(), 1 + MAX_STRANGERS);
     assert_eq!(sky.seconds_to_deliver(1, 0), 1.0);
+}
+
+#[test]
+fn strangers_at_one_host_do_not_push_out_a_quiet_newcomer_at_another() {
+    let mut sky = Sky::new(200);
+    sky.seconds_to_deliver(2, 0);
+    (3..200).for_each(|stranger| sky.send(stranger, 0, 20));
+    sky.run(30.0);
+    assert!(sky.ends[0].routes.contains_key(&key(2)));
 }
 
 #[test]

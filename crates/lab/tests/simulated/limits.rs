@@ -3,6 +3,8 @@
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
+use driftline_protocol::config::{Limits, Thresholds};
+use driftline_text::Splice;
 use std::time::Duration;
 
 const SHORE: usize = 0;
@@ -59,4 +61,34 @@ fn a_ship_that_was_removed_halfway_through_thousands_of_documents_returns() {
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.state(SHIP) == Some(State::Member) && fleet.is_at_rest()));
     assert_eq!(fleet.counts().get("link dropped for garbage"), None);
+}
+
+#[test]
+fn a_document_whose_delta_would_unpack_past_the_limit_comes_as_an_image() {
+    let thresholds = Thresholds { limits: Limits::TINY, ..Thresholds::USUAL };
+    let documents = vec![(Fleet::LOG.to_owned(), "ice ".repeat(1000))];
+    let mut fleet = founded(Plan { thresholds, documents, ..bases_and_ship(352) });
+    fleet.restore(SHIP, &Backup::default());
+    fleet.start(SHIP);
+    assert!(fleet.run_until(|fleet| fleet.read(SHIP, Fleet::LOG).is_some()));
+    assert_eq!(fleet.counts().get("delta too heavy, sent as an image"), Some(&1));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn the_largest_delete_that_is_saved_gets_across_however_it_is_cut_up() {
+    let thresholds = Thresholds { limits: Limits::TINY, ..Thresholds::USUAL };
+    let documents = vec![(Fleet::LOG.to_owned(), "7,".repeat(100))];
+    let mut fleet = founded(Plan { thresholds, documents, ..bases_and_ship(352) });
+    fleet.isolate(&[SHIP]);
+    let now = fleet.read(SHIP, Fleet::LOG).unwrap();
+    let is_saved =
+        |&deleted: &usize| fleet.edit(SHIP, &now, vec![Splice { position: 0, deleted, inserted: "".into() }]);
+    let deleted = (0..=200).rev().find(is_saved).unwrap();
+    fleet.agree(SHORE, Order::Remove(vec![SHIP]));
+    (0..100).for_each(|_| fleet.delete(SHORE, ","));
+    assert!(fleet.run_until(|fleet| fleet.markers(SHORE) == 0));
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.text(SHORE).len() == 100 - deleted / 2));
+    fleet.assert_promises_kept();
 }

@@ -5,7 +5,8 @@
 
 use super::bytes::{take_byte, take_number, take_slice, text_of};
 use super::coded::{Context, Known, Reader, Writer};
-use super::{Malformed, read_change, write_change};
+use super::record::read_change_within;
+use super::{Allowance, Malformed, write_change};
 use crate::change::{Change, DocId};
 use driftline_text::coding::put_varint;
 
@@ -21,6 +22,8 @@ pub struct ChangeEncoder {
     form: Form,
     has_begun: bool,
     is_empty: bool,
+    /// What this batch's changes take in memory.
+    unpacked_bytes: u64,
     /// Each document's number on this link, from 1 in the order of first mention; 0 until then.
     numbers: Vec<u32>,
     mentioned: u32,
@@ -34,7 +37,7 @@ enum Form {
 impl ChangeEncoder {
     pub fn new(compress: bool) -> ChangeEncoder {
         let form = if compress { Form::Coded(Writer::default(), Box::default()) } else { Form::Plain(Vec::new()) };
-        ChangeEncoder { form, has_begun: false, is_empty: true, numbers: Vec::new(), mentioned: 0 }
+        ChangeEncoder { form, has_begun: false, is_empty: true, unpacked_bytes: 0, numbers: Vec::new(), mentioned: 0 }
     }
 
     #[inline]
@@ -51,12 +54,18 @@ impl ChangeEncoder {
             }
             Form::Coded(writer, context) => {
                 if self.is_empty {
-                    context.allowance = u64::MAX;
+                    context.allowance = Allowance::UNLIMITED;
                 }
                 context.code(writer, Some(Known { doc, name, change })).expect("our own changes are sound");
             }
         }
         self.is_empty = false;
+        self.unpacked_bytes += change.unpacked_bytes();
+    }
+
+    /// The caller must end the batch before this passes its reader's limit.
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.unpacked_bytes
     }
 
     /// The bytes of this batch so far, roughly.
@@ -77,12 +86,13 @@ impl ChangeEncoder {
         if std::mem::replace(&mut self.is_empty, true) {
             return Vec::new();
         }
+        self.unpacked_bytes = 0;
         let (form, mut bytes) = match &mut self.form {
             Form::Plain(out) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
             Form::Coded(writer, context) => {
                 context.code(writer, None).expect("an end is always sound");
                 let mut bytes = std::mem::take(writer).finish();
-                let shortest = (u64::MAX - context.allowance).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
+                let shortest = (u64::MAX - context.allowance.0).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
                 bytes.resize(bytes.len().max(shortest as usize), 0);
                 (CODED, bytes)
             }
@@ -108,8 +118,8 @@ impl ChangeEncoder {
     }
 }
 
-#[derive(Default)]
 pub struct ChangeDecoder {
+    limit: Allowance,
     has_begun: bool,
     has_failed: bool,
     /// Only if the link is coded.
@@ -118,8 +128,10 @@ pub struct ChangeDecoder {
 }
 
 impl ChangeDecoder {
-    pub fn new() -> ChangeDecoder {
-        ChangeDecoder::default()
+    /// It refuses a batch whose changes' [`Change::unpacked_bytes`] come to more than this.
+    pub fn new(most_unpacked_bytes: u64) -> ChangeDecoder {
+        let limit = Allowance(most_unpacked_bytes);
+        ChangeDecoder { limit, has_begun: false, has_failed: false, context: None, docs: Vec::new() }
     }
 
     /// Appends one batch's changes to `out`, or none if it is malformed. `doc_of` is called at a name's first mention.
@@ -155,10 +167,13 @@ impl ChangeDecoder {
                 _ => return Err(Malformed),
             };
         }
+        // Both forms take the very same changes, so that whatever came by one link can go on by any other.
+        let mut left = self.limit;
         if let Some(context) = &mut self.context {
-            context.allowance = ALLOWANCE + EXPANSION * bytes.len() as u64;
+            context.allowance = Allowance(left.0.min(ALLOWANCE + EXPANSION * bytes.len() as u64));
             let mut reader = Reader::new(bytes);
             while let Some(coded) = context.code(&mut reader, None)? {
+                left.spend(coded.change.unpacked_bytes(), 1)?;
                 self.docs.extend(coded.name.map(|name| doc_of(&name)));
                 out.push((self.docs[coded.doc as usize - 1], coded.change));
             }
@@ -171,7 +186,9 @@ impl ChangeDecoder {
                 self.docs.push(doc_of(text_of(take_slice(&mut bytes, len.into())?)?));
                 number = self.docs.len();
             }
-            out.push((*self.docs.get(number - 1).ok_or(Malformed)?, read_change(&mut bytes)?));
+            let change = read_change_within(&mut bytes, left)?;
+            left.spend(change.unpacked_bytes(), 1)?;
+            out.push((*self.docs.get(number - 1).ok_or(Malformed)?, change));
         }
         Ok(())
     }

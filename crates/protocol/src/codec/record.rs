@@ -10,8 +10,8 @@
 //! A keystroke takes about 17 bytes.
 
 use super::bytes::{take_byte, take_number, take_slice, take_word, text_of};
-use super::{Malformed, require};
-use crate::change::{Change, Index, MAX_CHANGE_BYTES};
+use super::{Allowance, Malformed, require};
+use crate::change::{Change, EDIT_BYTES, Index, TARGET_BYTES};
 use driftline_text::coding::put_varint;
 use driftline_text::{Edit, Id, Span, StreamId};
 use smallvec::SmallVec;
@@ -50,14 +50,14 @@ impl<'a> Record<'a> {
     #[inline]
     pub(super) fn skim_edits(bytes: &mut &'a [u8], start: Id, basis: Index) -> Result<Record<'a>, Malformed> {
         let before = *bytes;
-        let len = within_limit(bytes, count_ids)?;
+        let len = count_ids(bytes)?;
         start.counter.checked_add(len).ok_or(Malformed)?;
         Ok(Record { span: Span { start, len }, basis, edits: &before[..before.len() - bytes.len()] })
     }
 
     #[inline]
     pub fn read(&self) -> Result<Change, Malformed> {
-        read_edits(&mut &*self.edits, self.span.start, self.basis)
+        read_edits(&mut &*self.edits, self.span.start, self.basis, Allowance::UNLIMITED)
     }
 
     #[inline]
@@ -117,19 +117,22 @@ fn write_edits(out: &mut Vec<u8>, edits: &[Edit]) {
 /// Takes one change off the front. Its ids follow one another, no insert is empty, and no counter or clock overflows.
 #[inline]
 pub fn read_change(bytes: &mut &[u8]) -> Result<Change, Malformed> {
-    within_limit(bytes, |bytes| {
-        let (start, basis) = (take_id(bytes)?, Index(take_number(bytes)?));
-        read_edits(bytes, start, basis)
-    })
+    read_change_within(bytes, Allowance::UNLIMITED)
 }
 
 #[inline]
-fn read_edits(bytes: &mut &[u8], mut id: Id, basis: Index) -> Result<Change, Malformed> {
-    let (first, mut more) = take_edit(bytes, &mut id)?;
+pub(super) fn read_change_within(bytes: &mut &[u8], allowance: Allowance) -> Result<Change, Malformed> {
+    let (start, basis) = (take_id(bytes)?, Index(take_number(bytes)?));
+    read_edits(bytes, start, basis, allowance)
+}
+
+#[inline]
+fn read_edits(bytes: &mut &[u8], mut id: Id, basis: Index, mut allowance: Allowance) -> Result<Change, Malformed> {
+    let (first, mut more) = take_edit(bytes, &mut id, &mut allowance)?;
     let mut edits = SmallVec::from_buf([first]);
     while more {
         let edit;
-        (edit, more) = take_edit(bytes, &mut id)?;
+        (edit, more) = take_edit(bytes, &mut id, &mut allowance)?;
         edits.push(edit);
     }
     Ok(Change { basis, edits })
@@ -163,21 +166,13 @@ fn count_ids(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     Ok(len)
 }
 
-/// Lets `read` see no more than the largest change.
-#[inline(always)]
-fn within_limit<T>(bytes: &mut &[u8], read: impl FnOnce(&mut &[u8]) -> Result<T, Malformed>) -> Result<T, Malformed> {
-    let shown = bytes.len().min(MAX_CHANGE_BYTES);
-    let mut rest = &bytes[..shown];
-    let value = read(&mut rest);
-    *bytes = &bytes[shown - rest.len()..];
-    value
-}
-
 /// Takes the edit that begins at `next`, and moves `next` past it. Also says whether another follows.
 #[inline(always)]
-fn take_edit(bytes: &mut &[u8], next: &mut Id) -> Result<(Edit, bool), Malformed> {
+fn take_edit(bytes: &mut &[u8], next: &mut Id, allowance: &mut Allowance) -> Result<(Edit, bool), Malformed> {
     let id = *next;
     let (head, count) = take_head(bytes)?;
+    allowance.spend(1, EDIT_BYTES)?;
+    allowance.spend(count, if head & DELETE != 0 { TARGET_BYTES } else { 1 })?;
     let (edit, len) = if head & DELETE != 0 {
         let mut targets = SmallVec::new();
         for _ in 0..count {

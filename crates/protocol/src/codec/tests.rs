@@ -184,7 +184,7 @@ fn batches_come_back_the_same() {
     // The largest crowd is more than a link's context can remember.
     for (compress, crowd) in [(false, 9), (true, 1), (true, 9), (true, 300), (true, 6000)] {
         let (mut authors, mut encoder, mut decoder) =
-            (Authors::new(3, crowd), ChangeEncoder::new(compress), ChangeDecoder::new());
+            (Authors::new(3, crowd), ChangeEncoder::new(compress), ChangeDecoder::new(u64::MAX));
         for _ in 0..2000 {
             let (changes, bytes) = authors.batch(&mut encoder);
             let mut decoded = Vec::new();
@@ -198,7 +198,7 @@ fn batches_come_back_the_same() {
 fn a_damaged_batch_is_refused_or_sound() {
     for seed in 0..3000 {
         let (mut authors, mut encoder, mut decoder) =
-            (Authors::new(seed, 4), ChangeEncoder::new(seed % 3 != 0), ChangeDecoder::new());
+            (Authors::new(seed, 4), ChangeEncoder::new(seed % 3 != 0), ChangeDecoder::new(u64::MAX));
         for round in 0..4 {
             let (_, mut bytes) = authors.batch(&mut encoder);
             if round >= seed % 4 {
@@ -227,7 +227,7 @@ fn coded(changes: &[(DocId, Change)]) -> Vec<u8> {
     let (mut encoder, mut decoded) = (ChangeEncoder::new(true), Vec::new());
     changes.iter().for_each(|(doc, change)| encoder.push(*doc, &doc.0.to_string(), change));
     let bytes = encoder.finish();
-    ChangeDecoder::new().decode(&bytes, doc_of, &mut decoded).unwrap();
+    ChangeDecoder::new(u64::MAX).decode(&bytes, doc_of, &mut decoded).unwrap();
     assert!(decoded == changes);
     bytes
 }
@@ -249,7 +249,19 @@ fn a_few_bytes_cannot_unpack_to_much_memory() {
     let bytes = coded(&changes);
     let unpadded = &bytes[..=bytes.iter().rposition(|&byte| byte != 0).unwrap()];
     assert!(unpadded.len() < 100);
-    assert_eq!(ChangeDecoder::new().decode(unpadded, doc_of, &mut Vec::new()), Err(Malformed));
+    assert_eq!(ChangeDecoder::new(u64::MAX).decode(unpadded, doc_of, &mut Vec::new()), Err(Malformed));
+}
+
+#[test]
+fn both_forms_take_a_batch_up_to_the_same_limit() {
+    for seed in 0..200 {
+        for compress in [false, true] {
+            let (changes, bytes) = Authors::new(seed, 4).batch(&mut ChangeEncoder::new(compress));
+            let unpacked: u64 = changes.iter().map(|(_, change)| change.unpacked_bytes()).sum();
+            let takes = |limit| ChangeDecoder::new(limit).decode(&bytes, doc_of, &mut Vec::new()).is_ok();
+            assert!(takes(unpacked) && (changes.is_empty() || !takes(unpacked - 1)));
+        }
+    }
 }
 
 fn version_near(rng: &mut SmallRng, old: &Version) -> Version {

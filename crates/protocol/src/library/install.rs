@@ -2,7 +2,7 @@
 
 use super::entry::BaseFacts;
 use super::{Form, Library, NetChange, News};
-use crate::change::{DocId, Index};
+use crate::change::{DocId, Index, highest_clock};
 use crate::chore::Pending;
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
@@ -69,7 +69,7 @@ impl Library {
         let Installing { doc, since, at, purged: purged_before, preview, decoded } = installing;
         let Some(purged) = self.purge_for(doc, &at, &purged_before, preview)? else { return Ok(()) };
         self.entry_mut(doc).needs_markers &= preview;
-        let mut base = decoded.result().ok_or(Unfit)?;
+        let mut base = decoded.result().filter(|base| base.clock() <= highest_clock(self.read())).ok_or(Unfit)?;
         if preview {
             return self.install_preview(doc, base, since, &at);
         }

@@ -7,6 +7,7 @@ use super::base::apply;
 use super::{Haste, Library, News};
 use crate::change::{DocId, Index};
 use crate::chore::Pending;
+use crate::config::Limits;
 use crate::ledger::Checkpoint;
 use crate::time::Time;
 use driftline_text::{Document, Version};
@@ -31,6 +32,14 @@ pub struct NetChange {
 impl NetChange {
     pub(super) fn whole_preview(at: Checkpoint, form: Form, bytes: Vec<u8>) -> NetChange {
         NetChange { since: Checkpoint::default(), at, purged: Checkpoint::default(), form, bytes: bytes.into() }
+    }
+
+    /// Whether its receiver will take it. A delta's header says what it unpacks to, and an image does not unpack.
+    pub fn is_within(&self, limits: &Limits) -> bool {
+        match self.form {
+            Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
+            Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
+        }
     }
 }
 

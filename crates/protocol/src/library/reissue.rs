@@ -4,7 +4,7 @@ use super::claiming::Case;
 use super::stranded::Reanchored;
 use super::{Library, News};
 use crate::api::Witness;
-use crate::change::DocId;
+use crate::change::{DocId, highest_clock};
 use crate::identity::PeerId;
 use crate::ledger::{Claim, Ledger, Standing};
 use driftline_rules::Rule;
@@ -161,6 +161,10 @@ impl Library {
         let stranded = self.stranded_changes(doc);
         let changes = Vec::from_iter(stranded.iter().filter(|change| waiting.touches(change.span())).cloned());
         let (reanchored, reordered) = self.reanchor(doc, &mut copy, &changes, &mut self.carrying(doc));
+        if copy.clock() > highest_clock(self.read()) {
+            // Nobody would take them before the ledger's next entry, and reading that brings this peer back here.
+            return;
+        }
         for Reanchored { change, outcome } in reanchored {
             let (span, claim) = (change.span(), self.progress.read);
             let ours = self.is_ours(span);

@@ -1,5 +1,7 @@
 //! Real peers, one of which says what no sound peer would.
 
+mod limits;
+
 use super::*;
 use crate::api::{Request, RequestId};
 use crate::identity::{Invitation, PeerId};
@@ -39,6 +41,7 @@ impl Site {
             self.now = self.now + Duration::from_millis(20);
             for from in (0..self.peers.len()).filter(|peer| !self.absent.contains(peer)) {
                 self.peers[from].poll(self.now, Wall::default(), &mut out).unwrap();
+                self.peers[from].take_chore().into_iter().for_each(Chore::run);
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };

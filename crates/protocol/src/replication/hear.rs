@@ -7,7 +7,7 @@ use super::Link;
 use super::feed::{Feed, Holdings, Preview};
 use super::intake::Stage;
 use super::message::{CHANGES, Lane, Mention, Message, Subscription};
-use crate::change::{DocId, Index};
+use crate::change::{DocId, Index, highest_clock};
 use crate::codec::{Malformed, decode_version};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
@@ -116,6 +116,9 @@ impl Link {
             if self.intake.stage != Stage::Fed {
                 break;
             }
+            if change.clock() > highest_clock(library.read()) {
+                return Err(Garbage);
+            }
             self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
             if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
                 self.custody.note_arrival();
@@ -137,6 +140,9 @@ impl Link {
 
     fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
         if let Some((doc, change)) = self.intake.add_piece(lane, bytes)? {
+            if !change.is_within(&library.thresholds.limits) {
+                return Err(Garbage);
+            }
             self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form.is_preview()));
             self.intake.install(doc, change, library);
         }

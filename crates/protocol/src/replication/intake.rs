@@ -8,7 +8,7 @@ use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// Far more than any document's base, and it is only allocated as it arrives.
+/// Twice the longest text that a client may write, and it is only allocated as it arrives.
 const MAX_BASE_BYTES: u32 = 1 << 30;
 /// Once this much has gathered behind a base, the peer waits for its decoding.
 const MAX_UNHEARD_BYTES: usize = 16 << 20;
@@ -137,6 +137,9 @@ impl Intake {
         let arriving = &mut self.arriving[lane as usize];
         let Arriving { change, final_len: len, .. } = arriving.as_mut().ok_or(Garbage)?;
         let bytes = Arc::make_mut(&mut change.bytes);
+        if bytes.len() + piece.len() > *len {
+            return Err(Garbage);
+        }
         if bytes.capacity() - bytes.len() < piece.len() {
             // It doubles, but not past its final length.
             bytes.reserve_exact(bytes.len().min(*len - bytes.len()).max(piece.len()));

@@ -75,7 +75,7 @@ impl Link {
             feed: None,
             intake: Intake::default(),
             custody: Custody::default(),
-            changes: ChangeDecoder::new(),
+            changes: ChangeDecoder::new(cx.library.thresholds.limits.unpacked_batch_bytes),
             cuts: VersionDecoder::new(),
         };
         link.send(&Message::Hello { read: cx.library.read(), term }, cx);
@@ -195,7 +195,7 @@ impl Link {
             cx.library.counts.bump("change sidetracked");
             return self.outbox.sidetrack(doc, cx.library.name(doc), change);
         }
-        self.outbox.push(doc, cx.library.name(doc), change);
+        self.outbox.push(cx.network, doc, cx.library.name(doc), change);
         if self.upward || is_wanted {
             self.outbox.hurry();
         }

@@ -67,7 +67,11 @@ impl Outbox {
         }
     }
 
-    pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
+    /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
+    pub fn push(&mut self, network: &mut Network, doc: DocId, name: &str, change: &Change) {
+        if self.changes.unpacked_bytes() + change.unpacked_bytes() > self.thresholds.limits.unpacked_batch_bytes {
+            self.end_batch(network);
+        }
         self.changes.push(doc, name, change);
     }
 
@@ -128,14 +132,18 @@ impl Outbox {
             && let Some(siding) = &mut self.siding
         {
             if let Some((doc, name, change)) = siding.take() {
-                self.changes.push(doc, name, &change);
+                self.push(network, doc, &name, &change);
             }
             self.siding.take_if(|siding| siding.is_empty());
         }
         if !self.changes.is_empty() {
-            network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
+            self.end_batch(network);
             (self.last_batch, self.is_hurried) = (now, false);
         }
+    }
+
+    fn end_batch(&mut self, network: &mut Network) {
+        network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
     }
 
     pub fn clear_siding(&mut self, now: Time, network: &mut Network) {

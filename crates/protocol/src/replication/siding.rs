@@ -42,11 +42,11 @@ impl Siding {
     }
 
     /// The oldest. None if there is none, or if it is garbage.
-    pub fn take(&mut self) -> Option<(DocId, &str, Change)> {
+    pub fn take(&mut self) -> Option<(DocId, Arc<str>, Change)> {
         let mut rest = &self.entries[self.taken..];
         let doc = DocId(take_varint(&mut rest)? as u32);
         let record = self.reader.take(&mut rest).ok().flatten();
         self.taken = self.entries.len() - record.map_or(0, |_| rest.len());
-        Some((doc, &self.names[&doc], record?.read().ok()?))
+        Some((doc, self.names[&doc].clone(), record?.read().ok()?))
     }
 }

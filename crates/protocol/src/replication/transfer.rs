@@ -30,7 +30,16 @@ pub struct Transfer {
 impl Turn<'_, '_> {
     /// In the form that suits the link.
     fn net_change(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
-        if self.outbox.local { self.cx.library.image(doc) } else { self.cx.library.delta(doc, level, have, haste) }
+        let library = &mut *self.cx.library;
+        if self.outbox.local {
+            return library.image(doc);
+        }
+        let delta = library.delta(doc, level, have, haste)?;
+        if delta.is_within(&library.thresholds.limits) {
+            return Some(delta);
+        }
+        library.counts.bump("delta too heavy, sent as an image");
+        library.image(doc)
     }
 }
 
@@ -182,7 +191,7 @@ impl Feed {
                 {
                     // The other lane may have been at the same document.
                     if !self.has(change.span()) {
-                        turn.outbox.push(doc, turn.cx.library.name(doc), &change);
+                        turn.outbox.push(turn.cx.network, doc, turn.cx.library.name(doc), &change);
                         self.note_change(change.span());
                     }
                 }

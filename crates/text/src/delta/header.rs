@@ -59,11 +59,13 @@ impl Header {
         Header { thin, clock, floor, first_key, steps, echoes, skip_bits, added_bytes }
     }
 
+    pub fn unpacked_bytes(&self) -> u64 {
+        self.steps.saturating_add(self.echoes).saturating_mul(STEP_BYTES).saturating_add(self.added_bytes)
+    }
+
     /// The shortest body that may claim to hold this much.
     pub fn least_bytes(&self) -> u64 {
-        let unpacked =
-            self.steps.saturating_add(self.echoes).saturating_mul(STEP_BYTES).saturating_add(self.added_bytes);
-        unpacked.saturating_sub(FREE_BYTES).div_ceil(MAX_RATIO)
+        self.unpacked_bytes().saturating_sub(FREE_BYTES).div_ceil(MAX_RATIO)
     }
 
     pub fn model(&self, since: &Version, cut: &Version) -> Model {

@@ -37,6 +37,12 @@ impl Document {
         self.into_outline().delta(Common { since, stable }, cut)
     }
 
+    /// About how much memory [`Document::with_delta`] needs for what a delta adds. It is held to what it says here.
+    pub fn unpacked_bytes(delta: &[u8]) -> u64 {
+        let body = delta.split_last_chunk::<4>().map_or(&[][..], |(body, _checksum)| body);
+        Header::default().code(&mut Reader::new(body)).unpacked_bytes()
+    }
+
     /// The document that wrote the delta, purged to `stable`.
     ///
     /// This one must hold all of `since`, and nothing beyond `cut`. It must not have been purged beyond `stable`, which

@@ -5,7 +5,7 @@ use super::letters::{self, LONG_TEXT_BYTES, Typed};
 use super::places::{Bearings, Landmark, NOWHERE, Purpose};
 use super::range::{Coder, Magnitudes, Odds, Offsets, Table};
 use super::seats::Seat;
-use crate::change::MAX_CHANGE_BYTES;
+use crate::change::TARGET_BYTES;
 use crate::codec::bytes::text_of;
 use crate::codec::{Malformed, require};
 use compact_str::CompactString;
@@ -69,7 +69,7 @@ impl Context {
     ) -> Result<SmallVec<[Span; 1]>, Malformed> {
         let id = author.next;
         let count = if kind == RANGE { coder.number(&mut self.edit_odds.targets, known.len() as u64) } else { 1 };
-        self.spend(count, size_of::<Span>())?;
+        self.allowance.spend(count, TARGET_BYTES)?;
         let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
         let (mood, bearings) = (mood(author), &mut Bearings { author, landmarks, streams: &mut self.streams });
         let targets: SmallVec<_> = match kind {
@@ -169,7 +169,7 @@ impl Context {
         require(count <= LONG_TEXT_BYTES as u64)?;
         self.scratch.clear();
         self.letters.code(coder, typed, known.as_bytes(), count, &mut self.scratch);
-        self.spend(self.scratch.len() as u64, 1)?;
+        self.allowance.spend(self.scratch.len() as u64, 1)?;
         text_of(&self.scratch).map(CompactString::from)
     }
 
@@ -177,8 +177,8 @@ impl Context {
         let packed = if known.is_empty() { Vec::new() } else { letters::compress(known) };
         let [len, packed_len] =
             [known.len(), packed.len()].map(|len| coder.number(&mut self.edit_odds.sizes, len as u64));
-        require(len <= MAX_CHANGE_BYTES as u64)?;
-        self.spend(len.saturating_add(packed_len), 1)?;
+        self.allowance.spend(len, 1)?;
+        require(packed_len <= zstd::zstd_safe::compress_bound(len as usize) as u64)?;
         let byte = |at| coder.few_bits(packed.get(at).copied().unwrap_or(0).into(), 8) as u8;
         let text = letters::decompress(&(0..packed_len as usize).map(byte).collect::<Vec<u8>>(), len as usize)?;
         let text = text_of(&text)?;

@@ -12,8 +12,8 @@ mod streams;
 
 pub use range::{Coder, Reader, Writer};
 
-use super::{Malformed, require};
-use crate::change::{Change, Index, MAX_NAME_BYTES};
+use super::{Allowance, Malformed, require};
+use crate::change::{Change, EDIT_BYTES, Index, MAX_NAME_BYTES};
 use compact_str::CompactString;
 use driftline_text::Id;
 use edits::{ARRIVED, EditOdds, TYPE_ELSEWHERE};
@@ -44,7 +44,7 @@ pub struct Coded {
 pub struct Context {
     /// The memory that a reader may still fill from this batch. A change can cost less than a bit, so the bytes alone
     /// are no bound.
-    pub allowance: u64,
+    pub allowance: Allowance,
     streams: Streams,
     seats: Seats,
     docs: Vec<Doc>,
@@ -88,7 +88,7 @@ impl Context {
                 Turn::EndOfBatch => return Ok(None),
             };
         let count = self.heading(coder, &mut seat, change);
-        self.spend(count, size_of::<Change>())?;
+        self.allowance.spend(count, EDIT_BYTES)?;
         let mut edits = SmallVec::with_capacity(count as usize);
         for at in 0..count as usize {
             edits.push(self.edit(coder, &mut seat, change.map(|change| &change.edits[at]))?);
@@ -103,11 +103,6 @@ impl Context {
             None => self.seats.add(seat, known.is_some()),
         }
         Ok(Some(Coded { doc: seat.doc, name, change: Change { basis: Index(seat.basis), edits } }))
-    }
-
-    fn spend(&mut self, count: u64, size: usize) -> Result<(), Malformed> {
-        self.allowance = self.allowance.checked_sub(count.saturating_mul(size as u64)).ok_or(Malformed)?;
-        Ok(())
     }
 
     /// A new seat, and its document's name if that is new too.

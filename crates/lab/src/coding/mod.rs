@@ -44,7 +44,7 @@ fn cost(traffic: &'static str, batches: &[Batch], compress: bool) -> Result<Cost
     let names: Vec<String> = (0..docs).map(document_name).collect();
     let doc_of = |name: &str| DocId(names.iter().position(|known| known == name).unwrap_or(docs) as u32);
     let (mut state, mut decoded) = (Account::default(), Vec::new());
-    let (mut encoder, mut decoder) = (state.charge(|| ChangeEncoder::new(compress)), ChangeDecoder::new());
+    let (mut encoder, mut decoder) = (state.charge(|| ChangeEncoder::new(compress)), ChangeDecoder::new(u64::MAX));
     let (mut bytes, mut changes, mut encoding, mut decoding) = (0, 0, Duration::ZERO, Duration::ZERO);
     for batch in batches {
         let start = Instant::now();

@@ -1,9 +1,9 @@
 //! A fleet's clients. Each reads before and after it edits, and holds the peer to what it asked.
 
-use super::{Fleet, Machine};
+use super::{Fleet, Machine, Plan};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
 use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision};
-use driftline_protocol::change::Index;
+use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
@@ -213,6 +213,10 @@ impl Fleet {
                     host.record.fail(self.now, format!("was asked {:?}, and made {after:?}", sent.request));
                 }
             }
+            Some([Err(Rejection::TooLarge), _]) if may_be_too_large(&sent.request, &self.plan) => {
+                host.record.outdated(number);
+                return false;
+            }
             Some([Err(why), _]) => {
                 host.record.rejected(self.now, number, &why);
                 return false;
@@ -250,6 +254,10 @@ impl Fleet {
                     record.outdated(sent.number);
                     return false;
                 }
+                (Err(Rejection::TooLarge), None) if may_be_too_large(&sent.request, &self.plan) => {
+                    record.outdated(sent.number);
+                    return false;
+                }
                 (reply, _) => record.fail(self.now, format!("answered a retry of {:?} with {reply:?}", sent.request)),
             }
             true
@@ -261,6 +269,14 @@ impl Fleet {
     pub(super) fn give_up_retries(&mut self, peer: usize) {
         self.machines[peer].client.sent.clear();
     }
+}
+
+/// Whether the request could pass the fleet's limit, if each character that it deletes stands apart.
+fn may_be_too_large(request: &Request, plan: &Plan) -> bool {
+    let Request::Edit { base, patches, .. } = request else { return false };
+    let per_deleted = TARGET_BYTES + base.map_or(0, |_| EDIT_BYTES);
+    let weigh = |patch: &Splice| 2 * EDIT_BYTES + patch.inserted.len() as u64 + per_deleted * patch.deleted as u64;
+    MAX_NAME_BYTES as u64 + patches.iter().map(weigh).sum::<u64>() > plan.thresholds.limits.unpacked_batch_bytes
 }
 
 /// Shorthand for scripts, all on the document `log`. Each panics if the peer does not do it.

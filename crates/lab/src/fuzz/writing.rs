@@ -62,11 +62,24 @@ impl Writers {
             }
         };
         let fresh = Vec::from_iter((first..self.written).map(character));
+        self.note_typed(fleet, peer, &now, &fresh, is_saved);
+        self.earlier.push((peer, now));
+    }
+
+    /// One request of these patches, on a text that was just read. Says whether it was saved.
+    pub fn edit(&mut self, fleet: &mut Fleet, peer: usize, now: &Reading, patches: Vec<Splice>) -> bool {
+        let fresh = Vec::from_iter(patches.iter().flat_map(|patch| patch.inserted.chars()));
+        self.places.deletes(&now.text, &patches);
+        let is_saved = fleet.edit(peer, now, patches);
+        self.note_typed(fleet, peer, now, &fresh, is_saved);
+        is_saved
+    }
+
+    fn note_typed(&mut self, fleet: &Fleet, peer: usize, now: &Reading, fresh: &[char], is_saved: bool) {
         self.places.typed(peer, fresh.iter().copied());
         if let Some(text) = fleet.after_own_edit(peer).filter(|_| is_saved) {
-            self.places.saved(peer, &now.doc, &fresh, text);
+            self.places.saved(peer, &now.doc, fresh, text);
         }
-        self.earlier.push((peer, now));
     }
 
     /// A patch that fits a text of this `length`, which it then updates.

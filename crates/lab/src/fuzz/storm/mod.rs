@@ -4,6 +4,7 @@
 //! fleet that can do nothing.
 
 mod disks;
+mod limits;
 mod links;
 
 use super::squall::Squall;
@@ -26,9 +27,13 @@ type Counts = BTreeMap<&'static str, u64>;
 type Move = fn(&mut Storm, usize) -> bool;
 
 /// Each move's name, its greatest weight, and the chance that a storm has it at all.
-const MOVES: [(&str, f64, f64, Move); 25] = [
+const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: edit", 60.0, 1.0, Storm::write),
     ("fuzz: edit while cut off", 30.0, 0.9, Storm::write_adrift),
+    ("fuzz: paste near the limit", 3.0, 0.1, Storm::paste),
+    ("fuzz: delete into scraps", 6.0, 0.5, Storm::delete_into_scraps),
+    ("fuzz: documents with long names", 2.0, 0.06, Storm::add_to_catalogue),
+    ("fuzz: many restarts", 2.0, 0.04, Storm::restart_often),
     ("fuzz: retry", 4.0, 0.7, Storm::retry),
     ("fuzz: watch", 6.0, 0.7, Storm::watch),
     ("fuzz: weather", 2.0, 0.6, Storm::change_weather),
@@ -88,6 +93,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         );
         storm.calm();
     }
+    storm.counts.insert("fuzz: thin links", (storm.plan.site_kbit != Plan::USUAL_KBIT).into());
     let Storm { mut fleet, mut counts, writers, .. } = storm;
     let misplaced = writers.places.broken(&mut fleet);
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
@@ -114,7 +120,7 @@ impl Storm {
         let plan = Plan {
             seed,
             sites: (0..peers).map(|_| rng.random_range(0..site_count)).collect(),
-            site_kbit: Plan::USUAL_KBIT.into(),
+            site_kbit: limits::draw_site_kbit(seed),
             founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },

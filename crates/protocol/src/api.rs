@@ -190,7 +190,7 @@ pub struct Listing {
     pub name: Arc<str>,
     pub live_bytes: u64,
     pub markers: u64,
-    /// When it last changed on this peer.
+    /// When it was last edited, by anyone, on this peer's clock.
     pub changed: Wall,
 }
 

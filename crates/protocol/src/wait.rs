@@ -62,6 +62,8 @@ pub enum Cause {
     Fork,
     /// They have this many documents still to send.
     CatchingUp { documents: u32 },
+    /// They are themselves waiting for a backlog, and will pass it on.
+    BacklogElsewhere,
     /// Documents are damaged here, and no neighbour has sent a good copy.
     Damaged,
     /// Nothing can be saved. Only the driver knows this, since it drops a peer whose disk fails.
@@ -137,7 +139,7 @@ pub enum Remedy {
 impl Cause {
     pub fn remedy(self) -> Remedy {
         match self {
-            Cause::CatchingUp { .. } => Remedy::Patience,
+            Cause::CatchingUp { .. } | Cause::BacklogElsewhere => Remedy::Patience,
             Cause::OutOfContact | Cause::NoMemberInReach => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,

@@ -9,7 +9,7 @@ use crate::http::status::Status;
 use anyhow::{Result, bail};
 use clap::Args;
 use driftline_protocol::api::{Reach, State};
-use driftline_protocol::wait::Work;
+use driftline_protocol::wait::{Remedy, Work};
 use std::time::Duration;
 
 #[derive(Args)]
@@ -144,6 +144,7 @@ fn documents(status: &Status) -> String {
         }
         None if !status.confirmed => "Not compared with another member since the start, so they may be old".into(),
         None if status.in_contact == 1 && status.member_count > 1 => "They may lack what others wrote lately".into(),
+        None if status.waits.iter().any(|wait| wait.remedy == Remedy::Patience) => "More is on its way".into(),
         None => "Up to date with everyone in contact".into(),
     };
     let (disk, memory) = (bytes(status.disk_bytes), bytes(status.heap_bytes as u64));

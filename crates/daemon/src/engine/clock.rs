@@ -2,21 +2,26 @@
 
 use crate::since_1970;
 use driftline_protocol::time::{Time, Wall};
+use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 
 /// Nothing sleeps longer, however far away its deadline is.
 const LONGEST_SLEEP_SECONDS: f64 = 3600.0;
+
+/// Smaller steps of the wall clock are taken for corrections.
+const LEAST_LOST_TIME: Duration = Duration::from_secs(5);
 
 pub struct Clock {
     pub started: Instant,
     /// How many times faster than real time the protocol's time runs.
     pub scale: f64,
     pub wall_offset_seconds: i64,
+    boot: Boot,
 }
 
 impl Clock {
     pub fn new(scale: f64) -> Clock {
-        Clock { started: Instant::now(), scale, wall_offset_seconds: 0 }
+        Clock { started: Instant::now(), scale, wall_offset_seconds: 0, boot: Boot::read() }
     }
 
     pub fn now(&self) -> Time {
@@ -31,6 +36,13 @@ impl Clock {
         Wall { unix_seconds: system_wall().unix_seconds.saturating_add_signed(self.wall_offset_seconds) }
     }
 
+    /// Whether time has passed, since the last call, of which the machine itself knows nothing. A virtual machine that is
+    /// reverted to a snapshot sees that once its wall clock is put right. A laptop that was suspended does not.
+    pub fn has_lost_time(&mut self) -> bool {
+        let before = std::mem::replace(&mut self.boot, Boot::read());
+        self.boot.earliest > before.latest + LEAST_LOST_TIME
+    }
+
     /// When `time` comes.
     pub fn instant(&self, time: Time) -> Instant {
         let seconds = (time - self.now()).as_secs_f64() / self.scale;
@@ -38,6 +50,38 @@ impl Clock {
     }
 }
 
+/// When the machine started, by its wall clock and its uptime. The process may be held up between reading the two.
+#[derive(Clone, Copy)]
+struct Boot {
+    earliest: Duration,
+    latest: Duration,
+}
+
+impl Boot {
+    fn read() -> Boot {
+        #[cfg(target_os = "linux")]
+        const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
+        #[cfg(not(target_os = "linux"))]
+        const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
+        let uptime = || clock_gettime(COUNTS_SUSPENDS).try_into().unwrap_or_default();
+        let (before, wall, after) = (uptime(), since_1970(), uptime());
+        Boot { earliest: wall.saturating_sub(after), latest: wall.saturating_sub(before) }
+    }
+}
+
 pub fn system_wall() -> Wall {
     Wall { unix_seconds: since_1970().as_secs() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wall_clock_that_runs_ahead_of_the_uptime_is_noticed_once() {
+        let mut clock = Clock::new(1.0);
+        assert!(!clock.has_lost_time());
+        clock.boot.latest -= Duration::from_secs(60);
+        assert!(clock.has_lost_time() && !clock.has_lost_time());
+    }
 }

@@ -150,6 +150,12 @@ impl Host {
         Ok(())
     }
 
+    /// Drops the peer, as a crash would, for the next [`Host::retry`] to open again.
+    pub fn reopen(&mut self, now: Instant) {
+        self.mode =
+            Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: now, stand_in: None };
+    }
+
     /// Tries the disk again if that is due, and says whether the peer was replaced.
     pub fn retry(&mut self, now: Instant, clock: &Clock) -> Result<bool> {
         let Mode::Troubled { error, retry, stand_in } = &mut self.mode else { return Ok(false) };

@@ -195,6 +195,11 @@ impl Engine {
 
     fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
         let now = Instant::now();
+        if self.clock.has_lost_time() {
+            // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
+            tracing::warn!("the wall clock has jumped ahead, so this peer starts afresh from its disk");
+            self.host.reopen(now);
+        }
         if self.host.retry(now, &self.clock)? {
             self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
         }

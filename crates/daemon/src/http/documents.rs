@@ -22,7 +22,7 @@ pub struct Listed {
     pub name: String,
     pub live_bytes: u64,
     pub markers: u64,
-    /// When it last changed on this peer.
+    /// When it was last edited, by anyone, on this peer's clock. It can be late by a minute for each link crossed.
     pub changed: u64,
 }
 

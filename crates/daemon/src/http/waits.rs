@@ -105,6 +105,7 @@ fn reason(cause: Cause, them: &str) -> String {
         }
         Cause::Fork => format!("the fleet has forked, so nothing passes between this peer and {them}"),
         Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
+        Cause::BacklogElsewhere => format!("a backlog of edits from elsewhere is on its way, through {them}"),
         Cause::Damaged => "documents are damaged on this disk, and no good copy has come yet".into(),
         Cause::DiskFailed => "this peer cannot write to its disk".into(),
         Cause::Sponsored => format!("this peer has asked the council through {them}, and has no answer yet"),

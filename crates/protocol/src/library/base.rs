@@ -121,6 +121,7 @@ impl Library {
         let facts = BaseFacts { at, changed: at, purged: at, ..BaseFacts::default() };
         let snapshot = self.adopt(doc, Cow::Borrowed(base), facts, Journal::default());
         self.store.rearrange(Kind::Base.slot(doc.0), snapshot);
+        self.note_edited(doc, self.wall);
         self.ensure_exists(doc);
     }
 

@@ -39,7 +39,9 @@ pub struct Entry {
     pub view: Option<Box<View>>,
     /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
     pub revision: Revision,
+    /// When it was last edited, and what the disk is sure to say of that.
     pub changed: Wall,
+    pub changed_on_disk: Wall,
     /// Its live bytes and markers, as of that revision and that purge.
     pub measured: Option<(Revision, Index, u64, u64)>,
     pub watchers: u32,
@@ -74,6 +76,7 @@ impl Library {
             }
             let entry = &mut self.entries[number as usize];
             (entry.name, entry.exists, entry.base, entry.changed) = (name.into(), true, base, changed);
+            entry.changed_on_disk = changed;
             self.by_name.insert(entry.name.clone(), DocId(number));
         }
     }
@@ -160,7 +163,6 @@ impl Library {
 
     pub(super) fn ensure_exists(&mut self, doc: DocId) {
         if !std::mem::replace(&mut self.entry_mut(doc).exists, true) {
-            self.entry_mut(doc).changed = self.wall;
             self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
         }
     }
@@ -181,6 +183,7 @@ impl Library {
             view: None,
             revision: Revision(self.rng.random::<u64>() >> 1),
             changed: Wall::default(),
+            changed_on_disk: Wall::default(),
             measured: None,
             watchers: 0,
             wanted: 0,

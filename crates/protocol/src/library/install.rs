@@ -111,9 +111,8 @@ impl Library {
             self.shed_views();
         }
         let snapshot = self.adopt(doc, Cow::Borrowed(&base), facts, journal);
-        let wall = self.wall;
         let entry = self.entry_mut(doc);
-        (entry.exists, entry.damaged, entry.changed) = (true, false, wall);
+        (entry.exists, entry.damaged) = (true, false);
         self.store.put_large(Kind::Base.slot(doc.0), snapshot);
         self.store.put_large(Kind::Journal.slot(doc.0), bytes);
         self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));

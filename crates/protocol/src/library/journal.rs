@@ -190,7 +190,6 @@ impl Library {
         let append = if is_ours { Store::append } else { Store::append_packed };
         append(&mut self.store, Kind::Journal.slot(doc.0), &entry);
         self.index_change(doc, change, &record);
-        self.entry_mut(doc).changed = self.wall;
         self.witness_growth(doc);
         if entry.capacity() < 4096 {
             self.buffers = [edits, entry];

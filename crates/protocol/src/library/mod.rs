@@ -6,6 +6,7 @@
 mod base;
 mod carry;
 mod claiming;
+mod edited;
 mod entry;
 mod inspect;
 mod install;
@@ -154,6 +155,7 @@ impl Library {
             buffers: Default::default(),
         };
         library.load_entries();
+        library.load_dates();
         for doc in library.store.numbers(Kind::Journal) {
             library.index_journal(DocId(doc));
         }

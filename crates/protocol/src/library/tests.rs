@@ -405,3 +405,36 @@ fn a_view_that_shed_its_markers_is_kept_until_it_would_have_to_be_built_again() 
     assert!(shelf.library.entry(LOG).view.is_none());
     assert!(matches!(shelf.library.text(LOG, true), Ok(Reply::Text { text, markers: 5, .. }) if text == "i!ce?"));
 }
+
+#[test]
+fn a_machine_reverted_with_its_memory_does_not_reuse_ids_that_have_come_back() {
+    // With one seed, the two are one machine before and after it is reverted.
+    let [mut lost, mut reverted] = [Shelf::new(), Shelf::new()];
+    assert_eq!(lost.append(" floe"), reverted.append(" floe"));
+    let ids = lost.append(" berg");
+    let change = lost.library.changes(LOG, |span| span == ids).remove(0);
+    assert_eq!(reverted.library.receive(LOG, &change), Arrival::New);
+    assert_ne!(reverted.append(" shelf").start.stream, ids.start.stream);
+    assert_eq!(reverted.library.peek(LOG).unwrap(), "ice floe berg shelf");
+}
+
+#[test]
+fn a_date_that_is_saved_after_a_fold_does_not_hide_that_a_crash_undid_the_fold() {
+    let mut shelf = Shelf::new();
+    shelf.library.store.want_flush();
+    shelf.library.store.commit().unwrap();
+    shelf.append(" floe");
+    shelf.ledger.record(1, shelf.ledger.all_in(shelf.library.have()));
+    shelf.library.read_ledger(&shelf.ledger, Some(ME));
+    shelf.library.advance_progress(&shelf.ledger);
+    shelf.library.fold(LOG).unwrap();
+    shelf.library.wall = Wall { unix_seconds: 3600 };
+    shelf.append(" berg");
+    shelf.library.store.commit().unwrap();
+
+    let store = Store::open(Box::new(shelf.disk.fork())).unwrap();
+    let mut restarted = Library::open(store, &config(), 1, Time::default(), shelf.library.wall);
+    let image = restarted.image(LOG).unwrap().bytes;
+    assert_eq!(Document::from_snapshot(image.to_vec()).unwrap().text(), "ice floe");
+    assert_eq!(restarted.edited(LOG), shelf.library.wall);
+}

@@ -61,6 +61,8 @@ impl Inspector<'_> {
     pub fn health(&self) -> Health {
         let (peer, library) = (&*self.0, &self.0.library);
         let freshness = freshness(&peer.links, &peer.network);
+        let parent = peer.links.iter().find(|link| link.upward);
+        let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
         let ours = library.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         Health {
@@ -73,7 +75,7 @@ impl Inspector<'_> {
             disk_bytes: library.store.disk_bytes(),
             reach: if library.has_any_stranded_own() { Reach::ThisPeer } else { reach() },
             stranded: library.stranded_count(),
-            behind: freshness.map_or(0, |freshness| freshness.behind() as usize),
+            behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
             damaged: library.damaged_docs().map(|doc| library.name(doc).clone()).collect(),
             counts: library.counts.iter().chain(peer.council.counts()).chain(peer.network.counts()).collect(),

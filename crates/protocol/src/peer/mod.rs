@@ -8,6 +8,7 @@ mod inspector;
 mod motions;
 mod profile;
 mod requests;
+mod sleep;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -24,12 +25,13 @@ use crate::identity::Key;
 use crate::ledger::{BadUpdate, Denial, Ledger, Member};
 use crate::library::Library;
 use crate::network::{Event, LinkId, Network};
-use crate::replication::{Ask, Freshness, Garbage, Link, Surroundings};
+use crate::replication::{Ask, Backlog, Freshness, Garbage, Link, Surroundings};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use motions::Motions;
 use profile::OwnProfile;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use sleep::LastPoll;
 use std::collections::{BTreeSet, VecDeque};
 
 /// Others would rather not have a parent that is owed more documents than this.
@@ -61,6 +63,7 @@ pub struct Peer {
     forked_from: BTreeSet<Key>,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
+    last_poll: LastPoll,
     links_deadline: Time,
     /// Released by the next poll.
     synced: Vec<Output>,
@@ -88,6 +91,7 @@ impl Peer {
             denied: None,
             forked_from: BTreeSet::new(),
             awaited: VecDeque::new(),
+            last_poll: LastPoll(now, wall),
             links_deadline: now,
             synced: Vec::new(),
             witness_sink: None,
@@ -127,6 +131,10 @@ impl Peer {
     pub fn poll_by(&mut self, clock: impl Fn() -> Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
         let now = clock();
         (self.library.now, self.library.wall) = (now, wall);
+        if self.last_poll.has_slept(now, wall, self.network.lag()) {
+            // No document is fresh until a neighbour has answered a new subscription.
+            self.links.iter_mut().for_each(|link| link.intake.reset());
+        }
         self.network.advance(now);
         while let Some(event) = self.network.next_event() {
             self.handle_event(event);
@@ -159,6 +167,7 @@ impl Peer {
 
     /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.
     pub fn close(mut self) -> Result<Vec<Output>, DiskError> {
+        self.library.save_dates();
         self.library.store.want_flush();
         self.commit()?;
         self.network.close(|to, bytes| self.synced.push(Output::Packet { to, bytes }));
@@ -382,6 +391,22 @@ impl Peer {
         }
         if !self.library.news.is_empty() {
             self.links_deadline = self.library.now;
+        }
+        self.relay_backlogs();
+    }
+
+    /// Tells each neighbour of the backlogs that this peer is waiting for from the others.
+    fn relay_backlogs(&mut self) {
+        let is_source = |link: &Link, network: &Network| {
+            let backlog = link.backlog(network);
+            let owes_much = || link.freshness(network).is_some_and(|freshness| freshness.behind() > FAR_BEHIND_DOCS);
+            backlog.elsewhere || (!link.upward && (backlog.documents > 0 || owes_much()))
+        };
+        let sources = self.links.iter().filter(|link| is_source(link, &self.network)).count();
+        let from_above = self.links.iter().find(|link| link.upward).map_or(0, |up| up.backlog(&self.network).documents);
+        for link in &mut self.links {
+            let elsewhere = sources > usize::from(sources > 0 && is_source(link, &self.network));
+            link.relay(Backlog { documents: if link.upward { 0 } else { from_above }, elsewhere }, &mut self.network);
         }
     }
 

@@ -2,8 +2,10 @@
 
 use super::{Inspector, freshness};
 use crate::api::State;
+use crate::change::Index;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
+use crate::replication::{Freshness, Link};
 use crate::wait::{Cause, Reason, Wait, Work};
 
 impl Inspector<'_> {
@@ -89,7 +91,7 @@ impl Inspector<'_> {
         let mut absent = Cause::OutOfContact.about_peers(ledger.roster(), self.absent(ledger));
         absent.whom.retain(|key| reasons.iter().all(|reason| !reason.whom.contains(key)));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
-        reasons.extend(self.catching_up());
+        reasons.extend(self.backlogs(ledger));
         reasons.extend(peer.library.damaged_docs().next().map(|_| Cause::Damaged.into()));
         reasons
     }
@@ -132,8 +134,24 @@ impl Inspector<'_> {
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
     }
 
+    /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
+    fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
+        let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
+        for link in &self.0.links {
+            // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
+            let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
+            let owed = link.freshness(network).filter(|_| has_joined || link.upward).map_or(0, Freshness::behind);
+            let backlog = link.backlog(network);
+            documents = documents.saturating_add(owed).saturating_add(backlog.documents);
+            senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));
+            relays.extend(backlog.elsewhere.then_some(link.key));
+        }
+        let reasons = [Cause::CatchingUp { documents }.about(senders), Cause::BacklogElsewhere.about(relays)];
+        reasons.into_iter().filter(|reason| !reason.whom.is_empty()).collect()
+    }
+
     fn feeding_neighbours(&self) -> impl Iterator<Item = Key> {
-        let is_feeding = |link: &&crate::replication::Link| {
+        let is_feeding = |link: &&Link| {
             link.freshness(&self.0.network).is_some_and(|freshness| link.upward || freshness.behind() > 0)
         };
         self.0.links.iter().filter(is_feeding).map(|link| link.key)

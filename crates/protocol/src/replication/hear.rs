@@ -71,7 +71,9 @@ impl Link {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
                     let change = NetChange { since, at, purged, form, bytes: Default::default() };
-                    self.intake.begin_base(library.now, lane, intern(library, doc)?, change, len)?;
+                    let doc = intern(library, doc)?;
+                    library.note_edited(doc, self.dates.edited(doc, library));
+                    self.intake.begin_base(library.now, lane, doc, change, len)?;
                 }
             }
             Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, library)?,
@@ -92,6 +94,9 @@ impl Link {
             Message::Custody(ids) => {
                 self.custody.hear(library.me(), &library.have().intersection(&ids.into_iter().collect()))
             }
+            Message::Backlog(backlog) => self.backlog = backlog,
+            Message::Tick { seconds } => self.dates.hear_tick(library.now, seconds),
+            Message::Age { doc, seconds } => self.dates.hear_age(intern(library, doc)?, seconds, library),
             Message::Piece { .. } | Message::Owed { .. } => {}
         }
         Ok(None)
@@ -125,6 +130,7 @@ impl Link {
             }
             match library.receive(doc, &change) {
                 Arrival::New => {
+                    library.note_edited(doc, self.dates.edited(doc, library));
                     if self.upward {
                         library.warm(doc);
                     }

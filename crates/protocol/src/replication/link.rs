@@ -1,6 +1,8 @@
 //! One neighbour: who may be told what, and when to say it.
 
+use super::Backlog;
 use super::custody::Custody;
+use super::dates::DateReader;
 use super::feed::{Feed, Turn};
 use super::intake::{Freshness, Intake, Stage};
 use super::message::{Mention, Message, Subscription};
@@ -54,6 +56,9 @@ pub struct Link {
     pub(super) custody: Custody,
     pub(super) changes: ChangeDecoder,
     pub(super) cuts: VersionDecoder,
+    pub(super) dates: DateReader,
+    /// What the neighbour last warned of.
+    pub(super) backlog: Backlog,
 }
 
 impl Link {
@@ -71,12 +76,14 @@ impl Link {
             their_read: None,
             first_read: None,
             wanted: BTreeSet::new(),
-            outbox: Outbox::new(id, local, cx.network.rate_kbit(id), cx.library.thresholds),
+            outbox: Outbox::new(cx.now, id, local, cx.network.rate_kbit(id), cx.library.thresholds),
             feed: None,
             intake: Intake::default(),
             custody: Custody::default(),
             changes: ChangeDecoder::new(cx.library.thresholds.limits.unpacked_batch_bytes),
             cuts: VersionDecoder::new(),
+            dates: DateReader::new(cx.now),
+            backlog: Backlog::default(),
         };
         link.send(&Message::Hello { read: cx.library.read(), term }, cx);
         link
@@ -124,6 +131,22 @@ impl Link {
     /// None unless the neighbour is a member that can be heard.
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
         (self.syncing && network.is_alive(self.id())).then_some(&self.intake.freshness)
+    }
+
+    /// Nothing, unless the neighbour is a member that can be heard.
+    pub fn backlog(&self, network: &Network) -> Backlog {
+        if self.backlog == Backlog::default() || self.freshness(network).is_none() {
+            Backlog::default()
+        } else {
+            self.backlog
+        }
+    }
+
+    /// Passes on what the other neighbours have warned of. A link that is down is told only the last of it.
+    pub fn relay(&mut self, backlog: Backlog, network: &mut Network) {
+        if self.freshness(network).is_some() {
+            self.outbox.relay(backlog, network);
+        }
     }
 
     /// Why no documents pass, if one end has not read of the other. This peer was `admitted` there, and has `read` so far.
@@ -191,6 +214,7 @@ impl Link {
             return feed.owe(doc, cx.library.shown(doc), is_wanted);
         }
         feed.note_change(span);
+        self.outbox.date(doc, cx);
         if sidetracks {
             cx.library.counts.bump("change sidetracked");
             return self.outbox.sidetrack(doc, cx.library.name(doc), change);

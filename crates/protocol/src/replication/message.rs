@@ -1,5 +1,6 @@
 //! The messages of one link. They arrive in order and exactly once, so later ones may lean on earlier ones.
 
+use super::Backlog;
 use crate::change::Index;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
@@ -79,6 +80,17 @@ pub enum Message<'a> {
     },
     /// The receiver has now been sent all of this checkpoint.
     Holds(Mention),
+    /// Goes ahead of the changes that it speaks of.
+    Backlog(Backlog),
+    /// The sender's clock has gone on by this much since its last tick, or since the link came up.
+    Tick {
+        seconds: u64,
+    },
+    /// What follows of this document was edited at least so long ago. Zero takes that back.
+    Age {
+        doc: &'a str,
+        seconds: u64,
+    },
     /// How many documents are still to come, and the wanted ones that are not among them.
     Owed {
         count: u32,

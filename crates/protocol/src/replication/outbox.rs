@@ -1,5 +1,8 @@
 //! The sending end of a link: its codecs, and the batch of changes that is gathering.
 
+use super::Surroundings;
+use super::backlog::{Backlog, BacklogWarning};
+use super::dates::{CLOSELY, DateWriter, ROUGHLY};
 use super::message::{CHANGES, Mention, Message};
 use super::siding::Siding;
 use crate::change::{Change, DocId, Index};
@@ -29,7 +32,9 @@ const FAST_LINK_BATCHES: usize = 32;
 /// The rate that carries a thin link's full batch in a second.
 const KBIT_PER_BATCH: u32 = 48;
 const MOST_THIN_BATCHES: u32 = 8;
-/// A change takes three times the room in a siding that it does on the link, so this is for some three seconds.
+/// For keystrokes. Longer inserts shrink less.
+const SIDING_BYTES_PER_BYTE_SENT: usize = 3;
+/// Some three seconds' worth of keystrokes.
 const SIDING_CAPACITIES: usize = 10;
 const FAST_LINK_KBIT: u32 = 5_000;
 
@@ -44,13 +49,15 @@ pub struct Outbox {
     siding: Option<Box<Siding>>,
     cuts: VersionEncoder,
     shared: VecDeque<Checkpoint>,
+    dates: DateWriter,
+    warning: BacklogWarning,
     last_batch: Time,
     /// Someone is likely to be waiting for what has gathered.
     is_hurried: bool,
 }
 
 impl Outbox {
-    pub fn new(link: LinkId, local: bool, rate_kbit: u32, thresholds: Thresholds) -> Outbox {
+    pub fn new(now: Time, link: LinkId, local: bool, rate_kbit: u32, thresholds: Thresholds) -> Outbox {
         let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
         let thin = !local && rate_kbit < FAST_LINK_KBIT;
         Outbox {
@@ -62,9 +69,39 @@ impl Outbox {
             siding: None,
             cuts,
             shared: VecDeque::new(),
+            dates: DateWriter::new(now),
+            warning: BacklogWarning::default(),
             last_batch: Time::default(),
             is_hurried: false,
         }
+    }
+
+    /// Must come before any change or base of this document, so that the neighbour can tell when it was edited.
+    pub fn date(&mut self, doc: DocId, cx: &mut Surroundings) {
+        if self.dates.is_tick_overdue(cx.now) {
+            self.clear_siding(cx.now, cx.network);
+            self.send_batch(cx.now, cx.network);
+        }
+        if self.changes.is_empty() && self.siding.is_none() {
+            self.dates.tick_if_due(cx.now);
+        }
+        self.dates.note(doc, cx.library, if self.thin { ROUGHLY } else { CLOSELY });
+    }
+
+    pub fn relay(&mut self, backlog: Backlog, network: &mut Network) {
+        self.warning.relayed = backlog;
+        self.warn(network);
+    }
+
+    fn warn(&mut self, network: &mut Network) {
+        if let Some(backlog) = self.warning.news() {
+            network.send(self.link, store::encode(&Message::Backlog(backlog)));
+        }
+    }
+
+    fn transmit(&mut self, bytes: Vec<u8>, network: &mut Network) {
+        std::mem::take(&mut self.dates.unsent).into_iter().for_each(|note| network.send(self.link, note));
+        network.send(self.link, bytes);
     }
 
     /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
@@ -128,6 +165,12 @@ impl Outbox {
 
     /// Fills it up from the siding first.
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
+        let (documents, bytes) = self.siding.as_ref().map_or((1, 0), |siding| (siding.documents(), siding.bytes()));
+        let waiting_bytes = self.batch_bytes() + bytes / SIDING_BYTES_PER_BYTE_SENT;
+        if self.warning.queued == 0 && waiting_bytes > self.capacity(network) + self.full_batch() {
+            self.warning.queued = documents as u32;
+            self.warn(network);
+        }
         while self.batch_bytes() < self.thresholds.piece_bytes
             && let Some(siding) = &mut self.siding
         {
@@ -140,10 +183,15 @@ impl Outbox {
             self.end_batch(network);
             (self.last_batch, self.is_hurried) = (now, false);
         }
+        if self.siding.is_none() {
+            self.warning.queued = 0;
+            self.warn(network);
+        }
     }
 
     fn end_batch(&mut self, network: &mut Network) {
-        network.send(self.link, [&[CHANGES][..], &self.changes.finish()].concat());
+        let batch = [&[CHANGES][..], &self.changes.finish()].concat();
+        self.transmit(batch, network);
     }
 
     pub fn clear_siding(&mut self, now: Time, network: &mut Network) {
@@ -158,7 +206,7 @@ impl Outbox {
         self.send_batch(now, network);
         let bytes = store::encode(message);
         let len = bytes.len();
-        network.send(self.link, bytes);
+        self.transmit(bytes, network);
         len
     }
 

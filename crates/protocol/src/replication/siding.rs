@@ -37,6 +37,10 @@ impl Siding {
         self.entries.len()
     }
 
+    pub fn documents(&self) -> usize {
+        self.names.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.taken == self.entries.len()
     }

@@ -164,6 +164,7 @@ impl Feed {
             self.parked.push(doc);
             return None;
         };
+        turn.outbox.date(doc, turn.cx);
         let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.library.name(doc).clone();
         turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len: bytes.len() as u32 });
@@ -186,6 +187,7 @@ impl Feed {
                 }
             }
             Cargo::Changes(replay) => {
+                turn.outbox.date(doc, turn.cx);
                 while turn.outbox.batch_bytes() < piece_bytes
                     && let Some(change) = replay.take()
                 {

@@ -21,6 +21,8 @@ pub enum Kind {
     Preview,
     /// Small appends to other slots.
     Layer,
+    /// When some documents were last edited.
+    Dates,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

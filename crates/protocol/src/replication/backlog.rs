@@ -1,0 +1,31 @@
+//! Warning a neighbour that more is on its way than it can see.
+//!
+//! A feed says what it owes in order with the changes, since a document is fresh only once they have come. So that word
+//! waits behind the very backlog that it speaks of. This one goes ahead of it, and is only ever shown to people.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Documents whose changes are queued for the receiver, by the sender or by those above it.
+    pub documents: u32,
+    /// The sender is itself waiting for a backlog from another branch of the tree.
+    pub elsewhere: bool,
+}
+
+/// The sending end.
+#[derive(Default)]
+pub struct BacklogWarning {
+    /// The documents that this link's own queue holds, while that is over a second long.
+    pub queued: u32,
+    /// What this peer's other neighbours have warned it of.
+    pub relayed: Backlog,
+    told: Backlog,
+}
+
+impl BacklogWarning {
+    pub fn news(&mut self) -> Option<Backlog> {
+        let backlog = Backlog { documents: self.queued.saturating_add(self.relayed.documents), ..self.relayed };
+        (std::mem::replace(&mut self.told, backlog) != backlog).then_some(backlog)
+    }
+}

@@ -3,6 +3,7 @@
 
 mod afterwards;
 mod clients;
+mod damage;
 mod faults;
 mod fleet;
 mod judge;
@@ -11,7 +12,7 @@ mod padding;
 mod record;
 mod run;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
 use judge::Verdict;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -27,6 +28,8 @@ use std::time::{Duration, Instant};
 enum Command {
     /// Make randomised fault runs; exit 0 only if none breaks a promise
     Run(Runs),
+    /// Damage a ship that has unsent edits, again and again; exit 0 only if no trial loses more than was damaged
+    Damage(damage::Trials),
     /// Judge the record that a failed run left
     Judge { record: PathBuf },
 }
@@ -98,6 +101,7 @@ impl Summary {
 fn main() -> Result<ExitCode> {
     let has_passed = match Command::parse() {
         Command::Run(runs) => run_all(runs)?,
+        Command::Damage(trials) => damage::run(&trials)?,
         Command::Judge { record } => {
             let verdict = judge::judge(&record::read(&record)?);
             println!("{}", serde_json::to_string_pretty(&verdict)?);
@@ -108,12 +112,11 @@ fn main() -> Result<ExitCode> {
 }
 
 fn run_all(runs: Runs) -> Result<bool> {
-    let path = runs.program.canonicalize().with_context(|| format!("finding {}", runs.program.display()))?;
     // A crowd takes hundreds of descriptors.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let plan = run::Plan {
-        program: fleet::Program { path, clock_scale: runs.clock_scale },
+        program: fleet::Program::find(&runs.program, runs.clock_scale)?,
         duration: Duration::from_secs(runs.seconds),
         edits: runs.edits,
         scratch: runs.scratch,

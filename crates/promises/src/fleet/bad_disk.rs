@@ -1,8 +1,10 @@
 //! Preloaded into a peer. While the file `$BAD_DISK/ailment` exists, the files in `$BAD_DISK/data` suffer what it names.
+//! While `$BAD_DISK/bad-sector` exists, the bytes that it names as `INODE START END` cannot be read.
 
 #![allow(unsafe_code, reason = "it stands in for functions of the C library")]
 
 use std::ffi::{c_char, c_int, c_void};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -10,10 +12,12 @@ use std::{fs, thread};
 
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
+const SEEK_CUR: c_int = 1;
 const SLOW_SYNC: Duration = Duration::from_millis(120);
 
 unsafe extern "C" {
     fn dlsym(library: isize, name: *const c_char) -> *mut c_void;
+    safe fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64;
     #[cfg_attr(target_os = "macos", link_name = "__error")]
     safe fn __errno_location() -> *mut c_int;
 }
@@ -33,15 +37,25 @@ fn suffer(fd: c_int, is_sync: bool) -> Option<c_int> {
     None
 }
 
+/// The same for a read of `len` bytes, `at` that offset or else where the file stands.
+fn stumble(fd: c_int, len: usize, at: Option<i64>) -> Option<c_int> {
+    let sector = fs::read_link(FOLDER.join("bad-sector")).ok()?;
+    let mut numbers = sector.to_str()?.split(' ').map(|number| number.parse::<u64>().ok());
+    let (inode, start, end) = (numbers.next()??, numbers.next()??, numbers.next()??);
+    fs::metadata(format!("/proc/self/fd/{fd}")).ok().filter(|file| file.is_file() && file.ino() == inode)?;
+    let at = at.unwrap_or_else(|| lseek(fd, 0, SEEK_CUR)) as u64;
+    (at < end && start < at + len as u64).then_some(EIO)
+}
+
 macro_rules! ailing {
-    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty, is_sync: $is_sync:expr) => {
+    ($name:ident($($argument:ident: $kind:ty),*) -> $result:ty, $error:expr) => {
         /// # Safety
         /// The C library's terms apply.
         #[unsafe(no_mangle)]
         pub unsafe extern "C" fn $name(fd: c_int, $($argument: $kind),*) -> $result {
             // SAFETY: errno is this thread's own, and library -1 is the next one that defines this same function.
             unsafe {
-                if let Some(error) = suffer(fd, $is_sync) {
+                if let Some(error) = $error(fd) {
                     *__errno_location() = error;
                     return -1;
                 }
@@ -52,7 +66,9 @@ macro_rules! ailing {
     };
 }
 
-ailing!(write(bytes: *const c_void, len: usize) -> isize, is_sync: false);
-ailing!(pwrite64(bytes: *const c_void, len: usize, at: i64) -> isize, is_sync: false);
-ailing!(fsync() -> c_int, is_sync: true);
-ailing!(fdatasync() -> c_int, is_sync: true);
+ailing!(write(bytes: *const c_void, len: usize) -> isize, |fd| suffer(fd, false));
+ailing!(pwrite64(bytes: *const c_void, len: usize, at: i64) -> isize, |fd| suffer(fd, false));
+ailing!(fsync() -> c_int, |fd| suffer(fd, true));
+ailing!(fdatasync() -> c_int, |fd| suffer(fd, true));
+ailing!(read(bytes: *mut c_void, len: usize) -> isize, |fd| stumble(fd, len, None));
+ailing!(pread64(bytes: *mut c_void, len: usize, at: i64) -> isize, |fd| stumble(fd, len, Some(at)));

@@ -1,9 +1,11 @@
 //! A fleet of real processes behind emulated links, founded as the manual says.
 
 pub mod api;
+mod harm;
 mod peer;
 mod torn;
 
+pub use harm::{Harm, read_files};
 pub use peer::{Backup, Peer, Program};
 
 use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};
@@ -136,7 +138,7 @@ pub fn wait_until(limit: Duration, mut is_true: impl FnMut() -> bool) -> bool {
 }
 
 /// Each fleet has a loopback address to itself, so that nobody takes a port while its peer is down.
-fn unused_host() -> [u8; 4] {
+pub fn unused_host() -> [u8; 4] {
     static FLEETS: AtomicU8 = AtomicU8::new(0);
     let [low, high, ..] = std::process::id().to_le_bytes();
     [127, 128 + high % 127, low, 1 + FLEETS.fetch_add(1, Ordering::Relaxed) % 254]

@@ -27,6 +27,12 @@ pub struct Program {
     pub clock_scale: f64,
 }
 
+impl Program {
+    pub fn find(path: &Path, clock_scale: f64) -> Result<Program> {
+        Ok(Program { path: path.canonicalize().with_context(|| format!("finding {}", path.display()))?, clock_scale })
+    }
+}
+
 pub struct Peer {
     pub number: PeerNo,
     pub api: Api,
@@ -142,13 +148,23 @@ impl Peer {
     pub fn check_alive(&self) {
         let mut process = self.process.lock().unwrap();
         if let Some(Ok(Some(exit))) = process.as_mut().map(Child::try_wait) {
-            let log = fs::read_to_string(self.log()).unwrap_or_default();
-            let last_words = match log.rfind("panicked at") {
-                Some(panic) => log[panic..].lines().take(2).collect::<Vec<_>>().join(" "),
-                None => log.lines().last().unwrap_or_default().into(),
-            };
+            let last_words = self.last_words();
             self.record.broke("stays-up", format!("{} ended by itself, {exit}: {last_words}", self.name()));
             *process = None;
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.check_alive();
+        self.process.lock().unwrap().is_some()
+    }
+
+    /// Its last panic, or else the last line of its log.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        match log.rfind("panicked at") {
+            Some(panic) => log[panic..].lines().take(2).collect::<Vec<_>>().join(" "),
+            None => log.lines().last().unwrap_or_default().into(),
         }
     }
 
@@ -199,6 +215,11 @@ impl Peer {
     pub fn cut_power(&self) -> Result<usize> {
         self.kill();
         Ok(self.watch.lose_unsynced()?)
+    }
+
+    /// All that a stopped peer wrote has reached its disk by now.
+    pub fn sync_all(&self) -> Result<()> {
+        Ok(self.watch.forget()?)
     }
 
     /// Returns how many unsynced pages reached the disk all the same.
@@ -271,6 +292,10 @@ impl Peer {
     pub fn has_set_data_aside(&self) -> bool {
         let mut entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with("data.damaged-"))
+    }
+
+    pub fn reports_a_loss(&self) -> bool {
+        self.api.get::<Vec<serde_json::Value>>("/v1/losses").is_ok_and(|losses| !losses.is_empty())
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -1,0 +1,89 @@
+//! Damage to the files of a stopped peer.
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use serde::Serialize;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+const SECTOR: usize = 4096;
+/// A commit of one keystroke reaches no further than this from its character, either way.
+const COMMIT_BYTES: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Harm {
+    FlippedBit,
+    ZeroedSector,
+    /// Every read that touches it fails with EIO, also after it is written again.
+    UnreadableSector,
+}
+
+/// Where a harm struck. An unreadable sector lasts until this is dropped.
+pub struct Damage {
+    pub file: String,
+    pub offset: usize,
+    /// The typed characters that stood in the damaged bytes, or in a commit that reached into them.
+    pub hit: String,
+    /// The note for `bad_disk.rs`, and the file, which is held open so that no other gets its inode.
+    bad_sector: Option<(PathBuf, File)>,
+}
+
+impl Harm {
+    pub const ALL: [Harm; 3] = [Harm::FlippedBit, Harm::ZeroedSector, Harm::UnreadableSector];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Harm::FlippedBit => "flipped-bit",
+            Harm::ZeroedSector => "zeroed-sector",
+            Harm::UnreadableSector => "unreadable-sector",
+        }
+    }
+
+    /// Strikes a byte that is not zero, since most of the others are unused space. Three times in four any such byte in
+    /// `folder/data` is as likely as another. Otherwise any file is, so that small ones are struck too.
+    pub fn strike(self, folder: &Path, rng: &mut SmallRng) -> Result<Damage> {
+        let used = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
+        let mut files = read_files(&folder.join("data"))?;
+        files.retain(|(_, bytes)| used(bytes) > 0);
+        let by_size = rng.random_ratio(3, 4);
+        let (path, bytes) = files.choose_weighted(rng, |(_, bytes)| if by_size { used(bytes) } else { 1 })?;
+        let nth = rng.random_range(0..used(bytes));
+        let offset = (0..bytes.len()).filter(|&at| bytes[at] != 0).nth(nth).context("there are that many")?;
+        let sector = offset / SECTOR * SECTOR..(offset / SECTOR * SECTOR + SECTOR).min(bytes.len());
+
+        let file = File::options().write(true).open(path)?;
+        let (struck, mut bad_sector) = (if self == Harm::FlippedBit { offset..offset + 1 } else { sector }, None);
+        match self {
+            Harm::FlippedBit => file.write_all_at(&[bytes[offset] ^ 1 << rng.random_range(0..8)], offset as u64)?,
+            Harm::ZeroedSector => file.write_all_at(&vec![0; struck.len()], struck.start as u64)?,
+            Harm::UnreadableSector => {
+                let (note, inode) = (folder.join("bad-sector"), file.metadata()?.ino());
+                symlink(format!("{inode} {} {}", struck.start, struck.start + SECTOR), &note)?;
+                bad_sector = Some((note, file));
+            }
+        }
+        let around = &bytes[struck.start.saturating_sub(COMMIT_BYTES)..(struck.end + COMMIT_BYTES).min(bytes.len())];
+        let hit = around.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|it| it.len_utf8() > 2).collect();
+        Ok(Damage { file: path.file_name().unwrap_or_default().to_string_lossy().into(), offset, hit, bad_sector })
+    }
+}
+
+impl Drop for Damage {
+    fn drop(&mut self) {
+        if let Some((note, _)) = &self.bad_sector {
+            let _ = fs::remove_file(note);
+        }
+    }
+}
+
+/// The plain files in a folder, in order of their names.
+pub fn read_files(folder: &Path) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.is_file());
+    paths.sort();
+    paths.into_iter().map(|path| Ok((path.clone(), fs::read(path)?))).collect()
+}

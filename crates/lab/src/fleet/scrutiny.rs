@@ -122,6 +122,7 @@ impl Fleet {
             let shown = host.inspect(|inspector| Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids))));
             host.record.arrived(self.now, &shown.unwrap_or_default());
         }
+        host.ask_reach(self.now);
     }
 
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {

@@ -49,7 +49,8 @@ impl Host {
             let everywhere = Version::from_iter(everywhere);
             let near = near.without(&everywhere);
             let elsewhere = near.spans().flat_map(|ids| have_reached(ids, Reach::AnotherSite, inspector));
-            (Version::from_iter(elsewhere), everywhere)
+            // "Everyone" says nothing of other sites, since a fleet may have only one.
+            (elsewhere.filter(|&ids| inspector.reach(ids) == Reach::AnotherSite).collect::<Version>(), everywhere)
         });
         let Some((elsewhere, everywhere)) = answers else { return };
         for (reach, said) in [(Reach::AnotherSite, &elsewhere), (Reach::Everyone, &everywhere)] {

@@ -99,6 +99,9 @@ pub struct Report {
     pub id: Option<String>,
     pub doc: String,
     pub outcome: String,
+    /// Whose edit it was, if not that peer's own.
+    #[serde(default)]
+    pub author: Option<String>,
     pub text: String,
     pub position: Option<usize>,
     pub stretches: Vec<(usize, usize)>,

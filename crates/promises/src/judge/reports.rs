@@ -15,6 +15,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         let mut seen = FxHashSet::default();
         for report in reports {
             let flaw = match fate_of(facts, report) {
+                _ if report.author.is_some() => find_flaw_of_dropped(facts, report),
                 Some(fate) if fate.edit.peer != *peer || fate.is_rejected => Some("is of no edit that it saved"),
                 Some(fate) if !seen.insert(&fate.edit.id) => Some("comes twice"),
                 Some(fate) => find_flaw(facts, fate, report, at),
@@ -116,6 +117,21 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
         "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),
+    }
+}
+
+/// A report of another's edit keeps the text that was dropped because its author is revoked.
+fn find_flaw_of_dropped(facts: &Facts, report: &Report) -> Option<&'static str> {
+    let author = facts.revoked.iter().find(|&&peer| report.author.as_deref() == Some(name(peer)));
+    let text = facts.numbers(&report.text);
+    let is_theirs = |&character: &usize| {
+        let edit = facts.origin(character).edit;
+        Some(&edit.peer) == author && DOCS[edit.doc].0 == report.doc
+    };
+    if author.is_none() || report.outcome != "refused" {
+        Some("is of another's edit, and not of a revoked peer's that was refused")
+    } else {
+        (text.len() != report.text.chars().count() || !text.iter().all(is_theirs)).then_some("has another text")
     }
 }
 

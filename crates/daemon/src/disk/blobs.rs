@@ -2,46 +2,34 @@
 //!
 //! redb rounds a large value up to a power of two, so a blob is cut into pieces that each fill one, and a tail that
 //! shares a page with other tails. The pieces are as large as can be, since each is one write to the disk.
-//!
-//! The protocol's checksums find a blob that has changed, but not one that has vanished. So the keys are kept in memory,
-//! and checked at each start against a sum that is written with them.
-//!
-//! redb trusts its own pages. A commit on top of a damaged one can spoil others, or abort the process. So each start
-//! checks them all, and copies the blobs out of a file that fails.
 
-use super::{failure, rename};
+use super::failure;
+use super::protected::{ProtectedFile, parity_of};
 use driftline_protocol::store::{Blob, DiskError};
-use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
-const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pieces");
+pub const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pieces");
 /// Every blob has one, though it may be empty.
-const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
-const KEY_SUM: TableDefinition<(), u64> = TableDefinition::new("key sum");
+pub const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
 const CACHE_BYTES: usize = 512 << 10;
-/// The part of its first page in which redb says which commit counts.
-const HEADER_BYTES: usize = 512;
-const BLOBS_PER_COPY: usize = 64;
 const LEAST_SLACK_TO_COMPACT_BYTES: u64 = 1 << 20;
 
 pub struct Blobs {
     /// None once it has panicked.
     database: Option<Arc<Database>>,
     writing: Option<Writing>,
-    /// It passed its check. Otherwise redb only reads it.
-    is_sound: bool,
+    pub file: ProtectedFile,
     keys: FxHashSet<u64>,
-    key_sum: u64,
     path: PathBuf,
     used_bytes: u64,
     /// Freed since the file was last compacted, and not filled again.
@@ -60,65 +48,41 @@ struct Writing {
 }
 
 impl Blobs {
-    pub fn create(path: &Path) -> Result<(), DiskError> {
-        Blobs::with(path, |builder| builder.create(path))?.write(Vec::new())
+    pub fn create(path: &Path, file: ProtectedFile) -> Result<Blobs, DiskError> {
+        let mut blobs = Blobs::unchecked(path, file)?;
+        blobs.write(Vec::new()).map(|()| blobs)
     }
 
-    pub fn open(path: &Path) -> Result<Blobs, DiskError> {
-        let open = || Blobs::with(path, |builder| builder.open(path))?.check();
-        let blobs = open()?;
-        if blobs.is_sound { Ok(blobs) } else { blobs.copy_over_itself().and_then(|()| open()) }
+    /// None if redb finds any of its pages damaged.
+    pub fn open(path: &Path, file: ProtectedFile) -> Result<Option<Blobs>, DiskError> {
+        match Blobs::unchecked(path, file).and_then(Blobs::check) {
+            Err(DiskError::Damaged(_)) => Ok(None),
+            checked => checked.map(Some),
+        }
     }
 
-    pub fn open_on(path: &Path, backend: impl StorageBackend) -> Result<Blobs, DiskError> {
-        Blobs::with(path, |builder| builder.create_with_backend(backend))?.check()
-    }
-
-    fn with(
-        path: &Path,
-        open: impl FnOnce(&redb::Builder) -> Result<Database, redb::DatabaseError>,
-    ) -> Result<Blobs, DiskError> {
-        let opened = catch_unwind(AssertUnwindSafe(|| open(Database::builder().set_cache_size(CACHE_BYTES))));
-        let database = opened.map_err(|_| damaged())?.map_err(|error| translate(error.into()))?;
+    fn unchecked(path: &Path, file: ProtectedFile) -> Result<Blobs, DiskError> {
         Ok(Blobs {
-            database: Some(Arc::new(database)),
+            database: Some(Arc::new(open_database(file.clone())?)),
             writing: None,
-            is_sound: true,
+            file,
             keys: FxHashSet::default(),
-            key_sum: 0,
             path: path.into(),
             used_bytes: allocated_bytes(path),
             slack_bytes: 0,
         })
     }
 
-    /// The damaged bytes are copied too. The protocol's checksums will say whose they are.
-    fn copy_over_itself(mut self) -> Result<(), DiskError> {
-        let draft = self.path.with_extension("new");
-        let _ = std::fs::remove_file(&draft);
-        let (mut copy, mut keys) = (Blobs::with(&draft, |builder| builder.create(&draft))?, self.keys());
-        keys.sort_unstable();
-        copy.write(Vec::new())?;
-        for keys in keys.chunks(BLOBS_PER_COPY) {
-            copy.write(keys.iter().map(|&key| Ok((key, self.read(key)?))).collect::<Result<Vec<_>, _>>()?)?;
-        }
-        rename(&draft, &self.path).map_err(failure)
+    fn check(mut self) -> Result<Blobs, DiskError> {
+        self.keys = self.guarded(|database| {
+            alone(database).check_integrity()?;
+            database.begin_read()?.open_table(TAILS)?.iter()?.map(|entry| Ok(entry?.0.value())).collect()
+        })?;
+        Ok(self)
     }
 
-    fn check(mut self) -> Result<Blobs, DiskError> {
-        match self.guarded(|database| Ok(alone(database).check_integrity()?)) {
-            Err(DiskError::Damaged(_)) => self.is_sound = false,
-            checked => drop(checked?),
-        }
-        let (keys, key_sum) = self.guarded(|database| {
-            let reading = database.begin_read()?;
-            let keys: Result<FxHashSet<_>, redb::Error> =
-                reading.open_table(TAILS)?.iter()?.map(|entry| Ok(entry?.0.value())).collect();
-            Ok((keys?, reading.open_table(KEY_SUM)?.get(())?.map(|sum| sum.value())))
-        })?;
-        self.key_sum = keys.iter().fold(0, |sum, key| sum ^ hash(*key));
-        self.keys = keys;
-        if key_sum == Some(self.key_sum) { Ok(self) } else { Err(damaged()) }
+    pub fn scrub(&mut self, bytes: usize) -> Result<(), DiskError> {
+        if self.is_writing() { Ok(()) } else { self.sync().and_then(|()| self.file.scrub(bytes).map_err(failure)) }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -157,17 +121,17 @@ impl Blobs {
     pub fn begin_write(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
         self.sync()?;
         for (key, blob) in &blobs {
-            let came_or_went = if blob.is_some() { self.keys.insert(*key) } else { self.keys.remove(key) };
-            if came_or_went {
-                self.key_sum ^= hash(*key);
-            }
+            if blob.is_some() {
+                self.keys.insert(*key)
+            } else {
+                self.keys.remove(key)
+            };
         }
-        let (database, key_sum) = (self.database.clone().ok_or_else(damaged)?, self.key_sum);
+        let (database, file) = (self.database.clone().ok_or_else(damaged)?, self.file.clone());
         let owned = Arc::new(Batch::from_iter(blobs));
         let (batch, written_bytes) = (Arc::downgrade(&owned), owned.values().flatten().map(|blob| blob.len()).sum());
-        let path = self.path.clone();
         let work = move || {
-            let attempt = || whole_or_not_at_all(&path, || commit(&database, &owned, key_sum));
+            let attempt = || whole_or_not_at_all(&file, || commit(&database, &owned));
             catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|_| Err(damaged())).map_err(|error| (error, owned))
         };
         self.writing =
@@ -215,19 +179,26 @@ impl Drop for Blobs {
     }
 }
 
+pub fn open_database(file: ProtectedFile) -> Result<Database, DiskError> {
+    let open = || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file);
+    catch_unwind(AssertUnwindSafe(open)).map_err(|_| damaged())?.map_err(|error| translate(error.into()))
+}
+
 fn alone(database: &mut Arc<Database>) -> &mut Database {
     Arc::get_mut(database).expect("no write is under way")
 }
 
 /// A commit whose last sync has failed is not durable, and yet the next to open the file would find it. So the header
 /// that points to it is put back as it was.
-pub fn whole_or_not_at_all<T>(path: &Path, commit: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, DiskError> {
-    let (file, mut header) = (File::options().read(true).write(true).open(path).map_err(failure)?, [0; HEADER_BYTES]);
-    file.read_exact_at(&mut header, 0).map_err(failure)?;
-    commit().map_err(translate).inspect_err(|_| _ = file.write_all_at(&header, 0))
+pub fn whole_or_not_at_all<T>(
+    file: &ProtectedFile,
+    commit: impl FnOnce() -> Result<T, redb::Error>,
+) -> Result<T, DiskError> {
+    let header = file.first_page().map_err(failure)?;
+    commit().map_err(translate).inspect_err(|_| file.put_back_first_page(&header))
 }
 
-fn commit(database: &Database, batch: &Batch, key_sum: u64) -> Result<usize, redb::Error> {
+fn commit(database: &Database, batch: &Batch) -> Result<usize, redb::Error> {
     // Without a reader, redb frees the old pages at once, in a further commit that it does not write out. Until the next
     // commit every read of a page then searches its write buffer, which doubles what a read costs.
     let _reader = database.begin_read()?;
@@ -235,7 +206,6 @@ fn commit(database: &Database, batch: &Batch, key_sum: u64) -> Result<usize, red
     // This also commits in two phases. With one, redb takes damage for a torn commit and silently rolls it back.
     writing.set_quick_repair(true);
     let freed = replace(&writing, batch)?;
-    writing.open_table(KEY_SUM)?.insert((), key_sum)?;
     writing.commit()?;
     Ok(freed)
 }
@@ -262,13 +232,9 @@ fn replace(writing: &redb::WriteTransaction, blobs: &Batch) -> Result<usize, red
     Ok(freed)
 }
 
-fn hash(key: u64) -> u64 {
-    u64::from_le_bytes(*blake3::hash(&key.to_le_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
-}
-
 /// The file is sparse, so its length says too much.
 fn allocated_bytes(path: &Path) -> u64 {
-    path.metadata().map_or(0, |metadata| metadata.blocks() * 512)
+    [path, &parity_of(path)].iter().flat_map(|file| file.metadata()).map(|metadata| metadata.blocks() * 512).sum()
 }
 
 fn damaged() -> DiskError {

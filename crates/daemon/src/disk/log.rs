@@ -4,15 +4,17 @@
 //! After a crash the zeros are one more torn tail.
 
 use super::failure;
-use super::sectors::read_what_is_readable;
+use super::sectors::{forget_cached, read_or_zero, read_what_is_readable};
 use driftline_protocol::store::DiskError;
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 const PAGE_BYTES: usize = 4096;
 const STRETCH_BYTES: u64 = 256 << 10;
+/// A copy that is not empty vouches for frames, so with this in it the store knows that some were lost.
+const LOST: [u8; 1] = [0];
 
 pub struct Log {
     file: File,
@@ -24,13 +26,18 @@ pub struct Log {
     is_inherited: bool,
     copy: File,
     copy_len: u64,
+    /// How far the scrub has compared the two.
+    scrubbed: u64,
 }
 
 impl Log {
     /// A file that is missing is made anew, since the other has its frames.
     pub fn open(path: &Path) -> Result<Log, DiskError> {
+        if are_both_missing(path) {
+            fs::write(copy_of(path), LOST).and_then(|()| File::open(copy_of(path))?.sync_all()).map_err(failure)?;
+        }
         let [(file, len), (copy, copy_len)] = [open_or_create(path)?, open_or_create(&copy_of(path))?];
-        Ok(Log { file, len, room: len, synced: len, is_inherited: true, copy, copy_len })
+        Ok(Log { file, len, room: len, synced: len, is_inherited: true, copy, copy_len, scrubbed: 0 })
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -53,6 +60,19 @@ impl Log {
 
     pub fn sync_copy(&self) -> Result<(), DiskError> {
         self.copy.sync_data().map_err(failure)
+    }
+
+    /// Syncs the copy, and compares so many more of its bytes with the log's, on the disk itself. False if they differ.
+    pub fn scrub(&mut self, bytes: usize) -> Result<bool, DiskError> {
+        self.sync_copy()?;
+        let start = if self.scrubbed < self.copy_len { self.scrubbed } else { 0 };
+        self.scrubbed = self.copy_len.min(start + bytes as u64);
+        let [log, copy] = [&self.file, &self.copy].map(|file| {
+            let mut part = vec![0; (self.scrubbed - start) as usize];
+            forget_cached(file, start, bytes);
+            read_or_zero(file, start, &mut part).then_some(part)
+        });
+        Ok(log.is_some() && log == copy)
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -112,6 +132,19 @@ impl Log {
 
 pub fn copy_of(log: &Path) -> PathBuf {
     log.with_extension("copy")
+}
+
+/// Changes neither.
+pub fn read_with_copy(log: &Path) -> Result<[Vec<u8>; 2], DiskError> {
+    let read = |path: &Path| match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        file => file.and_then(|file| Ok(read_what_is_readable(&file, file.metadata()?.len()))).map_err(failure),
+    };
+    Ok([read(log)?, if are_both_missing(log) { LOST.into() } else { read(&copy_of(log))? }])
+}
+
+fn are_both_missing(log: &Path) -> bool {
+    [log, &copy_of(log)].iter().all(|file| file.try_exists().is_ok_and(|exists| !exists))
 }
 
 /// Gives its length too.

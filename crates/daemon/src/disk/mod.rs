@@ -1,15 +1,24 @@
-//! The protocol's [`Disk`] on real files: two logs, and a table of blobs, side by side in one folder.
+//! The protocol's [`Disk`] on real files, side by side in one folder: two logs, each with a copy, and a table of blobs
+//! with its parity. So no one damaged sector loses anything, and no damage keeps the disk from opening.
 
 mod blobs;
+mod format;
 mod log;
+mod pages;
+mod parity;
+mod protected;
+mod remains;
 mod scratch;
 mod sectors;
+mod survey;
+mod table;
 
+pub(crate) use format::FORMAT_FILE;
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
 use driftline_protocol::config::Config;
-use driftline_protocol::store::{Blob, Disk, DiskError};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};
 use log::Log;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -19,9 +28,6 @@ const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
 /// What was rescued from a damaged disk waits under this extension until that has been set aside.
 const RESCUED: &str = "rescued";
-pub(crate) const FORMAT_FILE: &str = "format";
-/// How the files are laid out. What the protocol writes in them has a version of its own.
-const FORMAT: u32 = 3;
 
 pub struct FileDisk {
     logs: [Log; 2],
@@ -36,9 +42,14 @@ impl FileDisk {
             let rescued = data.with_extension(RESCUED);
             if rescued.exists() { rename(&rescued, data).map_err(failure) } else { create(data) }?;
         }
-        check(data)?;
+        let is_format_sound = format::is_sound(data)?;
+        let blobs = table::open(data)?;
+        if !is_format_sound {
+            tracing::warn!("the file `format` is damaged, and is written again");
+            format::write(data)?;
+        }
         let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
-        Ok(FileDisk { logs: [first?, second?], chosen: 0, blobs: Blobs::open(&data.join(BLOBS))? })
+        Ok(FileDisk { logs: [first?, second?], chosen: 0, blobs })
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
@@ -52,45 +63,18 @@ fn create(data: &Path) -> Result<(), DiskError> {
     let draft = data.with_extension("new");
     let _ = fs::remove_dir_all(&draft);
     fs::create_dir(&draft).map_err(failure)?;
-    Blobs::create(&draft.join(BLOBS))?;
-    let finish = || {
-        LOGS.iter().try_for_each(|name| File::create(draft.join(name))?.sync_all())?;
-        let mut format = File::create(draft.join(FORMAT_FILE))?;
-        format.write_all(format_line(FORMAT).as_bytes())?;
-        format.sync_all()?;
-        File::open(&draft)?.sync_all()?;
-        rename(&draft, data)
-    };
-    finish().map_err(failure)
-}
-
-/// With a checksum, so that flipped bits do not pass for another version.
-fn format_line(number: u32) -> String {
-    format!("{number} {:08x}\n", crc32fast::hash(&number.to_le_bytes()))
-}
-
-fn check(data: &Path) -> Result<(), DiskError> {
-    let damaged = |file| DiskError::Damaged(format!("the file `{file}`"));
-    let format = fs::read(data.join(FORMAT_FILE)).map_err(|error| match error.kind() {
-        ErrorKind::NotFound => damaged(FORMAT_FILE),
-        _ => failure(error),
-    })?;
-    let format = String::from_utf8_lossy(&format);
-    let number = format.split_once(' ').and_then(|(number, _)| number.parse().ok());
-    // Format 1 had the number twice instead.
-    match number.filter(|&number| format == format_line(number) || format == format!("{number} {number}\n")) {
-        Some(FORMAT) => {}
-        Some(found) => return Err(DiskError::Format { found, expected: FORMAT }),
-        _ => return Err(damaged(FORMAT_FILE)),
-    }
-    LOGS.into_iter().chain([BLOBS]).find(|file| !data.join(file).exists()).map_or(Ok(()), |file| Err(damaged(file)))
+    table::create(&draft.join(BLOBS))?;
+    let mut logs = LOGS.iter().flat_map(|name| [draft.join(name), log::copy_of(&draft.join(name))]);
+    logs.try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
+    format::write(&draft)?;
+    rename(&draft, data).map_err(failure)
 }
 
 /// Readies the disk that takes a damaged one's place, and says how many edits it could carry over.
 pub fn rescue(data: &Path, config: &Config) -> Result<usize, DiskError> {
     let rescued = data.with_extension(RESCUED);
     let _ = fs::remove_dir_all(&rescued);
-    driftline_protocol::rescue(Box::new(ScratchDisk::open_damaged(data)?), Box::new(FileDisk::open(&rescued)?), config)
+    driftline_protocol::rescue(Box::new(ScratchDisk::open(data)?), Box::new(FileDisk::open(&rescued)?), config)
 }
 
 /// Moves a damaged disk out of the way, and says where to. It may hold the only copy of an edit, so it is never deleted.
@@ -179,7 +163,11 @@ impl Disk for FileDisk {
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
-        self.blobs.read(key)
+        // The table passed its check, so this is no fault of one blob. The next start sees to it.
+        self.blobs.read(key).map_err(|error| match error {
+            DiskError::Damaged(_) => DiskError::Failed(error.to_string()),
+            error => error,
+        })
     }
 
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
@@ -196,6 +184,11 @@ impl Disk for FileDisk {
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {
         self.blobs.sync()
+    }
+
+    fn scrub(&mut self, bytes: usize) -> Result<LogHealth, DiskError> {
+        self.blobs.scrub(bytes)?;
+        Ok(if self.logs[self.chosen].scrub(bytes)? { LogHealth::Sound } else { LogHealth::Damaged })
     }
 
     fn used_bytes(&self) -> u64 {

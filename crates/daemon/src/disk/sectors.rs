@@ -42,3 +42,11 @@ fn read_to_the_end(file: &File, mut offset: u64, mut out: &mut [u8]) -> io::Resu
     out.fill(0);
     Ok(())
 }
+
+/// Has the next read of these bytes go to the disk itself, unless they have yet to be written to it.
+pub fn forget_cached(file: &File, offset: u64, len: usize) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, offset, (len as u64).try_into().ok(), rustix::fs::Advice::DontNeed);
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, offset, len);
+}

@@ -5,7 +5,7 @@ use driftline::http::fleet::Fleet;
 use std::fs;
 use std::process::Command;
 
-async fn hears_of(station: &Station, voters: &[&str]) {
+pub async fn hears_of(station: &Station, voters: &[&str]) {
     until("they are the voters", async || {
         let fleet: Fleet = station.client().get("/v1/fleet").await.ok()?;
         (fleet.council.voters == voters).then_some(())

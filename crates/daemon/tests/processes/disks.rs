@@ -71,47 +71,6 @@ async fn a_full_disk_saves_nothing_serves_reads_and_recovers() {
 }
 
 #[tokio::test]
-async fn a_damaged_store_is_named_set_aside_and_filled_again() {
-    let [mut ada, _bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
-    ada.stop();
-    fs::write(ada.folder.data().join("blobs.redb"), "not a database").unwrap();
-    ada.start().await;
-    ada.shows("one").await;
-    assert!(ada.status().await.problem.unwrap().contains("`blobs.redb` is damaged"));
-    let files = fs::read_dir(ada.folder.path()).unwrap().map(|file| file.unwrap().path().join("blobs.redb"));
-    assert_eq!(files.filter(|file| fs::read(file).is_ok_and(|bytes| bytes == b"not a database")).count(), 1);
-}
-
-#[tokio::test]
-async fn edits_that_never_left_a_damaged_disk_are_rescued() {
-    let [mut ada, bo, _cy] = fleet(["ada", "bo", "cy"], "one").await;
-    ada.stop();
-    ada.start_at_sea(["bo", "cy"]).await;
-    ada.append("at sea 1", " two").await.unwrap();
-    ada.append("at sea 2", " three").await.unwrap();
-    ada.kill();
-    fs::write(ada.folder.data().join("format"), "?").unwrap();
-    bo.append("meanwhile", "!").await.unwrap();
-
-    ada.start().await;
-    let has_all = |text: &String| text.len() == "one two three!".len() && text.contains(" two three");
-    let text = until("they arrive", async || bo.read("log").await.ok().map(|doc| doc.text).filter(has_all)).await;
-    ada.shows(&text).await;
-    ada.append("at sea 2", " three").await.unwrap();
-    assert_eq!(ada.read("log").await.unwrap().text, text, "a retry still takes effect once");
-    assert!(ada.status().await.problem.unwrap().contains("were read from it, and are kept"));
-}
-
-#[tokio::test]
-async fn the_only_copy_is_not_set_aside() {
-    let [mut ada] = fleet(["ada"], "one").await;
-    ada.stop();
-    fs::remove_file(ada.folder.data().join("log")).unwrap();
-    ada.refuses("run", "from a backup");
-    assert!(ada.folder.data().join("blobs.redb").exists());
-}
-
-#[tokio::test]
 async fn an_empty_disk_answers_nothing_until_it_has_found_its_fleet() {
     let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
     ada.kill();

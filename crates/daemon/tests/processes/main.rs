@@ -3,6 +3,7 @@
 mod api;
 mod council;
 mod crashes;
+mod damage;
 mod demo;
 mod disks;
 mod files;

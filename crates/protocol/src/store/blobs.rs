@@ -37,7 +37,9 @@ pub struct Blobs(FxHashMap<u64, u64>);
 impl Blobs {
     pub fn open(disk: &mut dyn Disk) -> Result<Blobs, DiskError> {
         let mut extents = FxHashMap::default();
-        for key in disk.blob_keys()? {
+        let keys = disk.blob_keys()?;
+        // Damage can make up a key, and with it a slot of millions of missing extents.
+        for key in keys.iter().filter(|&key| key >> KEY_BITS < 2 * keys.len() as u64) {
             let count: &mut u64 = extents.entry(key & ((1 << KEY_BITS) - 1)).or_default();
             *count = (*count).max((key >> KEY_BITS) + 1);
         }

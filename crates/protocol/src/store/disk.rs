@@ -18,6 +18,13 @@ pub enum DiskError {
     Format { found: u32, expected: u32 },
 }
 
+/// Whether a log and its copy still agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogHealth {
+    Sound,
+    Damaged,
+}
+
 /// Checksums are the caller's business.
 pub trait Disk: Send {
     /// Makes this log, 0 or 1, the one that the calls about a log mean.
@@ -56,6 +63,11 @@ pub trait Disk: Send {
 
     /// Waits until they are durable.
     fn sync_blobs(&mut self) -> Result<(), DiskError>;
+
+    /// Checks about so many more bytes of whatever it keeps twice, and mends them. Only a flush can mend the log.
+    fn scrub(&mut self, _bytes: usize) -> Result<LogHealth, DiskError> {
+        Ok(LogHealth::Sound)
+    }
 
     /// The space that the logs and the blobs take.
     fn used_bytes(&self) -> u64;

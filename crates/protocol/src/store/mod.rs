@@ -20,7 +20,7 @@ mod spare;
 #[cfg(test)]
 mod tests;
 
-pub use disk::{Blob, Disk, DiskError};
+pub use disk::{Blob, Disk, DiskError, LogHealth};
 pub use entries::Entries;
 pub use log::Write;
 pub use memory::{Harm, MemoryDisk, Place};

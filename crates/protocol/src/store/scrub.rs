@@ -1,6 +1,6 @@
 //! Reading cold data now and then, so that damage is found while other peers can still mend it.
 
-use super::{Cursor, Part, Slot, Store};
+use super::{Cursor, LogHealth, Part, Slot, Store};
 use crate::time::Time;
 use std::time::Duration;
 
@@ -24,7 +24,11 @@ impl Store {
         if now < *self.scrub.due.get_or_insert(now + PAUSE) {
             return;
         }
-        self.scrub.due = Some(now + PAUSE);
+        match self.disk.scrub(STEP_BYTES) {
+            // All that the log says is in memory too.
+            Ok(health) => self.flush_wanted |= health == LogHealth::Damaged,
+            Err(failure) => self.fail(failure),
+        }
         if self.scrub.left.is_empty() {
             self.scrub.left = self.slots();
         }

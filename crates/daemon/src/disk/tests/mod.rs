@@ -1,9 +1,10 @@
+mod damage;
+
 use super::*;
 use driftline_protocol::store::{Kind, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use std::os::unix::fs::FileExt;
 
 type Model = BTreeMap<u64, Blob>;
 
@@ -63,27 +64,6 @@ fn blobs_take_little_more_than_their_size_and_give_it_back() {
 }
 
 #[test]
-fn no_blob_vanishes_unnoticed_from_a_damaged_file() {
-    let rng = &mut SmallRng::seed_from_u64(2);
-    let (_folder, data, model) = filled(rng);
-    let whole = fs::read(data.join(BLOBS)).unwrap();
-    let mut named = 0;
-    let file = File::options().write(true).open(data.join(BLOBS)).unwrap();
-    let pages = (0..whole.len()).step_by(4096).filter(|page| whole[*page] != 0).skip(1);
-    // A page starts with its keys, and with where its values and children are.
-    for at in pages.flat_map(|page| (0..12).map(move |_| page)).map(|page| page + rng.random_range(0..48)) {
-        file.write_all_at(&[whole[at] ^ 1 << (at % 7)], at as u64).unwrap();
-        match ScratchDisk::open(&data).and_then(|mut disk| contents(&mut disk)) {
-            Ok(found) => assert!(found.keys().eq(model.keys()), "byte {at}"),
-            Err(DiskError::Damaged(_)) => named += 1,
-            Err(other) => panic!("byte {at}: {other}"),
-        }
-        file.write_all_at(&whole[at..=at], at as u64).unwrap();
-    }
-    assert!(named > 0);
-}
-
-#[test]
 fn flipped_bits_in_the_format_file_do_not_pass_for_another_version() {
     let folder = tempfile::tempdir().unwrap();
     let data = folder.path().join("data");
@@ -93,42 +73,8 @@ fn flipped_bits_in_the_format_file_do_not_pass_for_another_version() {
         let mut flipped = whole.clone();
         bits[..if bits[0] == bits[1] { 1 } else { 2 }].iter().for_each(|bit| flipped[bit / 8] ^= 1 << (bit % 8));
         fs::write(data.join(FORMAT_FILE), flipped).unwrap();
-        assert!(matches!(check(&data), Err(DiskError::Damaged(_))), "bits {bits:?}");
+        assert_eq!(format::is_sound(&data), Ok(false), "bits {bits:?}");
     }
-}
-
-#[test]
-fn a_missing_file_is_damage_and_not_an_empty_disk() {
-    for file in LOGS.into_iter().chain([BLOBS, FORMAT_FILE]) {
-        let folder = tempfile::tempdir().unwrap();
-        let data = folder.path().join("data");
-        drop(FileDisk::open(&data).unwrap());
-        fs::remove_file(data.join(file)).unwrap();
-        assert!(matches!(FileDisk::open(&data), Err(DiskError::Damaged(what)) if what.contains(file)));
-    }
-}
-
-#[test]
-fn a_damaged_file_mostly_costs_one_blob_and_takes_writes_again() {
-    let rng = &mut SmallRng::seed_from_u64(3);
-    let (_folder, data, model) = filled(rng);
-    let (whole, mut mended) = (fs::read(data.join(BLOBS)).unwrap(), 0);
-    for page in (0..whole.len()).step_by(4096).filter(|page| whole[*page] != 0).skip(1).step_by(3) {
-        let mut flipped = whole.clone();
-        flipped[page + rng.random_range(0..400)] ^= 1 << rng.random_range(0..8);
-        fs::write(data.join(BLOBS), flipped).unwrap();
-        let mut disk = match FileDisk::open(&data) {
-            Err(DiskError::Damaged(_)) => continue,
-            opened => opened.unwrap(),
-        };
-        let mut found = contents(&mut disk).unwrap();
-        assert!(found.keys().eq(model.keys()), "page {page}");
-        mended += usize::from(found.iter().filter(|(key, blob)| model[key] != **blob).count() == 1);
-        write_at_random(&mut disk, &mut found, rng);
-        drop(disk);
-        assert_eq!(contents(&mut FileDisk::open(&data).unwrap()).unwrap(), found, "page {page}");
-    }
-    assert!(mended > 10, "{mended}");
 }
 
 #[test]
@@ -136,7 +82,7 @@ fn a_commit_that_failed_at_its_end_is_not_found_by_the_next_to_open_the_file() {
     let rng = &mut SmallRng::seed_from_u64(5);
     let (_folder, data, model) = filled(rng);
     let mut disk = FileDisk::open(&data).unwrap();
-    let failed = blobs::whole_or_not_at_all(&data.join(BLOBS), || {
+    let failed = blobs::whole_or_not_at_all(&disk.blobs.file.clone(), || {
         write_at_random(&mut disk, &mut model.clone(), rng);
         disk.sync_blobs().unwrap();
         Err::<(), _>(io::Error::other("the last sync").into())
@@ -149,15 +95,15 @@ fn a_commit_that_failed_at_its_end_is_not_found_by_the_next_to_open_the_file() {
 fn a_frame_is_taken_back_if_the_flush_before_it_has_failed() {
     let (_folder, data, _) = filled(&mut SmallRng::seed_from_u64(6));
     let mut disk = FileDisk::open(&data).unwrap();
-    fs::rename(data.join(BLOBS), data.join("away")).unwrap();
+    // With its header beyond mending, the flush fails at once.
+    File::create(data.join(BLOBS)).unwrap().write_all(&[7; 1 << 20]).unwrap();
     disk.write_blobs(Vec::new()).unwrap();
     while disk.is_writing_blobs() {
         std::thread::yield_now();
     }
-    fs::rename(data.join("away"), data.join(BLOBS)).unwrap();
     disk.append_log(b"frame").unwrap();
     assert!(disk.sync_log().is_err());
-    assert_eq!(ScratchDisk::open(&data).unwrap().read_log().unwrap(), b"");
+    assert_eq!(fs::read(data.join(LOGS[0])).unwrap(), b"");
 }
 
 /// Among them is the bit that chooses between redb's last two commits.

@@ -24,6 +24,8 @@ pub enum Rule {
     FreshVotes,
     /// A claim never reaches into a cut, and is acted on only while it is the newest on its edits.
     FreshClaim,
+    /// A revoked key's edits that no cut holds are dead at once, whatever their basis.
+    RevokedEditsDie,
     /// After a start, a voter votes only once the others have confirmed that its disk is not old.
     VoterConfirms,
     /// Nothing is called saved, shown, forwarded or acknowledged before it is synced to disk.

@@ -19,6 +19,13 @@ pub enum Outcome {
     AlreadyGone,
 }
 
+impl Outcome {
+    /// Of several edits that were made together.
+    pub fn of_all(outcomes: &[Outcome]) -> Outcome {
+        [Outcome::Moved, Outcome::Exact].into_iter().find(|it| outcomes.contains(it)).unwrap_or(Outcome::AlreadyGone)
+    }
+}
+
 /// What a carrier knows of the edits that it issues again.
 #[derive(Default)]
 pub struct Carrying {
@@ -26,6 +33,8 @@ pub struct Carrying {
     pub settled: Version,
     /// The characters of the old copy that another replica may have issued again, perhaps somewhere else.
     pub carried: Version,
+    /// The carried changes, in the order in which the old copy took them.
+    pub arrivals: Vec<Span>,
     /// The stranded inserts that others may have seen, and typed just before.
     pub seen: Version,
     /// What stood to the right of an insert before the old copy took in text that its author never saw beside it.
@@ -47,13 +56,15 @@ impl Document {
         &mut self,
         old: &Document,
         stranded: &[Edit],
-        Carrying { settled, carried, seen, neighbours, is_private }: &mut Carrying,
+        Carrying { settled, carried, arrivals, seen, neighbours, is_private }: &mut Carrying,
     ) -> Result<Vec<(Edit, Outcome)>, Error> {
         let pieces = self.outline().pieces;
         let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
         let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
+        let arrivals = Atlas::counting(arrivals.iter().copied());
+        let arrival = |id: Id| arrivals.parts(id.into()).next().map(|(_, number)| number);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -66,7 +77,9 @@ impl Document {
                     let (had, anchor) = (*anchor, follows.or(survivors.left_of(rank, seen.contains(*id))));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
-                    let right = neighbours.get(id).copied().unwrap_or_else(|| survivors.right_of(rank));
+                    // Text that reached the old copy after this insert was made is not the neighbour that it had.
+                    let was_there = |right: &Id| arrival(*right) <= arrival(*id);
+                    let right = neighbours.get(id).copied().unwrap_or_else(|| survivors.right_of(rank, was_there));
                     if *is_private {
                         neighbours.insert(*id, right);
                     }

@@ -95,10 +95,10 @@ impl Survivors {
         stranger.map(|(_, &last)| last).or(left)
     }
 
-    /// The nearest on the right of an insert of that rank, in the old copy.
-    pub fn right_of(&self, rank: u64) -> Option<Id> {
+    /// The nearest on the right of an insert of that rank, in the old copy, if it `counts`.
+    pub fn right_of(&self, rank: u64, counts: impl Fn(&Id) -> bool) -> Option<Id> {
         let nearest = [&self.in_order, &self.displaced].into_iter().filter_map(|set| set.0.range(rank..).next());
-        nearest.min_by_key(|&(rank, _)| rank).map(|(_, span)| span.start)
+        nearest.filter(|(_, span)| counts(&span.start)).min_by_key(|&(rank, _)| rank).map(|(_, span)| span.start)
     }
 }
 

@@ -49,7 +49,8 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
                 Outcome::Refused => "REFUSED",
             };
             let position = first.position.map_or("-".into(), |position| position.to_string());
-            [first.doc.clone(), outcome.into(), edits.len().to_string(), position, text]
+            let whose = first.author.as_ref().map_or(String::new(), |author| format!(", by {author} (revoked)"));
+            [first.doc.clone(), format!("{outcome}{whose}"), edits.len().to_string(), position, text]
         });
         table(["document", "outcome", "edits", "position", "text"], rows)
     })
@@ -61,5 +62,5 @@ fn is_same_passage(first: &Report, next: &Report) -> bool {
         (Some(first_at), Some(next_at)) => next_at.abs_diff(first_at + first.text.chars().count()) <= 1,
         _ => true,
     };
-    first.doc == next.doc && first.outcome == next.outcome && adjoins
+    first.doc == next.doc && first.outcome == next.outcome && first.author == next.author && adjoins
 }

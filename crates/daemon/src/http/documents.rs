@@ -5,6 +5,7 @@ use crate::ids::{Ids, Patch, Version};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_protocol::api::{Outcome, Reach, Reply, Request};
+use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
@@ -178,6 +179,8 @@ pub struct Report {
     /// `exact`, `moved`, `already-gone` or `refused`.
     #[schema(value_type = String)]
     pub outcome: Outcome,
+    /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
+    pub author: Option<String>,
     /// What it inserted.
     pub text: String,
     /// Where that stands now, or else where it stood.
@@ -186,7 +189,7 @@ pub struct Report {
     pub stretches: Vec<[usize; 2]>,
 }
 
-/// What became of this peer's edits after a removal or a restore
+/// What became of this peer's edits after a removal or a restore, and what it dropped of a revoked peer's
 #[utoipa::path(get, path = "/v1/reports", responses((status = OK, body = [Report])))]
 pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
     let reports = app.engine.inspect(|scene| {
@@ -198,7 +201,9 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
             let position = position.or_else(|| first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)));
             let (position, stretches) =
                 (position.or(it.position), stretches.iter().map(|it| [it.start, it.end]).collect());
-            Report { id: it.id, ids: Ids(it.ids), doc: it.doc, outcome: it.outcome, text: it.text, position, stretches }
+            let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != scene.peer.me());
+            let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| scene.name_of(author)));
+            Report { id, ids, doc: it.doc, outcome: it.outcome, author, text: it.text, position, stretches }
         });
         Ok(reports.collect())
     });

@@ -27,6 +27,7 @@ pub(super) struct Chronicle {
     pub epochs: BTreeMap<u64, Vec<(usize, Index)>>,
     /// For each checkpoint and epoch, the first peer to allow itself to discard, and when.
     pub licences: BTreeMap<(Index, u64), (Time, usize)>,
+    pub retired: BTreeSet<usize>,
     pub revoked: BTreeSet<usize>,
     disagreements: BTreeSet<String>,
 }
@@ -68,6 +69,11 @@ impl Annals {
 
     pub fn lacks_epoch(&self, epoch: u64) -> bool {
         !self.chronicle().epochs.contains_key(&epoch)
+    }
+
+    /// A peer has read that this one is retired.
+    pub fn retired(&self, peer: usize) {
+        self.chronicle().retired.insert(peer);
     }
 
     /// A peer has read that this one is revoked.

@@ -4,9 +4,9 @@ use super::cleanup::Cleanup;
 use super::history::{History, Origin, Original};
 use super::replica::Replica;
 use super::survival::Fates;
-use super::{Ask, Digest, Evidence, Findings, LastLook, edit_id, seconds, show};
-use driftline_protocol::api::{Outcome, Report, State};
-use driftline_text::{Edit, Id, Version};
+use super::{Ask, Digest, Evidence, Findings, LastLook, reports, seconds, show};
+use driftline_protocol::api::State;
+use driftline_text::{Edit, Version};
 use std::collections::BTreeMap;
 
 const MAX_FAILURES: usize = 3;
@@ -19,7 +19,7 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
 
     case.check_texts(cleanup, &mut findings.failures);
     findings.failures.extend(case.uninvited());
-    findings.failures.extend(case.check_reports(fates).err());
+    findings.failures.extend(reports::check(doc, evidence, &history, fates).err());
     findings.failures.truncate(MAX_FAILURES);
     for original in history.originals.iter().filter(|original| matches!(original.entry.origin, Origin::Saved { .. })) {
         let troubled = |author: usize| fates.was_removed[author] || evidence.records[author].lost_a_disk;
@@ -70,6 +70,9 @@ impl Case<'_> {
             let what = match (&due, shown) {
                 (Err(impossible), _) => impossible.clone(),
                 (Ok(_), None) if history.originals.iter().any(|o| holds.covers(o.ids)) => "lacks the document".into(),
+                (Ok(_), Some(_)) if at == evidence.ends && !history.originals.iter().any(|o| holds.covers(o.ids)) => {
+                    "has the document, and none of its edits".into()
+                }
                 (Ok((text, _)), Some(shown)) if shown.text != *text => format!("shows {} for {text}", shown.text),
                 (Ok((_, markers)), Some(shown)) if shown.markers < *markers && !is_preview => {
                     format!("has {} markers, where {markers} are not acknowledged by all", shown.markers)
@@ -102,65 +105,5 @@ impl Case<'_> {
             }
         }
         None
-    }
-
-    /// Each report must be true and the only one for its edit, and each edit that the fleet lacked must have one.
-    fn check_reports(&self, fates: &Fates) -> Result<(), String> {
-        let Case { doc, evidence, history, held } = *self;
-        let mut reported: BTreeMap<Id, &Report> = BTreeMap::new();
-        for (peer, look) in evidence.looks() {
-            for report in look.reports.iter().filter(|report| report.doc == doc) {
-                let original = history.find(report.ids.start).filter(|original| original.author == Some(peer));
-                let fault = match original {
-                    _ if reported.insert(report.ids.start, report).is_some() => Some("twice"),
-                    Some(original) => self.fault_of(report, original, look),
-                    None => Some("though it made no such edit"),
-                };
-                if let Some(fault) = fault {
-                    return Err(format!("{} reports {report:?} {fault}", evidence.name(peer)));
-                }
-            }
-        }
-        for original @ &Original { author, ids, ref entry } in &history.originals {
-            let (Some(author), Origin::Saved { number }) = (author, entry.origin) else { continue };
-            let Some(look) = &evidence.looks[author] else { continue };
-            let is_back = look.island.is_some() && evidence.all_in_contact;
-            let was_lacked = is_back
-                && (evidence.records[author].lacked.covers(ids) || history.was_reissued(original))
-                && held.covers(ids);
-            let is_owed = !held.covers(ids) || evidence.records[author].lacked.covers(ids);
-            let was_dropped = look.state == State::Revoked && evidence.all_in_contact && is_owed;
-            let remembers = || evidence.records[author].remembered.covers(ids) && !fates.destroyed.covers(ids);
-            if (was_lacked || was_dropped) && remembers() && !reported.contains_key(&ids.start) {
-                return Err(format!(
-                    "{} has no report for its edit {number}, {} in {doc}",
-                    evidence.name(author),
-                    show(ids)
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    fn fault_of(&self, report: &Report, original: &Original, look: &LastLook) -> Option<&'static str> {
-        let text = |edit: &Edit| if let Edit::Insert { text, .. } = edit { text.to_string() } else { String::new() };
-        let record = &self.evidence.records[original.author?];
-        let is_named = match original.entry.origin {
-            Origin::Saved { number } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
-            _ => true,
-        };
-        let as_made = &original.entry.edits[..];
-        let changed = matches!(report.outcome, Outcome::Moved | Outcome::AlreadyGone);
-        if report.ids != original.ids || !is_named {
-            Some("under the wrong id")
-        } else if report.text != as_made.iter().map(text).collect::<String>() {
-            Some("with the wrong text")
-        } else if changed && !self.history.was_reissued(original) {
-            Some("though it was never issued again")
-        } else if report.outcome != Outcome::Refused && look.island.is_some() && !self.held.covers(original.ids) {
-            Some("though no member holds it")
-        } else {
-            None
-        }
     }
 }

@@ -14,6 +14,7 @@ mod mirror;
 mod reach;
 mod record;
 mod replica;
+mod reports;
 mod survival;
 
 pub use annals::Annals;
@@ -41,6 +42,8 @@ pub struct Evidence<'a> {
     pub ends: Time,
     /// Whether all members have paths to each other at the end.
     pub all_in_contact: bool,
+    /// But for one that is on no island. Cleanup may wait for that one, and nothing else may.
+    pub someone_is_away: bool,
     /// None for a small fleet, whose faults are not known beforehand.
     pub course: Option<Course<'a>>,
 }
@@ -127,7 +130,10 @@ pub fn judge_scenario(
 ) -> driftline_text::Version {
     let ends = course.timeline.ends;
     let all_in_contact = course.paths.is_calm(ends, Duration::ZERO);
-    judge(&Evidence { annals, records, looks, ends, all_in_contact, course: Some(course) }, report)
+    judge(
+        &Evidence { annals, records, looks, ends, all_in_contact, someone_is_away: false, course: Some(course) },
+        report,
+    )
 }
 
 fn seconds(at: Time) -> String {

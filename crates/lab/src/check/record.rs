@@ -2,6 +2,7 @@
 
 use super::history::{Entry, Origin};
 use super::reach::{Arrivals, Assurance};
+use super::reports::Return;
 use super::{Annals, Audit, seconds, show};
 use driftline_protocol::api::{Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
@@ -84,6 +85,10 @@ pub struct Record {
     pub(super) lacked: Version,
     pub(super) arrivals: Arrivals,
     pub(super) assurances: Vec<Assurance>,
+    /// Those of its present disk.
+    pub(super) returns: Vec<Return>,
+    /// The edits that it is known to have shown and then withdrawn, on its present disk.
+    pub withdrawn: Version,
     /// Whether it says that it is removed.
     pub is_removed: bool,
 }
@@ -114,6 +119,8 @@ impl Record {
             lacked: Version::default(),
             arrivals: Arrivals::default(),
             assurances: Vec::new(),
+            returns: Vec::new(),
+            withdrawn: Version::default(),
             is_removed: false,
         }
     }
@@ -150,6 +157,15 @@ impl Record {
         self.remembered.insert(ids);
         let origin = Origin::Saved { number };
         self.write(&ask.doc, at, origin, &change);
+    }
+
+    /// The changes that were issued and never called saved, and that do what this unanswered edit asks.
+    pub fn may_answer(&self, number: u64) -> Vec<(Arc<str>, Span)> {
+        let fits = |doc, change: &Change| {
+            self.asked.get(&number).is_some_and(|ask| ask.doc == doc && ask.is_met_by(&change.edits))
+        };
+        let fitting = self.unclaimed.values().filter(|(doc, _, change)| fits(doc.clone(), change));
+        fitting.map(|(doc, _, change)| (doc.clone(), change.span())).collect()
     }
 
     /// A valid edit was turned down.
@@ -248,12 +264,25 @@ impl Record {
     /// Its disk has been swapped for that backup. The default is an empty disk.
     pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked }: Backup) {
         self.on_lost_disks.merge(&self.entrusted);
+        (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
     }
 
-    /// It is admitted again after a removal, and the other peers have never had more than `elsewhere`.
-    pub fn readmitted(&mut self, elsewhere: &Version) {
+    /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.
+    pub fn readmitted(&mut self, at: Index, cut: &Version, elsewhere: &Version) {
         self.lacked.merge(&self.saved.without(elsewhere));
+        // If it was removed again before it had caught up, the markers that say who deleted what may have gone.
+        let acknowledged = self.newest_acknowledged();
+        self.returns.iter_mut().filter(|back| back.at > acknowledged).for_each(|back| back.cut = Version::default());
+        let edits = self.returns.iter().fold(self.remembered.without(cut), |edits, back| edits.without(&back.edits));
+        self.returns.push(Return { at, edits, cut: cut.clone(), held: self.entrusted.clone() });
+    }
+
+    /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
+    pub fn has_read(&mut self, read: Index) {
+        for back in self.returns.iter_mut().filter(|back| back.at > read) {
+            back.held.merge(&self.entrusted);
+        }
     }
 
     /// All that it is known to have had on its present disk, and on earlier ones.

@@ -13,8 +13,10 @@ pub struct Fates {
     /// Saved, but every disk that had them was lost.
     pub destroyed: Version,
     pub refused: Version,
-    /// Of authors who have been revoked. These alone may die.
+    /// Of authors who have been revoked. These alone may die on a member's disk.
     outlawed: Version,
+    /// Of authors who have been retired. These are refused unless another peer has them.
+    retired: Version,
     /// For each peer, whether any roster shows that it was ever removed.
     pub was_removed: Vec<bool>,
 }
@@ -27,6 +29,8 @@ impl Fates {
             Version::merge(&mut on_some_disk, &record.entrusted);
         }
         let mut removed: Vec<&String> = Vec::new();
+        let retirees = evidence.annals.chronicle().retired.clone();
+        let retired = retirees.iter().flat_map(|&peer| evidence.records[peer].saved.spans()).collect();
         for (_, look) in evidence.looks() {
             on_some_disk.merge(&look.have);
             if look.island.is_some() {
@@ -41,7 +45,7 @@ impl Fates {
         }
         removed.sort_unstable();
         let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
-        Fates { destroyed: saved.without(&on_some_disk), saved, held, refused, outlawed, was_removed }
+        Fates { destroyed: saved.without(&on_some_disk), saved, held, refused, outlawed, retired, was_removed }
     }
 
     pub fn excused(mut self) -> Version {
@@ -73,8 +77,9 @@ impl Fates {
                 failures.push(format!("{name} holds {}, which was refused back to its author", show(ids)));
             }
         }
-        if let Some(ids) = self.refused.intersection(&self.saved).without(&self.outlawed).spans().next() {
-            failures.push(format!("{} was refused, though its author was never revoked", show(ids)));
+        let wronged = self.refused.intersection(&self.saved).without(&self.outlawed).without(&self.retired);
+        if let Some(ids) = wronged.spans().next() {
+            failures.push(format!("{} was refused, though its author was never revoked or retired", show(ids)));
         }
         for peer in (0..self.was_removed.len()).filter(|&peer| self.was_removed[peer]) {
             let name = &evidence.records[peer].name;
@@ -97,7 +102,7 @@ fn unsettled(evidence: &Evidence, peer: usize, look: &super::LastLook) -> Option
         format!("does not announce the removal of {removed}")
     } else {
         let markers = look.markers.max(look.documents.values().map(|shown| shown.markers).sum());
-        (markers > 0).then(|| format!("still has {markers} markers"))?
+        (markers > 0 && !evidence.someone_is_away).then(|| format!("still has {markers} markers"))?
     };
     Some(format!("at the end, with all in contact, {} {what}", evidence.name(peer)))
 }

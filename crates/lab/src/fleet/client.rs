@@ -242,6 +242,9 @@ impl Fleet {
         all.retain_mut(|sent| {
             self.say(format_args!("{peer} is asked again {:?}", sent.request));
             let Some([reply]) = self.call(peer, [&sent.request]) else { return true };
+            let tries = self.machines[peer].host.record.may_answer(sent.number);
+            let has_first_try =
+                self.inspect(peer, |it| tries.iter().any(|(doc, ids)| it.shows(doc, *ids))) == Some(true);
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
                 (Ok(Reply::Saved { ids, .. }), None) => {
@@ -250,6 +253,8 @@ impl Fleet {
                 }
                 (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier => {}
                 (Err(Rejection::Revoked), None) => {}
+                // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
+                (Err(Rejection::Joining | Rejection::NoSuchDocument), None) if !has_first_try => {}
                 (Err(Rejection::OutOfRange | Rejection::BaseTooOld), None) => {
                     record.outdated(sent.number);
                     return false;

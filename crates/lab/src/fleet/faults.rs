@@ -71,6 +71,16 @@ impl Fleet {
         self.connect(&Vec::from_iter(self.peers()));
     }
 
+    /// This peer stays out of contact, even while the fleet is judged, until another call names another or nobody.
+    pub fn keep_away(&mut self, peer: Option<usize>) {
+        self.say(format_args!("{peer:?} stays away"));
+        self.away = peer;
+    }
+
+    pub fn away(&self) -> Option<usize> {
+        self.away
+    }
+
     /// Tells `peer`, rightly or not, that the process of `other` is gone.
     pub fn hint_reset(&mut self, peer: usize, other: usize) {
         if self.is_awake(peer) {

@@ -105,6 +105,8 @@ pub struct Fleet {
     pub weather: Weather,
     /// `cut[from][to]`
     cut: Vec<Vec<bool>>,
+    /// No packet passes to or from this peer, whatever is healed.
+    away: Option<usize>,
     under_way: Agenda<Packet>,
     packets_sent: u64,
     /// The most that any peer has read.
@@ -166,6 +168,7 @@ impl Fleet {
             rng: generator(plan.seed, "fleet", 0),
             weather: Weather::FAIR,
             cut: vec![vec![false; count]; count],
+            away: None,
             under_way: Agenda::default(),
             packets_sent: 0,
             epochs_read: 0,
@@ -268,7 +271,7 @@ impl Fleet {
     fn send(&mut self, at: Time, packet: Packet) {
         let Weather { latency, jitter, loss, duplicates, stragglers } = self.weather;
         let is_local = self.plan.sites[packet.from] == self.plan.sites[packet.to];
-        if self.cut[packet.from][packet.to] || self.rng.random_bool(loss) {
+        if self.is_cut(&packet) || self.rng.random_bool(loss) {
             return;
         }
         let twin = self.rng.random_bool(duplicates).then(|| Packet { bytes: packet.bytes.clone(), ..packet });
@@ -280,10 +283,15 @@ impl Fleet {
         }
     }
 
+    fn is_cut(&self, &Packet { from, to, .. }: &Packet) -> bool {
+        self.cut[from][to] || self.away.is_some_and(|away| away == from || away == to)
+    }
+
     fn deliver(&mut self, packet: Packet) {
+        let is_cut = self.is_cut(&packet);
         let Machine { host, frozen, .. } = &mut self.machines[packet.to];
         match frozen {
-            _ if self.cut[packet.from][packet.to] => {}
+            _ if is_cut => {}
             Some(waiting) => waiting.push(packet),
             None => host.receive(self.now, packet.from, &packet.bytes),
         }

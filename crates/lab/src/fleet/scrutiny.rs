@@ -21,15 +21,16 @@ impl Fleet {
             let ledger = inspector.ledger().filter(|ledger| ledger.history().len() > known)?;
             let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == Event::Returned);
             let members = returns.flat_map(|epoch| &epoch.peers).filter_map(|&id| ledger.roster().get(id));
-            Some((ledger.history().len(), Vec::from_iter(members.map(|member| Charter::peer_of(&member.profile.key)))))
+            let returned = Vec::from_iter(members.map(|it| (Charter::peer_of(&it.profile.key), it.admitted)));
+            Some((ledger.history().len(), ledger.newest().cut.clone(), returned))
         });
-        let Some(Some((epochs, returned))) = news else { return };
+        let Some(Some((epochs, cut, returned))) = news else { return };
         self.epochs_read = epochs;
         self.machines[reader].host.entrust_all();
-        for peer in returned {
+        for (peer, admitted) in returned {
             let others = self.machines.iter().filter(|machine| machine.host.number != peer);
             let elsewhere = others.flat_map(|machine| machine.host.record.ever_held()).collect();
-            self.machines[peer].host.record.readmitted(&elsewhere);
+            self.machines[peer].host.record.readmitted(admitted, &cut, &elsewhere);
         }
     }
 
@@ -80,7 +81,7 @@ impl Fleet {
         let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         for output in outputs {
             if let Output::Witness(Witness::Withdrawn { doc, ids }) = output {
-                client.shown.remove(doc);
+                host.record.withdrawn.merge(&client.shown.remove(doc).unwrap_or_default().intersection(ids));
                 client.withdrawn.merge(ids);
             }
         }
@@ -167,6 +168,8 @@ impl Fleet {
         }
         if !outputs.is_empty() {
             host.entrust_all();
+            let read = host.inspect(|inspector| inspector.ledger().map(|ledger| ledger.index()));
+            read.flatten().into_iter().for_each(|read| host.record.has_read(read));
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

@@ -72,20 +72,24 @@ impl Fleet {
         self.machines.iter().any(|machine| machine.host.record.has_failed())
     }
 
-    /// The awake peers that no roster shows as retired or revoked.
+    /// The awake peers that are not kept away, and that no roster shows as retired or revoked.
     pub fn in_good_standing(&mut self) -> Vec<usize> {
         let is_out = |fleet: &mut Fleet, peer| {
             fleet.peers().any(|via| fleet.standing(via, peer).is_some_and(Standing::is_final))
         };
-        self.peers().filter(|&peer| self.is_awake(peer) && !is_out(self, peer)).collect()
+        self.peers().filter(|&peer| self.is_awake(peer) && self.away != Some(peer) && !is_out(self, peer)).collect()
     }
 
     /// Whether all of those are members that hold and have read the same, with no markers and nothing stranded.
+    /// Markers may stay while a peer is kept away.
     pub fn is_at_rest(&mut self) -> bool {
+        let is_anyone_away = self.away.is_some();
         let at_rest = |inspector: &mut Inspector| {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
-            let is_clean =
-                health.state == State::Member && health.markers == 0 && health.stranded == 0 && health.confirmed;
+            let is_clean = health.state == State::Member
+                && (health.markers == 0 || is_anyone_away)
+                && health.stranded == 0
+                && health.confirmed;
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())
         };
@@ -134,6 +138,7 @@ impl Fleet {
             looks: &looks,
             ends: now,
             all_in_contact: true,
+            someone_is_away: self.away.is_some(),
             course: None,
         };
         let mut report = Report::new("sim");

@@ -75,6 +75,7 @@ impl Host {
         let Some(Some((epoch, roster))) = news else { return };
         let those = |wanted| roster.iter().filter(move |&&(_, standing, _)| standing == wanted);
         charter.annals.epoch(epoch, those(Standing::Member).map(|&(peer, _, admitted)| (peer, admitted)).collect());
+        those(Standing::Retired).for_each(|&(peer, ..)| charter.annals.retired(peer));
         those(Standing::Revoked).for_each(|&(peer, ..)| charter.annals.revoked(peer));
         self.epoch = Some(epoch);
     }

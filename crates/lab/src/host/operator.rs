@@ -21,7 +21,7 @@ pub enum Order {
 }
 
 impl Order {
-    fn removes(&self) -> &[usize] {
+    pub fn removes(&self) -> &[usize] {
         match self {
             Order::Remove(peers) | Order::Retire(peers) | Order::Revoke(peers) => peers,
             Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil => &[],

@@ -140,5 +140,7 @@ fn each_edit_that_the_fleet_lacked_has_one_true_report() {
     finds("twice", |case| case.looks[SHIP].reports.extend_from_within(..));
     finds("with the wrong text", |case| case.looks[SHIP].reports[0].text.clear());
     finds("under the wrong id", |case| case.looks[SHIP].reports[0].id.clear());
+    finds("had deleted its anchor", |case| case.looks[SHIP].reports[0].outcome = Outcome::Exact);
+    finds("made no such edit", |case| case.looks[BASE].reports = case.looks[SHIP].reports.clone());
     finds("never revoked", |case| case.looks[SHIP].reports[0].outcome = Outcome::Refused);
 }

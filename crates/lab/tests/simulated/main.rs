@@ -10,6 +10,7 @@ mod limits;
 mod lost_council;
 mod promises;
 mod reach;
+mod reports;
 mod retiring;
 mod rules;
 mod scenarios;

@@ -1,15 +1,12 @@
 //! A broken laptop is retired, and a stolen one is revoked. Neither returns, and only the thief's edits are dropped.
 
+use crate::reports::{fleet_with_a_vessel, outcomes};
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
-
-/// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
-fn fleet_with_a_vessel(text: &str) -> (Fleet, [usize; 4]) {
-    let (mut fleet, [base, _, _, ship, mate, camp]) = Fleet::with_text([0, 1, 2, 3, 3, 4], text);
-    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
-    fleet.settle();
-    (fleet, [base, ship, mate, camp])
-}
+use driftline_protocol::api::{Outcome, State};
+use driftline_protocol::change::Index;
+use driftline_rules::Rule;
+use std::time::Duration;
 
 #[test]
 fn a_retired_laptops_log_is_carried_home() {
@@ -27,5 +24,79 @@ fn a_retired_laptops_log_is_carried_home() {
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Soundings.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_laptop_that_is_shut_out_gets_its_edits_back_while_a_member_is_silent() {
+    for (order, state) in [(Order::Retire as fn(_) -> _, State::Retired), (Order::Revoke, State::Revoked)] {
+        let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1.");
+        fleet.keep_away(Some(camp));
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Day 2.");
+        fleet.agree(base, Order::Remove(vec![ship]));
+        fleet.agree(base, order(vec![ship]));
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.state(ship), Some(state));
+        assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Refused)]);
+        assert_eq!(fleet.text(ship), "Day 1. Day 2.");
+        fleet.assert_promises_kept();
+    }
+}
+
+fn a_thief_writes_through_a_ship_that_has_not_heard() {
+    let (mut fleet, [base, ship, stolen, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, stolen]);
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.splice(stolen, 0..6, "thief");
+    fleet.create(stolen, "ransom");
+    fleet.settle();
+    fleet.insert_after(ship, "thief", " At sea.");
+    assert!(fleet.read(ship, "ransom").is_some());
+    fleet.isolate(&[stolen]);
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.settle();
+
+    assert_eq!([fleet.text(base), fleet.text(ship)], [" At sea.Day 1."; 2]);
+    assert_eq!(outcomes(&mut fleet, ship), [(" At sea.".into(), Outcome::Moved), ("thief".into(), Outcome::Refused)]);
+    assert!(fleet.read(ship, "ransom").is_none());
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.start(ship);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_thiefs_text_is_dropped_and_kept_as_a_report_and_what_was_built_on_it_survives() {
+    a_thief_writes_through_a_ship_that_has_not_heard();
+    let sabotaged = || std::panic::catch_unwind(a_thief_writes_through_a_ship_that_has_not_heard);
+    assert!(Rule::RevokedEditsDie.dropped(sabotaged).is_err());
+}
+
+#[test]
+fn a_lost_carriers_claim_holds_up_nobody_while_a_member_is_silent() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " From the ship.");
+    fleet.splice(mate, 0..0, "From the mate. ");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.append(base, " Signed.");
+    fleet.settle();
+    fleet.keep_away(Some(camp));
+
+    fleet.isolate(&[mate]);
+    fleet.connect(&[0, 1, 2, ship]);
+    let has_claim = |fleet: &mut Fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim()) > Some(Index(0));
+    fleet.run_to_the_moment(has_claim);
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.agree(base, Order::Revoke(vec![ship]));
+    fleet.heal();
+    // Less than a claim would shut out its rivals for.
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!(fleet.text(base), "From the mate. Day 1. Signed.");
+    fleet.start(ship);
+    fleet.settle();
     fleet.assert_promises_kept();
 }

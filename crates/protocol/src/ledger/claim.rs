@@ -5,7 +5,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
 use driftline_rules::Rule;
-use driftline_text::Version;
+use driftline_text::{StreamId, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,14 @@ pub struct Claim {
     pub moved: Version,
     #[serde(with = "super::packed")]
     pub gone: Version,
+}
+
+impl Claim {
+    /// It kills nothing, but no vote counts, and no change is taken, from a peer that has not read it.
+    pub(super) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
+        let (ids, moved, gone) = Default::default();
+        Claim { by, nonce, read, ids, moved, gone }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +80,11 @@ impl Ledger {
         self.claims.last().map_or(Index(0), |claimed| claimed.index)
     }
 
+    /// The standing of the peer that writes this stream.
+    pub fn standing_of(&self, stream: StreamId) -> Option<Standing> {
+        self.roster.get(PeerId::author_of(stream)).map(|author| author.standing)
+    }
+
     pub(super) fn claimed_after(&self, index: Index) -> &[Claimed] {
         &self.claims[self.claims.partition_point(|claimed| claimed.index <= index)..]
     }
@@ -81,8 +94,7 @@ impl Ledger {
         if Rule::FreshClaim.holds() && claim.ids.overlaps(&self.newest.cut) {
             return Err(Denial::InCut);
         }
-        let revoked = |peer| self.roster.get(peer).is_some_and(|peer| peer.standing == Standing::Revoked);
-        if claim.ids.streams().iter().any(|&stream| revoked(PeerId::author_of(stream))) {
+        if claim.ids.streams().iter().any(|&stream| self.standing_of(stream) == Some(Standing::Revoked)) {
             return Err(Denial::RevokedAuthor);
         }
         let wait = self.lock_out(&claim);
@@ -98,10 +110,12 @@ impl Ledger {
     }
 
     /// Two shipmates could cancel each other's claims for ever, so each round gives the claimant twice as long.
+    /// One that can never return shuts nobody out.
     fn lock_out(&self, claim: &Claim) -> Duration {
         let earlier = self.claims.iter().map(|claimed| (claimed, claimed.unpack()));
         let rounds = earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)).enumerate();
-        let waits = rounds.filter(|(_, (_, earlier))| earlier.by != claim.by).map(|(round, (rival, _))| {
+        let is_rival = |by| by != claim.by && self.roster.get(by).is_some_and(|rival| !rival.standing.is_final());
+        let waits = rounds.filter(|(_, (_, earlier))| is_rival(earlier.by)).map(|(round, (rival, _))| {
             let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(self.age().since(rival.age));
             if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
         });

@@ -150,8 +150,7 @@ impl Ledger {
         self.readmit(by, follows);
         self.begin_epoch(Event::Restored, given_up, Some(by), reason, follows);
         // Nobody takes edits from a peer that has not read the newest claim, and a forked peer cannot read this one.
-        let nothing = Version::default;
-        self.record_claim(Claim { by, nonce: leap, read: follows, ids: nothing(), moved: nothing(), gone: nothing() });
+        self.record_claim(Claim::of_nothing(by, leap, follows));
     }
 }
 

@@ -173,7 +173,7 @@ impl Ledger {
         for (token, on_behalf_of, motion) in petition.motions {
             let checked = self.check(petition.from, on_behalf_of, &motion);
             let must_wait = motion.expels().iter().any(|peer| self.voters().contains(peer))
-                || (matches!(motion, Motion::Claim(_)) && self.newest_claim() == index);
+                || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. }) && self.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }
@@ -315,6 +315,10 @@ impl Ledger {
         let peers: Vec<PeerId> = named.filter(changes).map(|peer| peer.id).collect();
         if !peers.is_empty() {
             self.begin_epoch(event, peers, by, reason, follows);
+            if let (Event::Revoked, Some(by)) = (event, by) {
+                // Changes die of this, so votes must be cast and feeds begun afresh, as after any claim.
+                self.record_claim(Claim::of_nothing(by, 0, follows));
+            }
         }
     }
 }

@@ -101,11 +101,13 @@ impl Ledger {
     ///
     /// Safety asks only for the least row of any member. As a courtesy a removed peer's row goes on counting until all
     /// members have acknowledged its removal, and so handed in its edits that they hold, or until its time is up.
+    /// So does a retired peer's. Of a revoked one there is nothing to hand in.
     pub(crate) fn stable_limit(&self, rows: &[Index], age: Age) -> Index {
         let rows = || self.roster.iter().zip(rows.iter().copied());
         let least = rows().filter(|(peer, _)| peer.is_member()).map(|(_, row)| row).min().unwrap_or_default();
         let awaited = |peer: &Member| {
-            age.since(peer.since) < self.policy().hand_in
+            peer.standing != Standing::Revoked
+                && age.since(peer.since) < self.policy().hand_in
                 && self.epoch_of(peer.id).is_some_and(|removal| least < removal.index)
         };
         rows().filter(|(peer, _)| !peer.is_member() && awaited(peer)).map(|(_, row)| row).fold(least, Index::min)

@@ -167,6 +167,15 @@ impl Library {
         }
     }
 
+    /// A document exists by its changes. If a revoked peer made them all, it goes with them, as the fleet never had it.
+    pub(super) fn forget_if_unwritten(&mut self, doc: DocId) {
+        let entry = self.entry(doc);
+        if entry.base.at == Index(0) && entry.journal.tips.is_empty() && self.is_whole(doc) {
+            self.entry_mut(doc).exists = false;
+            [Kind::Journal, Kind::Entry].into_iter().for_each(|kind| self.store.delete(kind.slot(doc.0)));
+        }
+    }
+
     pub(super) fn entry_record(&self, doc: DocId) -> Vec<u8> {
         let entry = self.entry(doc);
         store::encode(&(&*entry.name, entry.base, entry.changed))

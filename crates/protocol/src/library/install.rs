@@ -105,6 +105,7 @@ impl Library {
         self.news.push(News::Base(doc, self.shown(doc).clone()));
         self.progress.keep_cut(&mut self.store, at);
         self.progress.keep_cut(&mut self.store, purged);
+        self.keep_for_reports(doc, |span| at.cut.covers(span));
         let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
         let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
         if base.markers() > self.thresholds.many_markers {

@@ -26,6 +26,7 @@ mod stranded;
 mod tests;
 mod tidy;
 mod transcript;
+mod unreported;
 mod view;
 mod withdraw;
 
@@ -108,6 +109,7 @@ pub struct Library {
     may_issue: Version,
     claiming: claiming::Claiming,
     outcomes: reports::Outcomes,
+    unreported: unreported::Unreported,
 
     rng: SmallRng,
     memory_budget_bytes: usize,
@@ -123,6 +125,7 @@ impl Library {
         let progress = Progress::load(&mut store);
         let mut library = Library {
             receipts: Receipts::load(&mut store, now),
+            unreported: unreported::Unreported::load(&mut store),
             have: Version::clone(&progress.held.cut),
             store,
             outputs: Vec::new(),

@@ -5,7 +5,7 @@ use super::refresh::SILENCE;
 use crate::api::Witness;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, Epoch, Event, Ledger, Row, Standing};
+use crate::ledger::{Checkpoint, Ledger, Row, Standing};
 use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
@@ -95,12 +95,8 @@ impl Library {
         self.outcomes.read(ledger, me);
         self.withdraw_dead(ledger);
         let member = me.and_then(|me| ledger.roster().get(me));
-        let removal = member.and_then(|member| first_removal(ledger, member.id, before.1));
-        if let Some(removal) = removal.filter(|_| member.is_some_and(|member| member.standing.is_final())) {
-            self.report_handed_in(ledger.newest().cut.without(&removal.held));
-        }
+        member.into_iter().for_each(|member| self.read_return(ledger, member));
         if let Some(member) = member.filter(|member| member.admitted > before.1) {
-            removal.into_iter().for_each(|removal| self.report_unharmed(|span| !removal.held.covers(span)));
             self.progress.admitted = member.admitted;
             self.progress.row_due = true;
         }
@@ -139,6 +135,9 @@ impl Library {
             if progress.lacking.is_empty() {
                 self.hold(self.progress.newest.clone());
             }
+        }
+        if let Some(me) = self.me.filter(|_| self.owes_reports()).and_then(|me| ledger.roster().get(me)) {
+            self.report_unharmed(me);
         }
         if std::mem::take(&mut self.progress.purge_due) {
             self.advance_purge(ledger);
@@ -198,12 +197,4 @@ impl Library {
             keep
         });
     }
-}
-
-/// There may have been several removals since it was `admitted`, and the first is the one at which the fleet had least.
-fn first_removal(ledger: &Ledger, peer: PeerId, admitted: Index) -> Option<&Epoch> {
-    let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&peer));
-    // It may share its entry with the admission before it.
-    let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
-    since.filter(|epoch| epoch.event == Event::Removed && admitted > Index(0)).last()
 }

@@ -113,18 +113,10 @@ impl Library {
     /// The stranded ids that are still to be issued. None while a version of one is on its way here.
     fn waiting(&self, doc: DocId, ledger: &Ledger) -> Option<Version> {
         let lacking = self.stranded[&doc].ids.without(&self.have).without(&self.level(doc).cut);
-        let is_revoked = |span: &Span| {
-            let author = ledger.roster().get(PeerId::author_of(span.start.stream));
-            author.is_some_and(|author| author.standing == Standing::Revoked)
-        };
-        let refused: Version = lacking.spans().filter(is_revoked).collect();
-        // A change carried before its author was revoked may be alive, and then what names it must keep doing so.
-        let mut recent_claims = ledger.claims_after(self.progress.stable);
+        let is_carried = |span: &Span| ledger.standing_of(span.start.stream) != Some(Standing::Revoked);
         let hidden = self.stranded[&doc].ids.spans().any(|span| self.is_hidden(doc, span));
-        let coming = hidden
-            || ledger.newest().cut.overlaps(&lacking)
-            || (!refused.is_empty() && recent_claims.any(|(_, claim)| claim.ids.overlaps(&refused)));
-        (!coming).then(|| lacking.without(&refused))
+        let coming = hidden || ledger.newest().cut.overlaps(&lacking);
+        (!coming).then(|| lacking.spans().filter(is_carried).collect())
     }
 
     /// None if every base turns out to be damaged.
@@ -137,7 +129,8 @@ impl Library {
             let Some(mut copy) = self.fleet_copy(doc) else { continue };
             let mut changes = self.stranded_changes(doc);
             changes.retain(|change| waiting.touches(change.span()));
-            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, &changes, &mut self.carrying(doc)).0 {
+            let mut carrying = self.carrying(doc);
+            for Reanchored { change, outcome } in self.reanchor(doc, &mut copy, &changes, &mut carrying).0 {
                 let span = change.span();
                 if self.may_issue.covers(span) {
                     continue;
@@ -160,7 +153,8 @@ impl Library {
         let Some(mut copy) = self.fleet_copy(doc) else { return };
         let stranded = self.stranded_changes(doc);
         let changes = Vec::from_iter(stranded.iter().filter(|change| waiting.touches(change.span())).cloned());
-        let (reanchored, reordered) = self.reanchor(doc, &mut copy, &changes, &mut self.carrying(doc));
+        let mut carrying = self.carrying(doc);
+        let (reanchored, reordered) = self.reanchor(doc, &mut copy, &changes, &mut carrying);
         if copy.clock() > highest_clock(self.read()) {
             // Nobody would take them before the ledger's next entry, and reading that brings this peer back here.
             return;
@@ -174,10 +168,13 @@ impl Library {
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));
         }
+        let (back, dropped) = stranded.into_iter().partition(|change| self.holds(doc, change.span()));
+        self.report_carried(doc, back, &copy, &reordered);
+        self.report_dropped(doc, dropped);
         self.may_issue = self.may_issue.without(waiting);
-        self.report_carried(doc, stranded, &copy, &reordered);
         self.unstrand(doc);
         self.replace_view(doc, None);
+        self.forget_if_unwritten(doc);
         self.witness_growth(doc);
         self.store.want_seal();
         self.renew_row();

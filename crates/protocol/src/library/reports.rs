@@ -6,8 +6,9 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::store::{Kind, Slot};
-use driftline_text::{self as text, Document, Edit, Id, Span, Version};
+use driftline_text::{self as text, Document, Edit, Id, OwnSide, Span, Version};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 const REPORTS: Slot = Kind::Reports.slot(0);
 
@@ -17,11 +18,13 @@ pub struct Outcomes {
     read: Index,
     /// All that anyone has claimed. No other edit can have changed its place, whatever a rescued copy suggests.
     claimed: Version,
-    moved: Version,
+    /// By each carrier's last claim. One that claims again may never have acted on its first.
+    moved: BTreeMap<PeerId, Version>,
+    /// As this peer found for itself.
+    moved_here: Version,
     gone: Version,
-    /// What was last reported after a revocation, so that it is not written again at every checkpoint.
+    /// What was last reported by a peer that can never return, so that it is not written again at every checkpoint.
     refused: FxHashMap<DocId, Version>,
-    handed_in: Version,
     /// How many reports there are, unless more have come since they were counted.
     count: Option<usize>,
 }
@@ -31,16 +34,24 @@ impl Outcomes {
         let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
         for (_, claim) in ledger.claims_after(self.read) {
             self.claimed.extend(claim.ids.spans().filter(is_ours));
-            self.moved.extend(claim.moved.spans().filter(is_ours));
+            if claim.ids.spans().any(|span| is_ours(&span)) {
+                let moved = self.moved.entry(claim.by).or_default();
+                *moved = moved.without(&claim.ids);
+                moved.extend(claim.moved.spans().filter(is_ours));
+            }
             self.gone = self.gone.without(&claim.ids);
             self.gone.extend(claim.gone.spans().filter(is_ours));
         }
         self.read = ledger.index();
     }
 
+    pub fn is_claimed(&self, span: Span) -> bool {
+        self.claimed.touches(span)
+    }
+
     pub fn note(&mut self, span: Span, outcome: text::Outcome) {
         match outcome {
-            text::Outcome::Moved => self.moved.insert(span),
+            text::Outcome::Moved => self.moved_here.insert(span),
             text::Outcome::AlreadyGone => self.gone.insert(span),
             text::Outcome::Exact if self.gone.touches(span) => {
                 self.gone = self.gone.without(&Version::from_iter([span]))
@@ -50,10 +61,21 @@ impl Outcomes {
     }
 
     fn of(&self, span: Span) -> Outcome {
-        match (self.moved.touches(span), self.gone.touches(span)) {
+        match (self.moved.values().chain([&self.moved_here]).any(|moved| moved.touches(span)), self.gone.touches(span))
+        {
             (true, _) => Outcome::Moved,
             (_, true) => Outcome::AlreadyGone,
             _ => Outcome::Exact,
+        }
+    }
+}
+
+impl From<text::Outcome> for Outcome {
+    fn from(outcome: text::Outcome) -> Outcome {
+        match outcome {
+            text::Outcome::Exact => Outcome::Exact,
+            text::Outcome::Moved => Outcome::Moved,
+            text::Outcome::AlreadyGone => Outcome::AlreadyGone,
         }
     }
 }
@@ -89,46 +111,42 @@ impl Library {
     ///
     /// Another carrier never saw all of this old copy, so only here does it show what it `reordered`.
     pub(super) fn report_carried(&mut self, doc: DocId, changes: Vec<Change>, copy: &Document, reordered: &Version) {
-        for span in changes.iter().map(Change::span) {
+        if !changes.iter().any(|change| self.is_ours(change.span())) {
+            return;
+        }
+        let own_side: OwnSide = self.stranded_changes(doc).iter().flat_map(|change| &change.edits).collect();
+        // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
+        for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
+            let span = change.span();
             // One that was only given up may have lived on elsewhere, just as it was.
-            if !self.outcomes.claimed.touches(span) {
+            if !self.outcomes.is_claimed(span) {
                 continue;
             }
             self.counts.add("changed sides with other text", u64::from(reordered.touches(span)));
             if reordered.touches(span) || self.stranded[&doc].past.moved.touches(span) {
                 self.outcomes.note(span, text::Outcome::Moved);
+            } else if outcome != text::Outcome::Exact && !self.may_issue.touches(span) {
+                self.outcomes.note(span, outcome);
             }
+        }
+        if self.level(doc).index < self.progress.admitted {
+            let unsure = changes.iter().filter(|change| self.outcomes.of(change.span()) == Outcome::Exact);
+            self.report_later(doc, unsure.cloned().collect(), own_side);
         }
         self.report(doc, changes, copy, Outcomes::of);
     }
 
-    /// On being admitted again: for the changes that the fleet lacked and that are still alive.
-    pub(super) fn report_unharmed(&mut self, fleet_lacked: impl Fn(Span) -> bool) {
-        let me = self.me;
-        let is_ours = |stream| Some(PeerId::author_of(stream)) == me;
-        for doc in self.docs_where(|entry| entry.journal.tips.iter().any(|tip| is_ours(tip.stream))).collect::<Vec<_>>()
-        {
-            let changes = self.changes(doc, |span| is_ours(span.start.stream) && fleet_lacked(span));
-            if changes.is_empty() {
-                continue;
-            }
-            let copy = self.fleet_copy(doc).unwrap_or_default();
-            self.counts.add("returned unharmed", changes.len() as u64);
-            self.report(doc, changes, &copy, Outcomes::of);
+    /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
+    pub(super) fn report_dropped(&mut self, doc: DocId, mut changes: Vec<Change>) {
+        changes.retain(|change| change.edits.iter().any(|edit| matches!(edit, Edit::Insert { .. })));
+        if !changes.is_empty() {
+            self.counts.add("dropped with its revoked author", changes.len() as u64);
+            let copy = self.old_copy(doc);
+            self.write_reports(doc, changes.into_iter().map(|change| (change, Outcome::Refused)).collect(), &copy);
         }
     }
 
-    /// For a peer that was revoked while removed: its shipmates may still have brought some of its changes into a cut.
-    pub(super) fn report_handed_in(&mut self, cut_since_removal: Version) {
-        let ours: Version = cut_since_removal.spans().filter(|&span| self.is_ours(span)).collect();
-        let news = ours.without(&self.outcomes.handed_in);
-        if !news.is_empty() {
-            self.report_unharmed(|span| news.covers(span));
-            self.outcomes.handed_in = ours;
-        }
-    }
-
-    /// For a revoked peer, whose stranded changes nobody will carry, unless someone did so before.
+    /// For a peer that can never return. What a cut holds was carried by others, and the rest is its user's to take back.
     pub(super) fn report_refused(&mut self, doc: DocId, cut: &Version) {
         let refused = self.stranded[&doc].ids.without(cut);
         if self.outcomes.refused.get(&doc) != Some(&refused) {
@@ -152,10 +170,16 @@ impl Library {
         outcome: impl Fn(&Outcomes, Span) -> Outcome,
     ) {
         changes.retain(|change| self.is_ours(change.span()));
+        let outcomes = Vec::from_iter(changes.iter().map(|change| outcome(&self.outcomes, change.span())));
+        self.write_reports(doc, changes.into_iter().zip(outcomes).collect(), copy);
+    }
+
+    /// Their positions are those in `copy`.
+    pub(super) fn write_reports(&mut self, doc: DocId, changes: Vec<(Change, Outcome)>, copy: &Document) {
         self.outcomes.count.take_if(|_| !changes.is_empty());
-        let receipts = self.receipts.of(&mut self.store, &changes.iter().map(Change::span).collect());
+        let receipts = self.receipts.of(&mut self.store, &changes.iter().map(|(change, _)| change.span()).collect());
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
-        for change in changes {
+        for (change, outcome) in changes {
             let (ids, mut text, mut place) = (change.span(), String::new(), None);
             for edit in &change.edits {
                 match edit {
@@ -169,7 +193,7 @@ impl Library {
             // Without a receipt, an empty change only created the document.
             let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
             let (doc, position) = (self.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
-            self.store.push(REPORTS, &Report { id, ids, doc, outcome: outcome(&self.outcomes, ids), text, position });
+            self.store.push(REPORTS, &Report { id, ids, doc, outcome, text, position });
         }
     }
 }

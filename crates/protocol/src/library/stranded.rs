@@ -25,7 +25,7 @@ pub struct Stranded {
 /// What is known of how they came to be as they are. It is kept on disk with the old copy.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Past {
-    /// Those that lost their place when two old copies were made one.
+    /// Those that lost their place when two old copies were made one, or in a re-issue that has died since.
     pub moved: Version,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
     seen: Version,
@@ -61,6 +61,8 @@ pub enum Cause {
     Private,
     Withdrawn {
         seen: Version,
+        /// Those that had lost their place already, in an earlier re-issue.
+        moved: Version,
         has_living: bool,
     },
     Rescued,
@@ -110,15 +112,15 @@ impl Library {
     /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
     pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, cause: Cause) {
         let is_patchwork = matches!(cause, Cause::Rescued);
-        let (mut seen, mut has_living) = match cause {
-            Cause::Withdrawn { seen, has_living } => (seen, has_living),
+        let (mut seen, mut moved, mut has_living) = match cause {
+            Cause::Withdrawn { seen, moved, has_living } => (seen, moved, has_living),
             Cause::Private | Cause::Rescued => Default::default(),
         };
-        let (mut moved, mut neighbours) = (Version::default(), BTreeMap::new());
+        let mut neighbours = BTreeMap::new();
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
-            moved = earlier.moved.clone();
+            moved.merge(&earlier.moved);
             seen.merge(&earlier.seen);
             has_living |= earlier.has_living;
             let changes = self.stranded_changes(doc);
@@ -179,11 +181,13 @@ impl Library {
         self.claiming.hurried = hurried;
     }
 
-    pub(super) fn carrying(&self, doc: DocId) -> Carrying {
+    pub(super) fn carrying(&mut self, doc: DocId) -> Carrying {
+        let arrivals = self.stranded_changes(doc).iter().map(Change::span).collect();
         let (Stranded { ids, past, .. }, settled) = (&self.stranded[&doc], Version::clone(&self.level(doc).cut));
         Carrying {
             settled,
             carried: ids.clone(),
+            arrivals,
             seen: past.seen.clone(),
             neighbours: past.neighbours.clone(),
             is_private: false,
@@ -210,13 +214,7 @@ impl Library {
         let one = |change: &Change| {
             let (edits, outcomes): (_, Vec<_>) = reissued.by_ref().take(change.edits.len()).unzip();
             let has_moved = [&reordered, &self.stranded[&doc].past.moved].iter().any(|ids| ids.touches(change.span()));
-            let outcome = if has_moved || outcomes.contains(&Outcome::Moved) {
-                Outcome::Moved
-            } else if outcomes.contains(&Outcome::Exact) {
-                Outcome::Exact
-            } else {
-                Outcome::AlreadyGone
-            };
+            let outcome = if has_moved { Outcome::Moved } else { Outcome::of_all(&outcomes) };
             Reanchored { change: Change { basis: level.index, edits }, outcome }
         };
         (changes.iter().map(one).collect(), reordered)

@@ -99,7 +99,7 @@ impl Library {
         for doc in self.viewed.clone() {
             self.look_at_view(doc, quiet);
         }
-        if self.stranded.is_empty() && is_member {
+        if self.stranded.is_empty() && !self.owes_reports() && is_member {
             self.receipts.expire(&mut self.store, self.now, &self.progress.held.cut);
         }
         self.tidying.step_at = self.tidying.step_at.min(self.now);

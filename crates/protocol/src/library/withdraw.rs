@@ -4,7 +4,8 @@ use super::stranded::Cause;
 use super::{Library, News};
 use crate::api::Witness;
 use crate::change::{Change, DocId, Index};
-use crate::ledger::Ledger;
+use crate::identity::PeerId;
+use crate::ledger::{Ledger, Standing};
 use crate::store::Kind;
 use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
@@ -19,21 +20,34 @@ impl Library {
             }
             self.read_claim(&claim);
         }
+        // A retired peer's changes live on with whoever else holds them, but it can no longer deliver its own.
+        let is_shut_out = |span: &Span| match ledger.standing_of(span.start.stream) {
+            Some(Standing::Revoked) => Rule::RevokedEditsDie.holds(),
+            Some(Standing::Retired) => Some(PeerId::author_of(span.start.stream)) == self.me,
+            _ => false,
+        };
+        let mut shut_out = Version::default();
         self.tail.retain_mut(|(basis, ids)| {
             *ids = ids.without(&ledger.newest().cut);
             if *basis < ledger.stable().index {
                 doomed.merge(ids);
             }
+            shut_out.extend(ids.spans().filter(is_shut_out));
             !ids.is_empty()
         });
+        doomed.merge(&shut_out);
         if doomed.is_empty() {
             return;
         }
         // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
         let was_away = self.progress.read < ledger.stable().index;
         let read_before = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= self.progress.read);
-        let mut reissued = Version::default();
-        read_before.for_each(|(_, claim)| reissued.merge(&claim.ids));
+        let (mut reissued, mut moved) = (Version::default(), Version::default());
+        for (_, claim) in read_before {
+            reissued.merge(&claim.ids);
+            moved = moved.without(&claim.ids);
+            moved.merge(&claim.moved);
+        }
         let mut withdrawn = Vec::new();
         for doc in self.docs_where(|entry| !entry.journal.tips.is_empty()).collect::<Vec<_>>() {
             let journal = self.changes(doc, |_| true);
@@ -42,14 +56,14 @@ impl Library {
                 continue;
             }
             let copy = self.fleet_copy_or_fail(doc);
-            let mut given_up = typed_before(&dead, &journal, &copy, &ledger.newest().cut);
+            let mut given_up = typed_before(&dead.without(&shut_out), &journal, &copy, &ledger.newest().cut);
             self.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
             let has_living = !dead.includes(&given_up);
             given_up.merge(&dead);
             let was_seen = |span| !was_away || reissued.touches(span) || !dead.touches(span);
             let dead: Vec<Change> = with_dependents(&journal, &given_up).cloned().collect();
             withdrawn.extend(dead.iter().map(Change::span));
-            self.withdraw(doc, copy, dead, was_seen, has_living);
+            self.withdraw(doc, copy, dead, was_seen, &moved, has_living);
         }
         // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
         let withdrawn = Version::from(withdrawn);
@@ -67,6 +81,7 @@ impl Library {
         copy: Document,
         mut dead: Vec<Change>,
         was_seen: impl Fn(Span) -> bool,
+        moved: &Version,
         has_living: bool,
     ) {
         let ids: Version = dead.iter().map(Change::span).collect();
@@ -76,7 +91,7 @@ impl Library {
         let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
         dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
         let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
-        self.strand(doc, copy, dead, Cause::Withdrawn { seen, has_living });
+        self.strand(doc, copy, dead, Cause::Withdrawn { seen, moved: moved.intersection(&ids), has_living });
 
         let (bytes, journal) = self.split_journal(doc, &ids, drop);
         self.store.put(Kind::Journal.slot(doc.0), &bytes);

@@ -48,7 +48,7 @@ impl Inspector<'_> {
             Some(Standing::Retired) => State::Retired,
             Some(Standing::Removed) => State::Removed,
             _ if peer.is_joining() => State::Joining,
-            _ if passed_by || library.has_any_stranded_own() => State::Rejoining,
+            _ if passed_by || library.has_any_stranded_own() || library.owes_reports() => State::Rejoining,
             _ => State::Member,
         }
     }

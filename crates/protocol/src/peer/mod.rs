@@ -333,7 +333,9 @@ impl Peer {
         while let Some(ledger) = self.council.ledger() {
             let (now, wall, read) = (self.library.now, self.library.wall, ledger.index());
             let (links, network, alone) = (&self.links, &self.network, self.is_alone());
-            let is_fresh = |doc| alone || freshness(links, network).is_some_and(|freshness| freshness.is_fresh(doc));
+            // The only voter holds every cut, so it need not wait for a silent member to say that it has caught up.
+            let decides_alone = self.library.me().is_some_and(|me| ledger.voters() == [me]);
+            let is_fresh = |doc| alone || freshness(links, network).map_or(decides_alone, |it| it.is_fresh(doc));
             let beneath_shipmate = links.iter().any(|link| link.upward && link.local);
             let claim = self.library.advance_stranded(ledger, is_fresh, beneath_shipmate);
             // A re-issued change must be offered before a checkpoint can be taken to cover it.

@@ -17,7 +17,7 @@ impl Inspector<'_> {
         let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forked_from.iter().copied())));
         add(Work::Delivery, fork);
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
-            (State::Revoked, _) => {}
+            (State::Retired | State::Revoked, _) => {}
             (State::Removed, _) => add(Work::Return, vec![self.why_not_admitted()]),
             (_, None) => add(Work::Join, vec![self.why_not_admitted()]),
             (state, Some(ledger)) => {
@@ -73,6 +73,7 @@ impl Inspector<'_> {
         match self.catching_up() {
             Some(reason) => reason,
             None if library.held().index < ledger.stable().index => self.why_behind(ledger),
+            None if library.owes_reports() && library.held().index < ledger.newest().index => self.why_behind(ledger),
             None => self.why_undecided(ledger, library.stranded_count() as u64),
         }
     }

@@ -23,6 +23,8 @@ pub enum Kind {
     Layer,
     /// When some documents were last edited.
     Dates,
+    /// A returned peer's own changes that never died, until it can say what became of them.
+    Unreported,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

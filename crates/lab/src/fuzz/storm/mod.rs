@@ -3,7 +3,9 @@
 //! Each storm switches on only some kinds of fault, at rates of its own. An even mix of everything would mostly test a
 //! fleet that can do nothing.
 
+mod absence;
 mod disks;
+mod expulsions;
 mod limits;
 mod links;
 
@@ -12,9 +14,8 @@ use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
 use crate::host::{Backup, Order};
-use driftline_protocol::api::State;
 use driftline_protocol::config::{Config, Thresholds};
-use driftline_protocol::ledger::{Policy, Standing};
+use driftline_protocol::ledger::Policy;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -54,7 +55,8 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: empty disk", 1.0, 0.3, Storm::empty_disk),
     ("fuzz: wrong clock", 1.0, 0.2, Storm::wrong_clock),
     ("fuzz: removal in contact", 3.0, 0.4, Storm::remove),
-    ("fuzz: revocation", 1.0, 0.2, Storm::revoke),
+    ("fuzz: retirement", 2.0, 0.25, Storm::retire),
+    ("fuzz: revocation", 2.0, 0.25, Storm::revoke),
     ("fuzz: council change", 2.0, 0.3, Storm::set_voters),
     ("fuzz: join", 4.0, 0.8, Storm::join),
 ];
@@ -75,23 +77,25 @@ struct Storm {
     voter_lost_a_disk: bool,
     council_lost_its_disk: bool,
     operator_acted: bool,
-    revoked: Option<usize>,
+    /// Those whom an operator has asked to retire or revoke.
+    expelled: Vec<usize>,
     counts: Counts,
 }
 
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
     let mut storm = Storm::new(seed, trace);
-    let weathered = (0..storm.rng.random_range(1..=3)).all(|_| {
+    let (storms, has_squall) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
+    let weathered = (1..=storms).all(|number| {
         storm.blow();
-        storm.calm()
+        if number == storms && !has_squall { storm.last_calm() } else { storm.calm() }
     });
-    if weathered && storm.rng.random_bool(0.5) {
+    if weathered && has_squall {
         let Storm { rng, fleet, writers, documents, counts, .. } = &mut storm;
         counts.extend(
             Squall::new(rng, fleet, writers, documents).map(|mut squall| squall.blow()).map(|()| ("fuzz: squall", 1)),
         );
-        storm.calm();
+        storm.last_calm();
     }
     storm.counts.insert("fuzz: thin links", (storm.plan.site_kbit != Plan::USUAL_KBIT).into());
     let Storm { mut fleet, mut counts, writers, .. } = storm;
@@ -151,7 +155,7 @@ impl Storm {
             voter_lost_a_disk: false,
             council_lost_its_disk: false,
             operator_acted: false,
-            revoked: None,
+            expelled: Vec::new(),
             counts: Counts::new(),
         }
     }
@@ -194,7 +198,7 @@ impl Storm {
             self.fleet.retry(peer);
         }
         // Their invitations may have been given up, or have died with a revoked operator.
-        let host = (0..self.plan.founders).find(|&peer| Some(peer) != self.revoked).expect("a founder is spared");
+        let host = self.spared_founder().expect("a founder is spared");
         for peer in self.plan.founders..self.invited {
             self.fleet.order(host, Order::Invite(peer));
         }
@@ -203,8 +207,10 @@ impl Storm {
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
         if std::mem::take(&mut self.council_lost_its_disk) {
+            self.fleet.keep_away(None);
             self.restore_council();
         }
+        self.recall_if_the_council_needs_it(host);
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
     }
 
@@ -224,6 +230,9 @@ impl Storm {
     fn order(&mut self, order: Order, not_via: &[usize]) -> bool {
         let ashore: Vec<usize> =
             (0..self.invited).filter(|peer| !not_via.contains(peer) && !self.adrift.contains(peer)).collect();
+        if self.fleet.away().is_some_and(|away| order.removes().contains(&away)) {
+            return false;
+        }
         let Some(&via) = ashore.choose(&mut self.rng) else { return false };
         self.fleet.order(via, order);
         self.operator_acted = true;
@@ -297,18 +306,6 @@ impl Storm {
     fn remove(&mut self, peer: usize) -> bool {
         let crew = self.crew_of(peer);
         self.order(Order::Remove(crew), &[])
-    }
-
-    fn revoke(&mut self, peer: usize) -> bool {
-        let peer = self.adrift.first().copied().unwrap_or(peer);
-        let spares_a_founder = self.plan.founders > 1 || peer >= self.plan.founders;
-        let is_member =
-            self.fleet.standing(peer, peer) == Some(Standing::Member) && self.fleet.state(peer) != Some(State::Joining);
-        if self.revoked.is_some() || !spares_a_founder || !is_member {
-            return false;
-        }
-        self.revoked = Some(peer);
-        self.order(Order::Revoke(vec![peer]), &[peer])
     }
 
     fn set_voters(&mut self, _: usize) -> bool {

@@ -1,0 +1,154 @@
+//! Promise 4 for one document: each edit that the fleet lacked has one report, and each report is true.
+
+use super::history::{History, Origin, Original};
+use super::survival::Fates;
+use super::{Evidence, edit_id, show};
+use driftline_protocol::api::{Outcome, Report, State};
+use driftline_protocol::change::Index;
+use driftline_text::{Edit, Id, Span, Version};
+use std::collections::BTreeSet;
+
+/// A peer's admission after a removal.
+#[derive(Clone)]
+pub struct Return {
+    pub at: Index,
+    /// Its edits that no cut held by then, leaving out those of earlier returns.
+    pub edits: Version,
+    /// What the fleet had by then.
+    pub cut: Version,
+    /// What this peer had had when it read of it.
+    pub held: Version,
+}
+
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    evidence: &'a Evidence<'a>,
+    history: &'a History,
+    fates: &'a Fates,
+}
+
+pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -> Result<(), String> {
+    let (case, mut reported) = (Case { evidence, history, fates }, BTreeSet::<(usize, Id)>::new());
+    for (peer, look) in evidence.looks() {
+        let mut reports = look.reports.iter().filter(|report| report.doc == doc).peekable();
+        let deletions = reports.peek().map(|_| case.deletions(peer)).unwrap_or_default();
+        for report in reports {
+            let fault = match history.find(report.ids.start) {
+                _ if !reported.insert((peer, report.ids.start)) => Some("twice"),
+                Some(original) if report.text != inserted(original) => Some("with the wrong text"),
+                Some(original) if original.author == Some(peer) => case.fault_of(report, original, peer, &deletions),
+                Some(original) if report.outcome == Outcome::Refused && case.is_dropped(original) => None,
+                _ => Some("though it made no such edit"),
+            };
+            if let Some(fault) = fault {
+                return Err(format!("{} reports {report:?} {fault}", evidence.name(peer)));
+            }
+        }
+    }
+    for original in &history.originals {
+        if let Some(peer) = case.owed_by(original).find(|&peer| !reported.contains(&(peer, original.ids.start))) {
+            return Err(format!("{} has no report for the edit {} in {doc}", evidence.name(peer), show(original.ids)));
+        }
+    }
+    Ok(())
+}
+
+/// The characters that other peers' edits deleted, as they bear on one peer's reports.
+#[derive(Default)]
+struct Deletions {
+    by_others: Version,
+    /// For each of its returns, by edits that the fleet had then leaving out its shipmates'.
+    unseen: Vec<Version>,
+}
+
+impl Case<'_> {
+    fn deletions(&self, peer: usize) -> Deletions {
+        // An old disk does not know its own later edits.
+        let forgets = self.evidence.records[peer].lost_a_disk;
+        let others = || self.history.originals.iter().filter(|original| original.author != Some(peer));
+        let strangers = self.history.originals.iter().filter(|original| forgets || original.author != Some(peer));
+        let unseen = |back: &Return| {
+            let may_be_aboard = |original: &Original| {
+                let was_removed = original.author.is_some_and(|author| self.fates.was_removed[author]);
+                back.held.covers(original.ids) && (was_removed || self.history.was_reissued(original))
+            };
+            let unseen = others().filter(|original| back.cut.covers(original.ids) && !may_be_aboard(original));
+            unseen.flat_map(|original| targets(self.history.version(original, back.at))).collect()
+        };
+        Deletions {
+            by_others: Vec::from_iter(strangers.flat_map(|original| targets(&original.entry.edits))).into(),
+            unseen: self.evidence.records[peer].returns.iter().map(unseen).collect(),
+        }
+    }
+
+    fn is_dropped(&self, original: &Original) -> bool {
+        let is_revoked = |author| self.evidence.annals.chronicle().revoked.contains(&author);
+        !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
+    }
+
+    /// Its author, if the fleet lacked it. And if it is a revoked peer's text, each member that showed and dropped it.
+    fn owed_by(&self, original: &Original) -> impl Iterator<Item = usize> {
+        let (Case { evidence, fates, .. }, ids) = (*self, original.ids);
+        let author = original.author.filter(|&author| {
+            let (record, Some(look)) = (&evidence.records[author], &evidence.looks[author]) else { return false };
+            let is_owed = match look.state {
+                State::Retired | State::Revoked => !fates.held.covers(ids) || record.lacked.covers(ids),
+                _ if look.island.is_none() || !fates.held.covers(ids) => false,
+                _ => record.lacked.covers(ids) || self.history.was_reissued(original),
+            };
+            is_owed && evidence.all_in_contact && record.remembered.covers(ids) && !fates.destroyed.covers(ids)
+        });
+        let is_kept = self.is_dropped(original) && !inserted(original).is_empty() && evidence.all_in_contact;
+        let members = is_kept.then(|| evidence.looks().filter(|(_, look)| look.island.is_some())).into_iter().flatten();
+        members.map(|(peer, _)| peer).filter(move |&peer| evidence.records[peer].withdrawn.covers(ids)).chain(author)
+    }
+
+    fn fault_of(&self, report: &Report, original: &Original, peer: usize, deleted: &Deletions) -> Option<&'static str> {
+        let (record, edits) = (&self.evidence.records[peer], &original.entry.edits[..]);
+        let is_named = match original.entry.origin {
+            Origin::Saved { number } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
+            _ => true,
+        };
+        let is_member = self.evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
+        // A peer that can never return cannot catch up, and so cannot know what the fleet did around its edits.
+        let first_return = record.returns.iter().position(|back| is_member && back.edits.covers(original.ids));
+        let first_return = first_return.filter(|&at| !self.history.was_reissued_by(original, record.returns[at].at));
+        let unseen = first_return.map(|at| &deleted.unseen[at]);
+        let is_as_made = !self.history.was_reissued(original);
+        match report.outcome {
+            _ if report.ids != original.ids || !is_named => Some("under the wrong id"),
+            Outcome::Refused => None,
+            _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
+            Outcome::Moved if is_as_made && !lost_an_anchor(edits, &deleted.by_others) => {
+                Some("though it was never issued again, and nobody else deleted its anchor")
+            }
+            Outcome::AlreadyGone if is_as_made && !is_moot(edits, &deleted.by_others) => {
+                Some("though it was never issued again, and nobody else deleted all that")
+            }
+            Outcome::Exact if unseen.is_some_and(|unseen| lost_an_anchor(edits, unseen)) => {
+                Some("though the fleet had deleted its anchor")
+            }
+            Outcome::Exact if unseen.is_some_and(|unseen| is_moot(edits, unseen)) => {
+                Some("though the fleet had deleted all that already")
+            }
+            _ => None,
+        }
+    }
+}
+
+fn inserted(original: &Original) -> String {
+    let texts = original.entry.edits.iter().map(|edit| if let Edit::Insert { text, .. } = edit { &**text } else { "" });
+    texts.collect()
+}
+
+fn targets(edits: &[Edit]) -> impl Iterator<Item = Span> {
+    edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names)
+}
+
+fn lost_an_anchor(edits: &[Edit], deleted: &Version) -> bool {
+    edits.iter().any(|edit| matches!(edit, Edit::Insert { anchor: Some(anchor), .. } if deleted.contains(*anchor)))
+}
+
+fn is_moot(edits: &[Edit], deleted: &Version) -> bool {
+    edits.iter().all(|edit| matches!(edit, Edit::Delete { .. })) && targets(edits).all(|target| deleted.covers(target))
+}

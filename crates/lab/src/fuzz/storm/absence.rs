@@ -1,0 +1,45 @@
+//! In a real fleet someone is always away. So some seeds end with a silent member, and only cleanup may wait for it.
+
+use super::Storm;
+use crate::host::Order;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::time::Duration;
+
+/// More than half, since some fleets are too small to spare anyone, or lose their council without that one.
+const CHANCE: f64 = 0.85;
+const TIME_TO_AGREE: Duration = Duration::from_secs(900);
+
+impl Storm {
+    /// Perhaps a member falls silent in the middle of the last faults, and is still away when the fleet is judged.
+    pub(super) fn last_calm(&mut self) -> bool {
+        if self.rng.random_bool(CHANCE) && !self.fleet.has_failed() && self.send_one_away() {
+            self.blow();
+        }
+        let is_calm = self.calm();
+        self.counts.insert("fuzz: judged while a member is away", self.fleet.away().is_some().into());
+        is_calm
+    }
+
+    fn send_one_away(&mut self) -> bool {
+        let (host, voters) = (self.spared_founder(), (0..self.invited).find_map(|via| self.fleet.voters(via)));
+        let may_go = |peer: &usize| Some(*peer) != host && !self.expelled.contains(peer);
+        let candidates = Vec::from_iter((0..self.invited).filter(may_go));
+        let weight = |peer: &usize| if voters.as_ref().is_some_and(|voters| voters.contains(peer)) { 1 } else { 10 };
+        self.fleet.keep_away(candidates.choose_weighted(&mut self.rng, weight).ok().copied());
+        self.fleet.away().is_some()
+    }
+
+    /// Returns and claims need a council, and it may need this very peer: for its majority, or to vouch for a disk.
+    pub(super) fn recall_if_the_council_needs_it(&mut self, host: usize) {
+        if self.fleet.away().is_some() {
+            // Inviting a member changes nothing.
+            self.fleet.order(host, Order::Invite(host));
+            let until = self.fleet.elapsed() + TIME_TO_AGREE;
+            self.fleet.run_until(|fleet| !fleet.has_errands(host) || fleet.elapsed() > until);
+            if self.fleet.has_errands(host) {
+                self.fleet.keep_away(None);
+            }
+        }
+    }
+}

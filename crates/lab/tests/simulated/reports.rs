@@ -1,0 +1,128 @@
+//! A report says what happened to an edit: no less because a member is silent, and no more than anyone could have seen.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
+use driftline_protocol::api::State;
+use driftline_protocol::ledger::Standing;
+
+/// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
+pub fn fleet_with_a_vessel(text: &str) -> (Fleet, [usize; 4]) {
+    let (mut fleet, [base, _, _, ship, mate, camp]) = Fleet::with_text([0, 1, 2, 3, 3, 4], text);
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    (fleet, [base, ship, mate, camp])
+}
+
+pub fn outcomes(fleet: &mut Fleet, peer: usize) -> Vec<(String, Outcome)> {
+    fleet.reports(peer).into_iter().map(|report| (report.text, report.outcome)).collect()
+}
+
+#[test]
+fn reports_are_the_same_whether_or_not_a_member_is_silent() {
+    for (is_silent, restarts) in [(false, false), (true, false), (true, true)] {
+        let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Tank 2: OPEN. Tank 3: OPEN. Fog.");
+        fleet.keep_away(is_silent.then_some(camp));
+        fleet.isolate(&[ship, mate]);
+        fleet.insert_after(ship, "Tank 3: ", "NOT ");
+        fleet.delete(ship, "Tank 3");
+        fleet.insert_after(ship, "Tank 2: ", "HALF ");
+        fleet.insert_after(ship, "Fog", " banks");
+        fleet.settle();
+        fleet.delete(mate, "Fog");
+        fleet.agree(base, Order::Remove(vec![ship, mate]));
+        fleet.delete(base, "Tank 3: OPEN. ");
+        fleet.settle();
+
+        fleet.heal();
+        if restarts {
+            fleet.run_to_the_moment(|fleet| fleet.state(ship) == Some(State::Rejoining));
+            assert_eq!(fleet.standing(ship, ship), Some(Standing::Member));
+            fleet.crash(ship, Crash::PowerLoss);
+            fleet.start(ship);
+        }
+        fleet.settle();
+        let due = [("NOT ", Moved), ("", AlreadyGone), ("HALF ", Exact), (" banks", Exact)];
+        assert_eq!(outcomes(&mut fleet, ship), due.map(|(text, outcome)| (text.to_owned(), outcome)));
+        let report = fleet.judge();
+        assert!(report.passed && (report.figures.reanchored == 0) == is_silent, "{report}");
+    }
+}
+
+/// The ship's old copy has "M" to the right of its "S". A mate that had never seen the "W" has put it to the left.
+fn with_a_passage_on_the_other_side(meanwhile: impl FnOnce(&mut Fleet, usize)) -> (Fleet, [usize; 2]) {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("AB");
+    fleet.isolate(&[mate]);
+    fleet.append(mate, "M");
+    let before_they_met = fleet.backup(mate);
+    fleet.insert_after(ship, "A", "W");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "W", "S");
+    meanwhile(&mut fleet, ship);
+    fleet.connect(&[ship, mate]);
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.restore(mate, &before_they_met);
+    fleet.start(mate);
+
+    fleet.delete(base, "B");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.settle();
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "AMW");
+    (fleet, [base, ship])
+}
+
+#[test]
+fn an_insert_has_not_moved_by_passing_text_that_came_after_it_was_deleted() {
+    let (mut fleet, [_, ship]) = with_a_passage_on_the_other_side(|fleet, ship| fleet.delete(ship, "S"));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("S".into(), Exact), ("".into(), Exact)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_claim_that_was_never_acted_on_moves_nothing() {
+    let (mut fleet, [base, ship]) = with_a_passage_on_the_other_side(|_, _| {});
+    let newest_claim = |fleet: &mut Fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim());
+    let mates_claim = newest_claim(&mut fleet);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| newest_claim(fleet) > mates_claim);
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.delete(base, "M");
+    fleet.settle();
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!((fleet.text(base), outcomes(&mut fleet, ship)), ("AWS".into(), vec![("S".into(), Exact)]));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_later() {
+    let mut plan = Plan::new(&[0, 1, 2, 3], "wind 40 kn");
+    // This takes a while to follow the document that is asked for.
+    plan.documents
+        .push(("ice".into(), (0..50_000u64).map(|number| format!("{} ", number.pow(3) % 1_000_003)).collect()));
+    let (mut fleet, [base, ship]) = (Fleet::new(plan), [0, 3]);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.restore(ship, &Backup::default());
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.read(ship, Fleet::LOG).is_some());
+    assert_eq!(fleet.state(ship), Some(State::Joining));
+
+    let reading = fleet.read(ship, Fleet::LOG).unwrap();
+    fleet.crash_after(ship, 0);
+    assert!(!fleet.append_to(ship, &reading, "!"));
+    fleet.mend_disk(ship);
+    fleet.start(ship);
+    fleet.retry(ship);
+    fleet.settle();
+    fleet.retry(ship);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "wind 40 kn!");
+    fleet.assert_promises_kept();
+}

@@ -1,0 +1,128 @@
+//! Reports for the changes that the fleet lacked at a removal, and that never died.
+//!
+//! That is the usual return, since some other member is nearly always silent, and so cleanup has not passed the removed
+//! peer. Nobody issues such changes again, so no claim says what became of them. The peer keeps them until it holds a
+//! checkpoint from after its admission, and then looks at their anchors and targets in the fleet's copy. It takes the
+//! same look at changes that it issued again before it had caught up that far.
+
+use super::Library;
+use crate::api;
+use crate::change::{Change, DocId};
+use crate::identity::PeerId;
+use crate::ledger::{Epoch, Event, Ledger, Member};
+use crate::store::{Kind, Store};
+use driftline_text::{Document, Id, Outcome, OwnSide, Span, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub struct Unreported {
+    /// The documents that have a [`Batch`] on disk.
+    docs: BTreeSet<DocId>,
+    /// This peer's first removal since the last admission that it has read of. The fleet had least of its edits then.
+    removal: Option<Epoch>,
+    /// For a peer that can never return: its ids in a cut that it has reported since this start.
+    handed_in: Version,
+}
+
+/// Changes to one document. They are kept apart because a fold or a new base may take them out of the journal.
+#[derive(Serialize, Deserialize)]
+struct Batch {
+    changes: Vec<Change>,
+    own_side: OwnSide,
+}
+
+impl Unreported {
+    pub fn load(store: &mut Store) -> Unreported {
+        Unreported { docs: store.numbers(Kind::Unreported).into_iter().map(DocId).collect(), ..Unreported::default() }
+    }
+}
+
+impl Library {
+    pub fn owes_reports(&self) -> bool {
+        !self.unreported.docs.is_empty()
+    }
+
+    /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
+    pub(super) fn read_return(&mut self, ledger: &Ledger, me: &Member) {
+        let admitted = self.progress.admitted;
+        let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
+        // A removal may share its entry with the admission before it.
+        let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
+        self.unreported.removal = since.filter(|epoch| epoch.event == Event::Removed && admitted.0 > 0).last().cloned();
+        if me.standing.is_final() {
+            // Its shipmates may still bring some of its changes into a cut.
+            let ours: Version = ledger.newest().cut.spans().filter(|&span| self.is_ours(span)).collect();
+            let news = ours.without(&self.unreported.handed_in);
+            self.unreported.handed_in = ours;
+            if !news.is_empty() {
+                self.keep_all_for_reports(|span| news.covers(span));
+            }
+        } else if me.admitted > admitted {
+            self.keep_all_for_reports(|_| true);
+            self.unreported.removal.take_if(|_| me.is_member());
+        }
+    }
+
+    fn keep_all_for_reports(&mut self, wanted: impl Fn(Span) -> bool) {
+        let has_ours = |tips: &[Id]| tips.iter().any(|&tip| self.is_ours(tip.into()));
+        for doc in self.docs_where(|entry| has_ours(&entry.journal.tips)).collect::<Vec<_>>() {
+            self.keep_for_reports(doc, &wanted);
+        }
+    }
+
+    /// Keeps those of this peer's journalled changes that the fleet lacked at its removal, if it is removed or just back.
+    pub(super) fn keep_for_reports(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool) {
+        let Some(Epoch { peers: crew, held, .. }) = self.unreported.removal.clone() else { return };
+        let (cut, mut changes) = (self.progress.newest.cut.clone(), self.changes(doc, |span| !held.covers(span)));
+        changes.retain(|change| {
+            crew.contains(&PeerId::author_of(change.span().start.stream)) || !cut.covers(change.span())
+        });
+        let stranded = self.stranded_changes(doc);
+        let own_side = changes.iter().chain(&stranded).flat_map(|change| &change.edits).collect();
+        changes.retain(|change| wanted(change.span()));
+        self.report_later(doc, changes, own_side);
+    }
+
+    /// Keeps those of `changes` that are this peer's own. They must be alive.
+    pub(super) fn report_later(&mut self, doc: DocId, mut changes: Vec<Change>, own_side: OwnSide) {
+        changes.retain(|change| self.is_ours(change.span()));
+        if !changes.is_empty() {
+            self.store.push(Kind::Unreported.slot(doc.0), &Batch { changes, own_side });
+            self.unreported.docs.insert(doc);
+        }
+    }
+
+    /// What the rest of the fleet, whose `copy` holds them, has done to these changes.
+    pub(super) fn judge(&self, doc: DocId, changes: &[Change], own_side: &OwnSide, copy: &Document) -> Vec<Outcome> {
+        let rivals = copy.rivals(own_side, |id| self.is_ours(id.into()), &self.purge_level(doc).cut);
+        let outcomes =
+            |change: &Change| Vec::from_iter(change.edits.iter().map(|edit| rivals.outcome_of(edit, change.span())));
+        changes.iter().map(|change| Outcome::of_all(&outcomes(change))).collect()
+    }
+
+    /// Reports on the documents that have caught up. A peer that can never return goes by what it has.
+    pub(super) fn report_unharmed(&mut self, me: &Member) {
+        let has_caught_up = |doc| me.is_member() && self.is_whole(doc) && self.level(doc).index >= me.admitted;
+        let due = self.unreported.docs.iter().copied().filter(|&doc| has_caught_up(doc) || me.standing.is_final());
+        let due = Vec::from_iter(due);
+        let reports = if due.is_empty() { Vec::new() } else { self.reports() };
+        let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
+        for doc in due {
+            let Some(copy) = self.fleet_copy(doc) else { continue };
+            for Batch { mut changes, own_side } in self.store.load_all::<Batch>(Kind::Unreported.slot(doc.0)) {
+                // Those that have died since are reported as stranded changes are.
+                changes.retain(|change| self.holds(doc, change.span()));
+                let outcomes = self.judge(doc, &changes, &own_side, &copy);
+                let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));
+                // A second look can only add to what is known, since the markers that the first one saw may have gone.
+                let is_known = |span| reported.touches(span) || self.outcomes.is_claimed(span);
+                judged.retain(|(change, outcome)| *outcome != api::Outcome::Exact || !is_known(change.span()));
+                self.counts.add("returned unharmed", judged.len() as u64);
+                self.write_reports(doc, judged, &copy);
+            }
+            self.store.delete(Kind::Unreported.slot(doc.0));
+            self.unreported.docs.remove(&doc);
+        }
+    }
+}

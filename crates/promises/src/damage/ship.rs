@@ -42,6 +42,7 @@ impl Snapshot {
     /// Files are written in place, and only if they differ, so that the peer does not take them for a copy.
     fn put_back(&self, peer: &Peer) -> Result<()> {
         peer.cut_power()?;
+        fs::write(peer.log(), "")?;
         let data = peer.folder.join("data");
         fs::create_dir_all(&data)?;
         for entry in fs::read_dir(&peer.folder)?.chain(fs::read_dir(&data)?) {

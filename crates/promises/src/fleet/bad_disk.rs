@@ -3,6 +3,7 @@
 
 #![allow(unsafe_code, reason = "it stands in for functions of the C library")]
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -24,6 +25,11 @@ unsafe extern "C" {
 
 static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| std::env::var_os("BAD_DISK").unwrap_or_default().into());
 
+thread_local! {
+    /// The library that emulates power cuts reads what each write replaces. Those reads are not the peer's.
+    static IS_IN_A_CALL: Cell<bool> = const { Cell::new(false) };
+}
+
 /// The error that this call must fail with, if any.
 fn suffer(fd: c_int, is_sync: bool) -> Option<c_int> {
     let ailment = fs::read_link(FOLDER.join("ailment")).ok()?;
@@ -39,7 +45,7 @@ fn suffer(fd: c_int, is_sync: bool) -> Option<c_int> {
 
 /// The same for a read of `len` bytes, `at` that offset or else where the file stands.
 fn stumble(fd: c_int, len: usize, at: Option<i64>) -> Option<c_int> {
-    let sector = fs::read_link(FOLDER.join("bad-sector")).ok()?;
+    let sector = fs::read_link(FOLDER.join("bad-sector")).ok().filter(|_| !IS_IN_A_CALL.get())?;
     let mut numbers = sector.to_str()?.split(' ').map(|number| number.parse::<u64>().ok());
     let (inode, start, end) = (numbers.next()??, numbers.next()??, numbers.next()??);
     fs::metadata(format!("/proc/self/fd/{fd}")).ok().filter(|file| file.is_file() && file.ino() == inode)?;
@@ -60,7 +66,11 @@ macro_rules! ailing {
                     return -1;
                 }
                 let next = dlsym(-1, concat!(stringify!($name), "\0").as_ptr().cast());
-                std::mem::transmute::<*mut c_void, extern "C" fn(c_int, $($kind),*) -> $result>(next)(fd, $($argument),*)
+                let next = std::mem::transmute::<*mut c_void, extern "C" fn(c_int, $($kind),*) -> $result>(next);
+                let was_in_a_call = IS_IN_A_CALL.replace(true);
+                let result = next(fd, $($argument),*);
+                IS_IN_A_CALL.set(was_in_a_call);
+                result
             }
         }
     };
@@ -68,6 +78,7 @@ macro_rules! ailing {
 
 ailing!(write(bytes: *const c_void, len: usize) -> isize, |fd| suffer(fd, false));
 ailing!(pwrite64(bytes: *const c_void, len: usize, at: i64) -> isize, |fd| suffer(fd, false));
+ailing!(ftruncate64(len: i64) -> c_int, |_| None);
 ailing!(fsync() -> c_int, |fd| suffer(fd, true));
 ailing!(fdatasync() -> c_int, |fd| suffer(fd, true));
 ailing!(read(bytes: *mut c_void, len: usize) -> isize, |fd| stumble(fd, len, None));

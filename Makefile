@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz test promises promises-short test-page fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz test promises promises-short damage damage-short test-page fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -24,7 +24,7 @@ fuzz: toolchain
 test: lint
 	cargo test --workspace --locked
 	$(MAKE) --no-print-directory --jobs=3 real-smoke real-every-fault real-hosts
-	$(MAKE) --no-print-directory promises-short
+	$(MAKE) --no-print-directory promises-short damage-short
 	$(MAKE) --no-print-directory test-page
 
 # The check from outside: see docs/promises.md.
@@ -39,6 +39,15 @@ promises-short: toolchain
 	cargo build --workspace --locked
 	$(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
 		--seconds 12 --edits 1500 --keep $(TARGET)/promises
+
+# One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
+damage: toolchain
+	cargo build --release --locked -p driftline -p driftline-promises
+	$(TARGET)/release/driftline-promises damage $(TARGET)/release/driftline --jobs $$(nproc) --report $(TARGET)/damage.json
+
+damage-short: toolchain
+	cargo build --workspace --locked
+	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 4 --ships 2 --jobs 2
 
 test-page: toolchain page chromium
 	cargo build --workspace --locked

@@ -7,6 +7,7 @@ import { FleetPage } from "./fleet/fleet-page";
 import { Empty } from "./parts/empty";
 import { useShortcut } from "./parts/hooks";
 import { contact, status } from "./peer/status";
+import { LossesPage } from "./report/losses-page";
 import { ReportPage } from "./report/report-page";
 import { route } from "./route";
 import { Notices } from "./status/notices";
@@ -50,6 +51,7 @@ function TopBar() {
             {tab("/", "Documents", path === "/" || path === "/doc")}
             {tab("/fleet", "Fleet", path === "/fleet", peer.blockers.length > 0)}
             {peer.reports > 0 && tab("/report", "Report", path === "/report")}
+            {peer.losses > 0 && tab("/losses", "Losses", path === "/losses")}
           </nav>
           <span class="who">
             <b>{peer.name}</b> at {peer.site}
@@ -73,6 +75,7 @@ function Page() {
       </Empty>
     ) : null;
   }
+  if (path === "/losses") return <LossesPage />;
   if (state === "joining" && isRefused) {
     return <Empty title="This laptop has not been let in">The line above says why. An operator can help.</Empty>;
   }

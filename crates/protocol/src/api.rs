@@ -4,7 +4,7 @@ use crate::change::{Change, Index};
 use crate::identity::Key;
 use crate::ledger::Denial;
 use crate::time::Wall;
-use driftline_text::{Span, Splice, Version};
+use driftline_text::{Renaming, Span, Splice, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -32,6 +32,8 @@ pub enum Request {
     Watch { doc: Arc<str>, open: bool },
     /// Ends one `Watch` that had the same `open`, and answers `Done`.
     Unwatch { doc: Arc<str>, open: bool },
+    /// Drops the reports of losses up to this number, and answers `Done`.
+    Dismiss { through: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,6 +131,8 @@ pub enum Witness {
         doc: Arc<str>,
         ids: Version,
     },
+    /// It has read that these ids have moved to another stream.
+    Renamed(Renaming),
     /// The document may now show edits that it did not show before.
     Grew {
         doc: Arc<str>,
@@ -183,6 +187,31 @@ pub enum Outcome {
     Moved,
     AlreadyGone,
     Refused,
+}
+
+/// Something that damage to a disk has cost this peer, or may have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Rises from one to the next.
+    pub number: u64,
+    pub at: Wall,
+    /// None if it may be any document, or if the name is lost too.
+    pub doc: Option<String>,
+    pub what: Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lost {
+    /// Edits that cannot be named. Those that any other peer has come back.
+    Unknown,
+    /// An edit that this peer called saved, with the client's id for it. A retry takes effect.
+    Edit { id: String, ids: Span },
+    /// Text that could be read, and could not be put in its place.
+    Text(String),
+    /// An operator gave the document up. This is what could be read of it here.
+    GivenUp(String),
+    /// Some receipts or reports, and no edit. A retry of an edit whose receipt is gone takes effect again.
+    Records,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -120,6 +120,8 @@ pub enum Remedy {
     ConnectOrVouch,
     /// Bring this peer and them into contact with the rest of the fleet.
     ConnectToFleet,
+    /// The same, or else give the documents up.
+    ConnectOrGiveUp,
     /// Their own status says more.
     AskThem,
     RestoreCouncil,
@@ -144,12 +146,11 @@ impl Cause {
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
             Cause::NoQuorum | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
-            Cause::UnknownToNeighbour
-            | Cause::UnknownNeighbour
-            | Cause::TicketUnheard
-            | Cause::Damaged
-            | Cause::LacksCut => Remedy::ConnectToFleet,
+            Cause::UnknownToNeighbour | Cause::UnknownNeighbour | Cause::TicketUnheard | Cause::LacksCut => {
+                Remedy::ConnectToFleet
+            }
             Cause::Sponsored | Cause::Behind | Cause::UnderWay { .. } => Remedy::AskThem,
+            Cause::Damaged => Remedy::ConnectOrGiveUp,
             Cause::CopiedDisk => Remedy::RestoreCouncil,
             Cause::NobodyToAsk => Remedy::RestoreBackup,
             Cause::DiskFailed => Remedy::MendDisk,

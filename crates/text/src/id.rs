@@ -1,4 +1,4 @@
-//! Names for characters and edits. They never change, not even when an edit is issued again.
+//! Names for characters and edits. An edit keeps them when it is issued again, unless damage has left a gap before it.
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;

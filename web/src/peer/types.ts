@@ -55,6 +55,15 @@ export interface Authors {
   runs: [name: string, length: number][];
 }
 
+export interface Loss {
+  number: number;
+  at: number;
+  doc: string | null;
+  kind: "unknown" | "edit" | "text" | "given-up" | "records";
+  text: string;
+  detail: string;
+}
+
 export interface Report {
   ids: string;
   doc: string;
@@ -89,6 +98,7 @@ export interface Status {
   reach: Reach;
   stranded: number;
   reports: number;
+  losses: number;
   catch_up: { left: number; total: number; seconds_left: number | null } | null;
   in_contact: number;
   member_count: number;

@@ -17,7 +17,8 @@ export function Notices() {
     <aside class="notices" aria-label="Notices" aria-live="polite">
       {peer.problem && (
         <Notice tone="grave">
-          <Sentence text={`There is a problem: ${peer.problem}.`} />
+          <Sentence text={`There is a problem: ${peer.problem}.`} />{" "}
+          {peer.losses > 0 && route.value.path !== "/losses" && <a href="#/losses">See what was lost</a>}
         </Notice>
       )}
       {peer.damaged.length > 0 && (

@@ -1,9 +1,10 @@
 //! `ls`, `cat`, `search` and `reports`.
 
 use super::words::{date, table};
-use super::{Format, print};
+use super::{Format, losses, print};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed, Report};
+use crate::http::losses::Loss;
 use crate::http::search::Found;
 use anyhow::{Context, Result};
 use driftline_protocol::api::Outcome;
@@ -36,8 +37,11 @@ pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {
 }
 
 pub async fn reports(peer: &Client, format: Format) -> Result<()> {
+    let losses = losses::in_words(&peer.get::<Vec<Loss>>("/v1/losses").await?);
     format.print(&peer.get::<Vec<Report>>("/v1/reports").await?, |all| {
-        if all.is_empty() {
+        if all.is_empty() && !losses.is_empty() {
+            return losses;
+        } else if all.is_empty() {
             return "There is nothing to report: the fleet has lacked none of this peer's edits.".into();
         }
         let rows = all.chunk_by(is_same_passage).map(|edits| {
@@ -52,7 +56,7 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
             let whose = first.author.as_ref().map_or(String::new(), |author| format!(", by {author} (revoked)"));
             [first.doc.clone(), format!("{outcome}{whose}"), edits.len().to_string(), position, text]
         });
-        table(["document", "outcome", "edits", "position", "text"], rows)
+        table(["document", "outcome", "edits", "position", "text"], rows) + &losses
     })
 }
 

@@ -10,10 +10,10 @@ use clap::Args;
 use driftline_protocol::ledger::Standing;
 
 #[derive(Args)]
-struct Wait {
+pub(super) struct Wait {
     /// How long to wait for the council
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = seconds)]
-    wait: u32,
+    pub wait: u32,
 }
 
 impl Wait {

@@ -4,6 +4,7 @@ mod append;
 mod documents;
 mod files;
 mod fleet;
+mod losses;
 mod run;
 mod setup;
 mod status;
@@ -70,6 +71,10 @@ enum Command {
     Export(files::Export),
     /// Say what became of this peer's edits after a removal or a restore
     Reports(Format),
+    /// Say what damage to a disk has cost this peer
+    Losses(losses::Losses),
+    /// Begin damaged documents anew on every peer, with what can be read here, when nobody has a good copy
+    GiveUp(losses::GiveUp),
     /// List the roster and its history, and who holds up cleanup
     Members(Format),
     /// Print a ticket with which another peer can join
@@ -139,6 +144,8 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Import(import) => import.run(&peer.await?).await,
         Command::Export(export) => export.run(&peer.await?).await,
         Command::Reports(format) => documents::reports(&peer.await?, format).await,
+        Command::Losses(losses) => losses::losses(&peer.await?, losses).await,
+        Command::GiveUp(give_up) => losses::give_up(&peer.await?, give_up).await,
         Command::Members(format) => fleet::members(&peer.await?, format).await,
         Command::Invite(invite) => fleet::invite(&peer.await?, invite).await,
         Command::Remove(expel) => fleet::expel(&peer.await?, expel, "remove").await,

@@ -107,6 +107,9 @@ fn edits(status: &Status, fleet: &Fleet) -> String {
         Reach::AnotherSite => "They have reached another site; not every member has confirmed them yet".into(),
         Reach::Everyone => "Every member has them".into(),
     };
+    if status.losses > 0 || !status.damaged.is_empty() {
+        return format!("Some may have been lost to damage. Of the rest: {}.", reach.to_lowercase());
+    }
     format!("All are safe on this disk. {reach}.")
 }
 
@@ -142,6 +145,7 @@ fn documents(status: &Status) -> String {
             let time = catch_up.seconds_left.map_or(String::new(), |seconds| format!(", about {}", span(seconds)));
             format!("Catching up: {} of {} to go{time}", catch_up.left, catch_up.total)
         }
+        None if !status.damaged.is_empty() => format!("{} damaged", status.damaged.len()),
         None if !status.confirmed => "Not compared with another member since the start, so they may be old".into(),
         None if status.in_contact == 1 && status.member_count > 1 => "They may lack what others wrote lately".into(),
         None if status.waits.iter().any(|wait| wait.remedy == Remedy::Patience) => "More is on its way".into(),

@@ -17,17 +17,14 @@ pub(crate) use format::FORMAT_FILE;
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
-use driftline_protocol::config::Config;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};
 use log::Log;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
-/// What was rescued from a damaged disk waits under this extension until that has been set aside.
-const RESCUED: &str = "rescued";
 
 pub struct FileDisk {
     logs: [Log; 2],
@@ -39,8 +36,7 @@ impl FileDisk {
     /// Opens the disk in the folder `data`, or makes an empty one if there is none.
     pub fn open(data: &Path) -> Result<FileDisk, DiskError> {
         if fs::read_dir(data).map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut all| all.next().is_none()) {
-            let rescued = data.with_extension(RESCUED);
-            if rescued.exists() { rename(&rescued, data).map_err(failure) } else { create(data) }?;
+            create(data)?;
         }
         let is_format_sound = format::is_sound(data)?;
         let blobs = table::open(data)?;
@@ -68,21 +64,6 @@ fn create(data: &Path) -> Result<(), DiskError> {
     logs.try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
     format::write(&draft)?;
     rename(&draft, data).map_err(failure)
-}
-
-/// Readies the disk that takes a damaged one's place, and says how many edits it could carry over.
-pub fn rescue(data: &Path, config: &Config) -> Result<usize, DiskError> {
-    let rescued = data.with_extension(RESCUED);
-    let _ = fs::remove_dir_all(&rescued);
-    driftline_protocol::rescue(Box::new(ScratchDisk::open(data)?), Box::new(FileDisk::open(&rescued)?), config)
-}
-
-/// Moves a damaged disk out of the way, and says where to. It may hold the only copy of an edit, so it is never deleted.
-pub fn set_aside(data: &Path, unix_seconds: u64) -> io::Result<PathBuf> {
-    let mut names = (unix_seconds..).map(|number| data.with_extension(format!("damaged-{number}")));
-    let aside = names.find(|name| !name.exists()).expect("there are always more numbers");
-    rename(data, &aside)?;
-    Ok(aside)
 }
 
 /// Whether there is enough space again for a peer to be worth starting.

@@ -9,7 +9,7 @@ use crate::folder::Folder;
 use crate::problem::Problem;
 use crate::random;
 use crate::testimony::Writer;
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError};
@@ -31,8 +31,6 @@ pub struct Host {
     pub failures: u64,
     /// The disk has been synced since this process began. From then on, a write that fails is taken back.
     has_synced: bool,
-    /// Why the data was set aside, if it was.
-    notice: Option<String>,
 }
 
 enum Mode {
@@ -50,8 +48,7 @@ impl Host {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
-        let mut host =
-            Host { folder, config, witness, mode, backoff, opened, failures: 0, has_synced: false, notice: None };
+        let mut host = Host { folder, config, witness, mode, backoff, opened, failures: 0, has_synced: false };
         match host.open_for_real(clock) {
             Ok(peer) => host.mode = Mode::Working(peer),
             Err(error) => host.fail(error, clock)?,
@@ -106,7 +103,7 @@ impl Host {
 
     /// What its user should know, in a sentence.
     pub fn trouble(&mut self) -> Option<String> {
-        self.working().err().map(|problem| problem.detail).or_else(|| self.notice.clone())
+        self.working().err().map(|problem| problem.detail)
     }
 
     /// Drops the peer. An error from here is one that no retry will cure.
@@ -122,22 +119,7 @@ impl Host {
             DiskError::Format { .. } => {
                 bail!("{error}; nothing was changed, so run the version of Driftline that wrote {}", data.display())
             }
-            DiskError::Damaged(_) if self.config.contacts.is_empty() => {
-                bail!("{error}, and no other peer has a copy; restore {} from a backup", data.display())
-            }
-            DiskError::Damaged(_) => {
-                let rescued = disk::rescue(&data, &self.config)
-                    .inspect_err(|error| tracing::error!(%error, "cannot read anything from the damaged data"));
-                let aside = disk::set_aside(&data, clock.wall().unix_seconds);
-                let aside = aside.with_context(|| format!("{error}, and {} cannot be set aside", data.display()))?;
-                tracing::error!(%error, kept = %aside.display(), "set the data aside, to fetch it again from other peers");
-                let edits = match rescued {
-                    Ok(count) => format!("{count} recent edits of this peer were read from it, and are kept"),
-                    Err(_) => "an edit that had not left is only there".into(),
-                };
-                let aside = aside.display();
-                self.notice = Some(format!("{error}, so the data was moved to {aside} and is fetched again; {edits}"));
-            }
+            DiskError::Damaged(_) => tracing::error!(%error, "opening the disk again, to mend it"),
             DiskError::Full | DiskError::Failed(_) => {
                 tracing::error!(%error, "cannot save anything for now");
                 self.has_synced = self.has_synced || disk::can_sync(&data);

@@ -4,6 +4,7 @@ mod cleanup;
 pub mod documents;
 pub mod fleet;
 mod guard;
+pub mod losses;
 mod metrics;
 pub mod operate;
 pub mod page;
@@ -74,6 +75,9 @@ fn api() -> OpenApiRouter<App> {
         .routes(routes!(documents::authors))
         .routes(routes!(documents::reach))
         .routes(routes!(documents::reports))
+        .routes(routes!(losses::losses))
+        .routes(routes!(losses::dismiss))
+        .routes(routes!(losses::give_up))
         .routes(routes!(search::search))
         .routes(routes!(socket::follow_one))
         .routes(routes!(socket::follow_any))

@@ -33,7 +33,7 @@ pub(super) struct Wait {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Agreed {}
 
-async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
+pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
     let seconds = wait.unwrap_or(60);
     let mut decision = std::pin::pin!(app.engine.submit(motion));
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {

@@ -1,7 +1,7 @@
 //! How this peer is doing.
 
 use super::waits::{Wait, waits};
-use super::{Answer, App, Body, cleanup};
+use super::{Answer, App, Body, cleanup, losses};
 use crate::engine::{Sample, Scene};
 use crate::ids::Ids;
 use crate::{heap, hex};
@@ -44,6 +44,8 @@ pub struct Status {
     /// Edits that wait to be issued again.
     pub stranded: usize,
     pub reports: usize,
+    /// Reports of what damage has cost, which nobody has dismissed.
+    pub losses: usize,
     pub catch_up: Option<CatchUp>,
     pub in_contact: usize,
     pub member_count: usize,
@@ -102,7 +104,7 @@ pub(super) async fn status(extract::State(app): extract::State<App>, Query(detai
 
 impl Status {
     pub(super) fn of(scene: &mut Scene, with_members: bool) -> Status {
-        let reports = scene.peer.report_count();
+        let (reports, losses) = (scene.peer.report_count(), scene.peer.losses().count());
         let (health, nothing) = (scene.peer.health(), Ledger::default());
         let ledger = scene.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&scene.profile.key);
@@ -114,7 +116,13 @@ impl Status {
         });
         let waits = waits(scene);
         let problems = waits.iter().filter(|wait| wait.problem && wait.remedy != Remedy::MendDisk).map(Wait::clause);
-        let problem = scene.trouble.iter().cloned().chain(problems).reduce(|all, next| format!("{all}; also, {next}"));
+        let problem = scene
+            .trouble
+            .iter()
+            .cloned()
+            .chain(losses::problem(losses))
+            .chain(problems)
+            .reduce(|all, next| format!("{all}; also, {next}"));
         Status {
             name: me.map_or(scene.profile, |me| &me.profile).name.clone(),
             site: scene.profile.site.clone(),
@@ -134,6 +142,7 @@ impl Status {
             reach: health.reach,
             stranded: health.stranded,
             reports,
+            losses,
             catch_up: (health.behind > 0).then(|| CatchUp {
                 left: health.behind,
                 total: health.behind_at_first.max(health.behind),

@@ -154,6 +154,9 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::RestoreCouncil => {
             "Let it catch up with any other peers, and if this notice stays, run `driftline restore-council`.".into()
         }
+        Remedy::ConnectOrGiveUp => "It goes on once there is contact with a peer that has them. \
+            If none has, an operator can run `driftline import --replace` or `driftline give-up`."
+            .into(),
         Remedy::RestoreBackup => "Restore a backup.".into(),
         Remedy::MendDisk => "Make room on the disk, or mend it. The peer then goes on by itself.".into(),
         Remedy::JoinAgain => "Stop this peer, and run `driftline join` again with another ticket or name.".into(),

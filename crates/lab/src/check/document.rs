@@ -4,9 +4,9 @@ use super::cleanup::Cleanup;
 use super::history::{History, Origin, Original};
 use super::replica::Replica;
 use super::survival::Fates;
-use super::{Ask, Digest, Evidence, Findings, LastLook, reports, seconds, show};
+use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
-use driftline_text::{Edit, Version};
+use driftline_text::{Edit, Span, Version};
 use std::collections::BTreeMap;
 
 const MAX_FAILURES: usize = 3;
@@ -20,6 +20,7 @@ pub fn judge(doc: &str, evidence: &Evidence, fates: &Fates, cleanup: &Cleanup) -
     case.check_texts(cleanup, &mut findings.failures);
     findings.failures.extend(case.uninvited());
     findings.failures.extend(reports::check(doc, evidence, &history, fates).err());
+    findings.failures.extend(damage::check(doc, evidence, &history, fates).err());
     findings.failures.truncate(MAX_FAILURES);
     for original in history.originals.iter().filter(|original| matches!(original.entry.origin, Origin::Saved { .. })) {
         let troubled = |author: usize| fates.was_removed[author] || evidence.records[author].lost_a_disk;
@@ -58,13 +59,22 @@ impl Case<'_> {
             seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), false));
         }
 
+        // A peer that has lost a delete's target finishes the delete once that has come back, if it is there to do so.
+        let postponed = |at| {
+            let may_wait = |&(peer, record): &(usize, &super::Record)| {
+                let is_present = evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
+                at < evidence.ends || !is_present || record.may_have_forgotten_deletes
+            };
+            let records = evidence.records.iter().enumerate().filter(may_wait);
+            Version::from_iter(records.flat_map(|(_, record)| record.ever_spoilt.spans()))
+        };
         let (mut case, mut due) = (None, Err(String::new()));
         for (at, peer, holds, read, shown, is_preview) in seen {
             // Peers that agree share one replica.
             let discardable = cleanup.discardable_at(at);
-            let this = Some((holds, history.newest_claim(read), discardable));
+            let this = Some((holds, history.newest_claim(read), discardable, at == evidence.ends));
             if case != this {
-                let replica = Replica::new(history, holds, read, discardable);
+                let replica = Replica::new(history, holds, read, discardable, &postponed(at));
                 (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
             let what = match (&due, shown) {
@@ -83,6 +93,14 @@ impl Case<'_> {
         }
     }
 
+    /// Whether a change only deletes what some other change was meant to.
+    fn finishes_a_delete(&self, ids: Span, edits: &[Edit]) -> bool {
+        let is_delete = |edit: &&Edit| matches!(edit, Edit::Delete { .. });
+        let others = self.history.originals.iter().filter(|original| original.ids != ids);
+        let meant: Version = others.flat_map(|it| &it.entry.edits).filter(is_delete).flat_map(Edit::names).collect();
+        edits.iter().all(|edit| is_delete(&edit) && edit.names().all(|target| meant.covers(target)))
+    }
+
     /// A change that took effect with no "saved" must be one whose client never heard anything.
     fn uninvited(&self) -> Option<String> {
         let mut waiting: BTreeMap<usize, Vec<&Ask>> = BTreeMap::new();
@@ -99,7 +117,7 @@ impl Case<'_> {
                 .filter(|&ask| asks[ask].is_met_by(&entry.edits))
                 .min_by_key(|&ask| (asks[ask].has_base, asks[ask].deleted))
             {
-                _ if does_nothing => {}
+                _ if does_nothing || record.damage.is_any && self.finishes_a_delete(*ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
             }

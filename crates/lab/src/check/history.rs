@@ -3,7 +3,7 @@
 use super::{Evidence, show};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
-use driftline_text::{Edit, Id, Span};
+use driftline_text::{Edit, Id, Span, StreamId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -18,6 +18,8 @@ pub enum Origin {
     Unanswered,
     Reissued {
         claim: Index,
+        /// Its first, unless it has been renamed.
+        stream: StreamId,
     },
 }
 
@@ -64,14 +66,17 @@ pub struct History {
     pub originals: Vec<Original>,
     /// By the change's first id, and then by claim.
     reissues: BTreeMap<Id, BTreeMap<Index, Box<[Edit]>>>,
+    /// The stream of each of those, by first id and claim.
+    streams: BTreeMap<(Id, Index), StreamId>,
 }
 
 impl History {
     pub fn gather(doc: &str, evidence: &Evidence, failures: &mut Vec<String>) -> History {
-        let mut history = History { originals: Vec::new(), reissues: BTreeMap::new() };
+        let mut history = History { originals: Vec::new(), reissues: BTreeMap::new(), streams: BTreeMap::new() };
         let mut add = |author, entry: Entry| match entry.origin {
-            Origin::Reissued { claim } => {
+            Origin::Reissued { claim, stream } => {
                 let ids = entry.span();
+                history.streams.insert((ids.start, claim), stream);
                 // A restored disk may bear witness to the same version again.
                 let versions = history.reissues.entry(ids.start).or_default();
                 if *versions.entry(claim).or_insert_with(|| entry.edits.clone()) != entry.edits {
@@ -121,6 +126,12 @@ impl History {
     pub fn version<'a>(&'a self, original: &'a Original, read: Index) -> &'a [Edit] {
         let newest = self.reissues.get(&original.ids.start).and_then(|versions| versions.range(..=read).next_back());
         newest.map_or(&original.entry.edits, |(_, edits)| edits)
+    }
+
+    /// The stream of that version, which orders it among inserts with the same clock.
+    pub fn stream(&self, original: &Original, read: Index) -> StreamId {
+        let first = original.ids.start;
+        self.streams.range((first, Index(0))..=(first, read)).next_back().map_or(first.stream, |(_, &stream)| stream)
     }
 
     /// Peers for which this is equal see the same versions.

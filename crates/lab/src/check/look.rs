@@ -1,6 +1,6 @@
 //! What a driver sees when it looks into a peer.
 
-use driftline_protocol::api::{Report, State};
+use driftline_protocol::api::{Loss, Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::Version;
@@ -73,6 +73,7 @@ pub struct LastLook {
     pub markers: u64,
     pub stranded: usize,
     pub reports: Vec<Report>,
+    pub losses: Vec<Loss>,
     /// The name in each removal or revocation that its roster's history announces.
     pub removals: Vec<String>,
 }

@@ -6,6 +6,7 @@
 
 mod annals;
 mod cleanup;
+mod damage;
 mod destruction;
 mod document;
 mod history;
@@ -13,6 +14,7 @@ mod look;
 mod mirror;
 mod reach;
 mod record;
+mod renames;
 mod replica;
 mod reports;
 mod survival;

@@ -1,7 +1,9 @@
 //! What one peer was asked and what it said, over all its starts.
 
+use super::damage::Damage;
 use super::history::{Entry, Origin};
 use super::reach::{Arrivals, Assurance};
+use super::renames::Renames;
 use super::reports::Return;
 use super::{Annals, Audit, seconds, show};
 use driftline_protocol::api::{Rejection, Witness};
@@ -50,6 +52,7 @@ pub struct Backup {
     entrusted: Version,
     remembered: Version,
     lacked: Version,
+    damage: Damage,
 }
 
 pub struct Record {
@@ -89,6 +92,12 @@ pub struct Record {
     pub(super) returns: Vec<Return>,
     /// The edits that it is known to have shown and then withdrawn, on its present disk.
     pub withdrawn: Version,
+    pub(super) damage: Damage,
+    /// What damage has spoilt on any of its disks.
+    pub(super) ever_spoilt: Version,
+    /// It has lost a disk or a commit since then, and with it any note of deletes that it was to finish.
+    pub(super) may_have_forgotten_deletes: bool,
+    pub renames: Renames,
     /// Whether it says that it is removed.
     pub is_removed: bool,
 }
@@ -121,6 +130,10 @@ impl Record {
             assurances: Vec::new(),
             returns: Vec::new(),
             withdrawn: Version::default(),
+            damage: Damage::default(),
+            ever_spoilt: Version::default(),
+            may_have_forgotten_deletes: false,
+            renames: Renames::default(),
             is_removed: false,
         }
     }
@@ -194,18 +207,22 @@ impl Record {
             Witness::Issued { doc, change, .. } => {
                 let ids = change.span();
                 self.lacked.extend(self.is_removed.then_some(ids));
-                let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, change.clone()));
+                let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, self.renames.under_first_ids(change)));
                 if twin.is_some() || self.saved.touches(ids) {
                     self.fail(at, format!("used the ids {} twice", show(ids)));
                 }
             }
-            Witness::Reissued { doc, change, claim } => self.write(doc, at, Origin::Reissued { claim: *claim }, change),
+            Witness::Reissued { doc, change, claim } => {
+                let origin = Origin::Reissued { claim: *claim, stream: change.span().start.stream };
+                self.write(doc, at, origin, &self.renames.under_first_ids(change));
+            }
+            Witness::Renamed(renaming) => self.renames.note(renaming),
             Witness::Acknowledged { checkpoint, cut } => {
-                annals.cut(*checkpoint, cut);
+                annals.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
             }
             Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
-                annals.cut(*checkpoint, cut);
+                annals.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.allow_discarding(annals, at, *checkpoint, *epoch);
             }
             Witness::Discarded { doc, checkpoint } => {
@@ -238,12 +255,47 @@ impl Record {
 
     /// It has these ids on disk, or had them before it withdrew them. From now on it may not lose them.
     pub fn entrust(&mut self, ids: &Version) {
-        self.entrusted.merge(ids);
+        self.entrusted.merge(&self.renames.first_ids(ids));
+    }
+
+    /// Its disk can no longer give these changes back, or only without the name of their document.
+    pub fn damaged(&mut self, spoilt: &Version, nameless: &Version) {
+        self.damage.is_any = true;
+        self.damage.spoilt.merge(&self.renames.first_ids(spoilt));
+        self.damage.nameless.merge(&self.renames.first_ids(nameless));
+        let excused = self.damage.excused();
+        self.ever_spoilt.merge(&excused);
+        (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
+    }
+
+    /// That damage has taken the report in which nameless changes were handed back.
+    pub fn lose_handed_back_text(&mut self) {
+        self.damage.spoilt.merge(&std::mem::take(&mut self.damage.nameless));
+    }
+
+    /// That damage may have taken reports too, or the peer's place in the ledger.
+    pub fn may_lack_reports(&mut self) {
+        self.damage.unreportable.merge(&self.saved);
+        (self.returns, self.withdrawn) = Default::default();
+        self.may_have_forgotten_deletes = true;
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damage.is_any
+    }
+
+    pub fn has_every_report(&self) -> bool {
+        self.damage.unreportable.is_empty() && !self.damage.excused().overlaps(&self.saved)
+    }
+
+    /// What its present disk must still be able to give back.
+    pub(super) fn answers_for(&self) -> Version {
+        self.entrusted.without(&self.damage.excused())
     }
 
     /// It holds these ids now. Those that are new, and any that it has withdrawn meanwhile, came no earlier than `since`.
     pub fn arrived(&mut self, since: Time, ids: &Version) {
-        self.arrivals.note(since, ids);
+        self.arrivals.note(since, &self.renames.first_ids(ids));
         self.arrivals.note(since, &self.entrusted);
     }
 
@@ -258,11 +310,17 @@ impl Record {
 
     /// What to pass to [`Record::lose_disk`] if a backup made now is ever restored.
     pub fn backup(&self) -> Backup {
-        Backup { entrusted: self.entrusted.clone(), remembered: self.remembered.clone(), lacked: self.lacked.clone() }
+        Backup {
+            entrusted: self.entrusted.clone(),
+            remembered: self.remembered.clone(),
+            lacked: self.lacked.clone(),
+            damage: self.damage.clone(),
+        }
     }
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
-    pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked }: Backup) {
+    pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked, damage }: Backup) {
+        (self.damage, self.may_have_forgotten_deletes) = (damage, true);
         self.on_lost_disks.merge(&self.entrusted);
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
@@ -270,6 +328,7 @@ impl Record {
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.
     pub fn readmitted(&mut self, at: Index, cut: &Version, elsewhere: &Version) {
+        let cut = &*self.renames.first_ids(cut);
         self.lacked.merge(&self.saved.without(elsewhere));
         // If it was removed again before it had caught up, the markers that say who deleted what may have gone.
         let acknowledged = self.newest_acknowledged();

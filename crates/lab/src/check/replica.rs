@@ -35,8 +35,15 @@ pub struct Replica {
 
 impl Replica {
     /// Of the changes that `holds` has, in the versions of a peer that has `read` that far. Markers of the deletes in
-    /// `discardable` may be gone. Fails if no peer can hold just those changes.
-    pub fn new(history: &History, holds: &Version, read: Index, discardable: &Version) -> Result<Replica, String> {
+    /// `discardable` may be gone. A re-issued delete may have left out `postponed` targets. Fails if no peer can hold
+    /// just those changes.
+    pub fn new(
+        history: &History,
+        holds: &Version,
+        read: Index,
+        discardable: &Version,
+        postponed: &Version,
+    ) -> Result<Replica, String> {
         let mut replica =
             Replica { items: vec![Item { next: END, character: ' ', life: Life::Live }], inserts: Vec::new() };
         let (mut by_key, mut deletes) = (Vec::new(), Vec::new());
@@ -46,8 +53,8 @@ impl Replica {
             }
             for (edit, as_made) in history.version(original, read).iter().zip(&original.entry.edits) {
                 match edit {
-                    Edit::Insert { id, anchor, clock, text } => {
-                        by_key.push((*clock, id.stream, anchor, replica.inserts.len()));
+                    Edit::Insert { anchor, clock, text, .. } => {
+                        by_key.push((*clock, history.stream(original, read), anchor, replica.inserts.len()));
                         replica.inserts.push((edit.span(), replica.items.len()));
                         replica.items.extend(text.chars().map(|character| Item {
                             next: END,
@@ -70,7 +77,8 @@ impl Replica {
             }
             // A re-issue may leave out what is gone already. If that turns out to be there, the delete was lost.
             if delete != as_made {
-                replica.delete(as_made, Life::Forgettable);
+                let targets = Version::from_iter(as_made.names()).without(postponed).spans().collect();
+                replica.delete(&Edit::Delete { id: as_made.id(), targets }, Life::Forgettable);
             }
         }
         Ok(replica)

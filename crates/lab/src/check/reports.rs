@@ -64,7 +64,7 @@ struct Deletions {
 impl Case<'_> {
     fn deletions(&self, peer: usize) -> Deletions {
         // An old disk does not know its own later edits.
-        let forgets = self.evidence.records[peer].lost_a_disk;
+        let forgets = self.evidence.records[peer].lost_a_disk || self.evidence.records[peer].damage.is_any;
         let others = || self.history.originals.iter().filter(|original| original.author != Some(peer));
         let strangers = self.history.originals.iter().filter(|original| forgets || original.author != Some(peer));
         let unseen = |back: &Return| {
@@ -96,7 +96,11 @@ impl Case<'_> {
                 _ if look.island.is_none() || !fates.held.covers(ids) => false,
                 _ => record.lacked.covers(ids) || self.history.was_reissued(original),
             };
-            is_owed && evidence.all_in_contact && record.remembered.covers(ids) && !fates.destroyed.covers(ids)
+            // An edit that changed nothing is known only by its receipt.
+            let is_empty = inserted(original).is_empty() && targets(&original.entry.edits).next().is_none();
+            let is_forgotten = record.damage.unreportable.covers(ids) || is_empty && record.damage.is_any;
+            let remembers = record.remembered.covers(ids) && !is_forgotten;
+            is_owed && evidence.all_in_contact && remembers && !fates.destroyed.covers(ids)
         });
         let is_kept = self.is_dropped(original) && !inserted(original).is_empty() && evidence.all_in_contact;
         let members = is_kept.then(|| evidence.looks().filter(|(_, look)| look.island.is_some())).into_iter().flatten();
@@ -106,7 +110,9 @@ impl Case<'_> {
     fn fault_of(&self, report: &Report, original: &Original, peer: usize, deleted: &Deletions) -> Option<&'static str> {
         let (record, edits) = (&self.evidence.records[peer], &original.entry.edits[..]);
         let is_named = match original.entry.origin {
-            Origin::Saved { number } => report.id == edit_id(number) || report.id.is_empty() && record.lost_a_disk,
+            Origin::Saved { number } => {
+                report.id == edit_id(number) || report.id.is_empty() && (record.lost_a_disk || record.damage.is_any)
+            }
             _ => true,
         };
         let is_member = self.evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());

@@ -26,7 +26,7 @@ impl Fates {
         let [mut saved, mut held, mut on_some_disk, mut refused, mut outlawed] = Default::default();
         for record in evidence.records {
             Version::merge(&mut saved, &record.saved);
-            Version::merge(&mut on_some_disk, &record.entrusted);
+            Version::merge(&mut on_some_disk, &record.answers_for());
         }
         let mut removed: Vec<&String> = Vec::new();
         let retirees = evidence.annals.chronicle().retired.clone();
@@ -59,7 +59,7 @@ impl Fates {
         for (peer, look) in evidence.looks() {
             let Some(island) = look.island else { continue };
             let due = due.entry(island).or_default();
-            due.merge(&evidence.records[peer].entrusted.intersection(&self.saved).without(&self.outlawed));
+            due.merge(&evidence.records[peer].answers_for().intersection(&self.saved).without(&self.outlawed));
             due.merge(&look.have);
         }
         // Hundreds of peers can be late for one reason, which must not crowd other failures out of the report.
@@ -67,7 +67,11 @@ impl Fates {
         failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
-            let own = record.remembered.without(&self.refused);
+            let mut own = record.remembered.without(&self.refused);
+            if record.damage.is_any {
+                // What it had folded would come back, if it could be in contact.
+                own = own.without(&self.held);
+            }
             if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {
                 let author = evidence.records.iter().find(|record| record.saved.touches(ids));
                 let author = author.map_or("a peer that never called it saved", |record| &record.name);

@@ -91,7 +91,11 @@ impl Client {
 
 impl Fleet {
     /// Sends the requests in one batch. There is no answer if the peer is not awake, or crashes over them.
-    fn call<const N: usize>(&mut self, peer: usize, requests: [&Request; N]) -> Option<[Result<Reply, Rejection>; N]> {
+    pub(super) fn call<const N: usize>(
+        &mut self,
+        peer: usize,
+        requests: [&Request; N],
+    ) -> Option<[Result<Reply, Rejection>; N]> {
         self.is_awake(peer).then_some(())?;
         let ids = requests.map(|request| {
             let Machine { host, client, .. } = &mut self.machines[peer];
@@ -99,10 +103,11 @@ impl Fleet {
             client.reads.insert(id, request.clone());
             id
         });
+        let starts = self.machines[peer].host.starts();
         self.poll(peer);
         let Machine { host, client, .. } = &mut self.machines[peer];
         let replies: Option<Vec<_>> = ids.iter().map(|id| client.replies.remove(id)).collect();
-        if replies.is_none() && host.is_running() {
+        if replies.is_none() && host.is_running() && host.starts() == starts {
             host.record.fail(self.now, format!("did not answer {requests:?}"));
         }
         replies?.try_into().ok()
@@ -254,7 +259,7 @@ impl Fleet {
                 (Ok(Reply::Saved { ids, .. }), Some(earlier)) if ids == earlier => {}
                 (Err(Rejection::Revoked), None) => {}
                 // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
-                (Err(Rejection::Joining | Rejection::NoSuchDocument), None) if !has_first_try => {}
+                (Err(Rejection::Joining | Rejection::NoSuchDocument | Rejection::Damaged), None) if !has_first_try => {}
                 (Err(Rejection::OutOfRange | Rejection::BaseTooOld), None) => {
                     record.outdated(sent.number);
                     return false;
@@ -271,7 +276,7 @@ impl Fleet {
     }
 
     /// No retry can be told from a new edit once the disk is lost.
-    pub(super) fn give_up_retries(&mut self, peer: usize) {
+    pub fn give_up_retries(&mut self, peer: usize) {
         self.machines[peer].client.sent.clear();
     }
 }

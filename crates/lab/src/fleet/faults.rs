@@ -3,7 +3,7 @@
 use super::{Fleet, Heard, Machine};
 use crate::host::{Backup, Order};
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::store::{DiskError, Kind};
+use driftline_protocol::store::DiskError;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 
@@ -146,22 +146,21 @@ impl Fleet {
         self.machines[peer].host.disk.set_full(true);
     }
 
-    /// Flips a bit in the base of the peer's document with this number, if that has reached the disk.
-    pub fn damage_base(&mut self, peer: usize, number: u32) {
-        self.say(format_args!("{peer}'s base {number} is damaged"));
-        self.machines[peer].is_damaged = true;
-        self.machines[peer].host.disk.flip_bit(Kind::Base.slot(number).key(), &mut self.rng);
-    }
-
     pub fn mend_disk(&mut self, peer: usize) {
         self.machines[peer].host.disk.set_full(false);
         self.machines[peer].host.disk.crash_after(None);
     }
 
     pub(super) fn notice_crash(&mut self, peer: usize) {
-        let host = &mut self.machines[peer].host;
+        let Machine { host, is_damaged, .. } = &mut self.machines[peer];
         match host.disk_error.take() {
             None => return,
+            // As the daemon does. A start mends whatever it finds, so it must not fail in this way itself.
+            Some(DiskError::Damaged(_)) if *is_damaged && host.has_polled() => {
+                self.crash(peer, Crash::Kill);
+                self.start(peer);
+                return self.check_mended(peer);
+            }
             Some(DiskError::Full | DiskError::Failed(_)) => {}
             Some(error) => host.record.fail(self.now, format!("cannot use its own disk: {error}")),
         }

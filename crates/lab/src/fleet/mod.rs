@@ -4,6 +4,7 @@
 //! order in which they were given. Time passes only in [`Fleet::run_for`] and in the calls that say that they wait.
 
 mod client;
+mod damage;
 mod faults;
 mod scrutiny;
 mod trace;
@@ -90,7 +91,7 @@ struct Machine {
     client: Client,
     /// While it is paused, the packets that wait for it.
     frozen: Option<Vec<Packet>>,
-    /// A base on its disk has been damaged on purpose.
+    /// Its disk has been damaged on purpose.
     is_damaged: bool,
     /// What the trace last said of it.
     traced: trace::Traced,

@@ -152,7 +152,7 @@ impl Fleet {
                     self.vanished.merge(&self.machines[peer].host.inspect(gone).unwrap_or_default());
                 }
                 Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Witness::Reissued { .. } | Witness::MayDiscard { .. } => {}
+                Witness::Reissued { .. } | Witness::Renamed(_) | Witness::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();

@@ -18,7 +18,7 @@ fn id(id: Id) -> String {
     format!("{}.{:04x}:{}", id.stream.0 >> 48, id.stream.0 as u16, id.counter)
 }
 
-fn ids(version: &Version) -> String {
+pub(super) fn ids(version: &Version) -> String {
     version.spans().map(|span| format!("{}..{}", id(span.start), span.end().counter)).collect::<Vec<_>>().join(" ")
 }
 
@@ -60,6 +60,9 @@ fn tell(output: &Output) -> Option<String> {
             format!("may discard {} in epoch {epoch}", checkpoint.0)
         }
         Output::Witness(Witness::Discarded { doc, checkpoint }) => format!("discards {} in {doc}", checkpoint.0),
+        Output::Witness(Witness::Renamed(renaming)) => {
+            format!("reads that {} are now {}", ids(renaming.ids()), ids(renaming.inverse().ids()))
+        }
         Output::Changed { doc, splices, .. } => format!("changes {doc}: {splices:?}"),
         Output::Reply { result: Ok(Reply::Text { text, .. }), .. } => format!("reads {text:?}"),
         Output::Reply { result: Err(why), .. } => format!("rejects: {why}"),

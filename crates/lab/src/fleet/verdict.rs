@@ -89,6 +89,7 @@ impl Fleet {
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
+                && health.damaged.is_empty()
                 && health.confirmed;
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())

@@ -26,6 +26,8 @@ pub struct Places {
     /// Characters whose author has since lost its disk, and with it any report.
     untold: FxHashSet<char>,
     deleted: FxHashSet<char>,
+    /// Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
+    pub is_any_disk_damaged: bool,
 }
 
 impl Places {
@@ -78,9 +80,13 @@ impl Places {
                 self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
             before.peek().is_some() && !before.any(|pair| is_gone(pair.left))
         });
-        let idle = moved.iter().filter(|report| !has_moved(report, &fleet.texts[&*report.doc], is_gone));
+        let idle = moved
+            .iter()
+            .filter(|report| !self.is_any_disk_damaged && !has_moved(report, &fleet.texts[&*report.doc], is_gone));
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
-        for Pair { doc, author, left, right, .. } in &self.pairs {
+        for Pair { doc, author, left, right, .. } in
+            self.pairs.iter().filter(|it| it.leads_in || !self.is_any_disk_damaged)
+        {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

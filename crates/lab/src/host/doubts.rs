@@ -22,7 +22,7 @@ impl Host {
     pub(super) fn doubt(&mut self, now: Time, listener: &mut impl Listener) {
         for output in &self.outputs {
             match output {
-                Output::Witness(issued @ Witness::Issued { .. }) => {
+                Output::Witness(issued @ (Witness::Issued { .. } | Witness::Renamed(_))) => {
                     self.record.witness(&self.charter.annals, now, issued);
                     listener.output(now, output, &mut self.record);
                 }

@@ -7,6 +7,8 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::{Listing, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Event, Ledger, Standing};
+use driftline_protocol::readable_changes;
+use driftline_protocol::store::Store;
 use driftline_protocol::time::Time;
 use driftline_text::Version;
 use std::collections::BTreeMap;
@@ -94,6 +96,7 @@ impl Host {
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
+            (!inspector.health().damaged.contains(&doc)).then_some(())?;
             Some(Audit { at: now, is_preview: inspector.is_preview(&doc), doc, shown, holds, read })
         });
         audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
@@ -108,10 +111,15 @@ impl Host {
             Some(_) => Vec::new(),
             None => self.record.saved_edits().map(|(doc, ids)| (doc.clone(), ids)).collect(),
         };
-        self.inspect(|inspector| {
+        // Without its base a change cannot be shown, but it must still be there.
+        let store =
+            (island.is_none() && self.record.is_damaged()).then(|| Store::open(Box::new(self.disk.fork())).ok());
+        let readable = store.flatten().map(|mut store| readable_changes(&mut store)).unwrap_or_default();
+        let look = self.inspect(|inspector| {
             let health = inspector.health();
             let mut have = inspector.have().clone();
             have.extend(own.iter().filter(|(doc, ids)| inspector.shows(doc, *ids)).map(|&(_, ids)| ids));
+            have.extend(readable.iter().map(|(_, change)| change.span()));
             LastLook {
                 island,
                 state: health.state,
@@ -121,8 +129,10 @@ impl Host {
                 markers: health.markers,
                 stranded: health.stranded,
                 reports: inspector.reports(),
+                losses: inspector.losses().cloned().collect(),
                 removals: inspector.ledger().map(removals).unwrap_or_default(),
             }
-        })
+        })?;
+        Some(LastLook { have: self.record.renames.first_ids(&look.have).into_owned(), ..look })
     }
 }

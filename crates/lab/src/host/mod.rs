@@ -76,6 +76,7 @@ pub struct Host {
     peer: Option<Peer>,
     rng: SmallRng,
     starts: u64,
+    polled_start: u64,
     /// What to add to the simulator's time to get this start's clock, and to get the time since the founding.
     zero_micros: u64,
     rewound_micros: u64,
@@ -115,6 +116,7 @@ impl Host {
             peer: None,
             rng: generator(charter.seed, "host", number),
             starts: 0,
+            polled_start: 0,
             zero_micros: 0,
             rewound_micros: 0,
             deadline: Time::NEVER,
@@ -142,6 +144,15 @@ impl Host {
     /// When to call [`Host::poll`]. Inputs that come while the disk is busy wait, and share the next commit.
     pub fn deadline(&self) -> Time {
         self.deadline
+    }
+
+    pub fn starts(&self) -> u64 {
+        self.starts
+    }
+
+    /// Whether it has finished a poll since it last started.
+    pub fn has_polled(&self) -> bool {
+        self.polled_start == self.starts
     }
 
     pub fn has_unpolled_input(&self) -> bool {
@@ -246,6 +257,7 @@ impl Host {
             self.doubt(now, listener);
             return self.fail(error);
         }
+        self.polled_start = self.starts;
         let syncs = self.disk.syncs();
         if syncs > self.syncs {
             self.disk_busy_until = self.disk_busy_until.max(now) + SYNC_TIME * (syncs - self.syncs) as u32;

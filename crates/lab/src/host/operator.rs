@@ -18,13 +18,16 @@ pub enum Order {
     SetVoters(Vec<usize>),
     SetPolicy(Policy),
     RestoreCouncil,
+    GiveUp(String),
 }
 
 impl Order {
     pub fn removes(&self) -> &[usize] {
         match self {
             Order::Remove(peers) | Order::Retire(peers) | Order::Revoke(peers) => peers,
-            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil => &[],
+            Order::Invite(_) | Order::SetVoters(_) | Order::SetPolicy(_) | Order::RestoreCouncil | Order::GiveUp(_) => {
+                &[]
+            }
         }
     }
 
@@ -39,6 +42,7 @@ impl Order {
             Order::SetVoters(peers) => Motion::SetVoters(ids(peers)?),
             Order::SetPolicy(policy) => Motion::SetPolicy(*policy),
             Order::RestoreCouncil => Motion::Restore { reason: REASON.into() },
+            Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone() },
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
                 Motion::Invite { invitation: charter.invitation(*peer), uses: 1, expires, operator: true }

@@ -3,6 +3,7 @@
 mod catching_up;
 mod checker;
 mod council;
+mod damage;
 mod dates;
 mod figures;
 mod fuzzer;

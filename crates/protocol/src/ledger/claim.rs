@@ -5,7 +5,7 @@ use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
 use driftline_rules::Rule;
-use driftline_text::{StreamId, Version};
+use driftline_text::{Renaming, StreamId, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,13 +28,31 @@ pub struct Claim {
     pub moved: Version,
     #[serde(with = "super::packed")]
     pub gone: Version,
+    /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
+    #[serde(with = "super::packed")]
+    pub renamed: Version,
+    /// An operator has given up this document, and every earlier edit to it counts for nothing.
+    pub given_up: Option<String>,
 }
 
 impl Claim {
     /// It kills nothing, but no vote counts, and no change is taken, from a peer that has not read it.
-    pub(super) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
-        let (ids, moved, gone) = Default::default();
-        Claim { by, nonce, read, ids, moved, gone }
+    pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
+        let (ids, moved, gone, renamed, given_up) = Default::default();
+        Claim { by, nonce, read, ids, moved, gone, renamed, given_up }
+    }
+
+    /// Each stream keeps its author.
+    pub fn renaming(&self) -> Option<Renaming> {
+        (!self.renamed.is_empty()).then(|| Renaming::new(self.renamed.clone(), PeerId(0).stream(self.nonce).0))
+    }
+
+    /// Moves these of its ids to other streams.
+    pub(crate) fn rename(&mut self, ids: Version) {
+        self.renamed = ids;
+        let Some(renaming) = self.renaming() else { return };
+        self.ids.merge(&renaming.version(&self.renamed));
+        (self.moved, self.gone) = (renaming.version(&self.moved), renaming.version(&self.gone));
     }
 }
 

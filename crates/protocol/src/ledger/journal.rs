@@ -3,7 +3,7 @@
 use super::{Checkpoint, Ledger, Update};
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
-use crate::store::{Kind, Slot, Store, damaged, encode};
+use crate::store::{Kind, Slot, Store, encode};
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -38,13 +38,15 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
+    /// A ledger that is damaged is dropped whole, since the rest of the disk may be ahead of what is left of it.
     pub fn open(store: &mut Store) -> (Journal, Option<Ledger>) {
         let (mut journal, mut ledger) = (Journal::default(), Ledger::default());
-        let lines = store.load_all::<Line>(SLOT);
+        let lines = store.load_each::<Line>(SLOT);
         let is_empty = lines.is_empty();
         for line in lines {
-            if journal.read(line).is_none_or(|update| ledger.learn(&update).is_err()) {
-                return store.fail(damaged(SLOT));
+            if line.ok().and_then(|line| journal.read(line)).is_none_or(|update| ledger.learn(&update).is_err()) {
+                store.delete(SLOT);
+                return Default::default();
             }
             journal.reach(&ledger);
         }

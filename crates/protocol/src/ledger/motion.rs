@@ -7,6 +7,7 @@ use super::history::digest;
 use super::{Claim, Event, Ledger, Member, Policy, Standing};
 use crate::change::Index;
 use crate::identity::{Invitation, PeerId, Profile};
+use crate::library::is_valid_name;
 use crate::time::Wall;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -52,6 +53,10 @@ pub enum Motion {
     /// Operators only.
     SetPolicy(Policy),
     Claim(Claim),
+    /// Operators only: empties a document that nobody can supply, on every peer.
+    GiveUp {
+        doc: String,
+    },
     /// Operators only: gives up on a council whose majority is lost for good, and begins a new one on this peer. A
     /// council that still works refuses it.
     Restore {
@@ -173,7 +178,8 @@ impl Ledger {
         for (token, on_behalf_of, motion) in petition.motions {
             let checked = self.check(petition.from, on_behalf_of, &motion);
             let must_wait = motion.expels().iter().any(|peer| self.voters().contains(peer))
-                || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. }) && self.newest_claim() == index);
+                || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. } | Motion::GiveUp { .. })
+                    && self.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }
@@ -217,7 +223,11 @@ impl Ledger {
                 require(voters.iter().all(|&voter| self.roster.is_member(voter)), Denial::NoSuchPeer)
             }
             Motion::SetPolicy(policy) => operator.and(require(policy.is_valid(), Denial::Invalid)),
-            Motion::Claim(claim) => require(claim.by == from, Denial::Invalid),
+            Motion::Claim(claim) => require(
+                claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renamed),
+                Denial::Invalid,
+            ),
+            Motion::GiveUp { doc } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
             Motion::Restore { reason } => operator.and(require(reason.len() <= MAX_REASON_BYTES, Denial::Invalid)),
         }
     }
@@ -283,6 +293,9 @@ impl Ledger {
             }
             Motion::SetPolicy(policy) => self.settings.change(index).policy = policy,
             Motion::Claim(claim) => self.claim(claim)?,
+            Motion::GiveUp { doc } => {
+                self.record_claim(Claim { given_up: Some(doc), ..Claim::of_nothing(from, index.0, follows) })
+            }
             Motion::Restore { .. } => return Err(Denial::CouncilAlive),
         }
         Ok(())

@@ -39,8 +39,7 @@ impl Ledger {
     }
 
     pub(crate) fn ask_claim(&mut self, by: u16, ids: Version) -> Option<Result<(), Denial>> {
-        let (moved, gone) = Default::default();
-        self.ask(by, by, Motion::Claim(Claim { by: PeerId(by), nonce: 0, read: Index(u64::MAX), ids, moved, gone }))
+        self.ask(by, by, Motion::Claim(Claim { ids, ..Claim::of_nothing(PeerId(by), 0, Index(u64::MAX)) }))
     }
 
     fn join(&mut self, number: u16) -> Option<Result<(), Denial>> {
@@ -127,8 +126,7 @@ fn a_claim_shuts_out_rivals_for_twice_as_long_each_time() {
 #[test]
 fn a_claim_that_was_long_on_its_way_does_not_undo_a_rival_that_it_had_not_read() {
     let mut ledger = found(3);
-    let (read, (moved, gone)) = (ledger.index(), Default::default());
-    let slow = Motion::Claim(Claim { by: PeerId(2), nonce: 0, read, ids: ids(1, 5), moved, gone });
+    let slow = Motion::Claim(Claim { ids: ids(1, 5), ..Claim::of_nothing(PeerId(2), 0, ledger.index()) });
     assert_eq!(ledger.ask_claim(1, ids(1, 5)), Some(Ok(())));
     ledger.record(600, Record::Tick);
     assert!(matches!(ledger.ask(2, 2, slow), Some(Err(Denial::LockedOut { .. }))));

@@ -58,6 +58,25 @@ impl Library {
 
     /// None if it is damaged.
     pub(super) fn load_base(&mut self, doc: DocId) -> Option<Document> {
+        if self.entry(doc).base.is_incomplete { None } else { self.load_base_as_it_is(doc) }
+    }
+
+    /// From now on nobody is sent the journal as though it began before `level`, and nobody reads it by itself.
+    pub(super) fn mark_incomplete(&mut self, doc: DocId, level: Index) {
+        let entry = self.entry_mut(doc);
+        (entry.exists, entry.damaged, entry.base.is_incomplete) = (true, true, true);
+        entry.base.changed = entry.base.changed.max(level);
+        self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
+    }
+
+    /// The oldest checkpoint at which a whole base fits beneath the journal.
+    pub fn least_base(&self, doc: DocId) -> Index {
+        let base = &self.entry(doc).base;
+        base.at.max(base.changed)
+    }
+
+    /// Even if it is incomplete. None if it cannot be read.
+    pub(super) fn load_base_as_it_is(&mut self, doc: DocId) -> Option<Document> {
         if self.entry(doc).base.at == Index(0) {
             return Some(Document::new());
         }
@@ -82,7 +101,7 @@ impl Library {
         let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.entry(doc).base);
         let mut base = self.load_base(doc)?;
         let mut changed = old.changed;
-        let (bytes, journal) = self.split_journal(doc, &at.cut, |change| {
+        let (entries, journal) = self.split_journal(doc, &at.cut, |change| {
             apply(&mut base, &change);
             changed = at.index;
         });
@@ -101,7 +120,7 @@ impl Library {
         let facts = BaseFacts { at: at.index, changed, purged: purge.index, ..old };
         let snapshot = self.adopt(doc, Cow::Owned(base), facts, journal);
         self.store.rearrange(Kind::Base.slot(doc.0), snapshot);
-        self.store.rearrange(Kind::Journal.slot(doc.0), bytes);
+        self.store.rearrange(Kind::Journal.slot(doc.0), entries);
         self.store.rearrange(Kind::Entry.slot(doc.0), self.entry_record(doc));
         Some(())
     }

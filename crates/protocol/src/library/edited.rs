@@ -43,7 +43,9 @@ impl Library {
 
     pub(super) fn load_dates(&mut self) {
         for slot in self.store.numbers(Kind::Dates) {
-            let dates: Vec<Wall> = self.store.try_load(Kind::Dates.slot(slot)).ok().flatten().unwrap_or_default();
+            let dates =
+                self.store.try_load(Kind::Dates.slot(slot)).inspect_err(|_| self.store.delete(Kind::Dates.slot(slot)));
+            let dates: Vec<Wall> = dates.ok().flatten().unwrap_or_default();
             for (entry, date) in self.entries_in(slot as usize).zip(dates).filter(|(entry, _)| entry.exists) {
                 entry.changed = entry.changed.max(date);
             }

@@ -1,6 +1,7 @@
 //! The catalogue: what stays in memory about each document, whether or not anyone is using it.
 
 use super::journal::Journal;
+use super::salvage::Orphans;
 use super::view::View;
 use super::{Library, News};
 use crate::api::Revision;
@@ -24,6 +25,8 @@ pub struct BaseFacts {
     pub bytes: u64,
     pub live_bytes: u64,
     pub markers: u64,
+    /// Base and journal together may lack edits of checkpoint `changed`, so a whole base must come from a neighbour.
+    pub is_incomplete: bool,
 }
 
 pub struct Entry {
@@ -31,7 +34,7 @@ pub struct Entry {
     /// False for a name that was only asked about, or mentioned by a neighbour.
     pub exists: bool,
     pub base: BaseFacts,
-    /// The base failed its checksum, and must come again from a neighbour.
+    /// The base failed its checksum or is incomplete, and must come again from a neighbour.
     pub damaged: bool,
     /// The base must come whole, with its markers: a preview would have hidden a change that was shown, or a delta did not fit.
     pub needs_markers: bool,
@@ -65,20 +68,30 @@ pub fn is_valid_name(name: &str) -> bool {
 }
 
 impl Library {
-    pub(super) fn load_entries(&mut self) {
+    pub(super) fn load_entries(&mut self, orphans: &Orphans) {
         for number in self.store.numbers(Kind::Entry) {
-            let Some((name, base, changed)) = self.store.load::<(String, _, _)>(Kind::Entry.slot(number)) else {
-                continue;
-            };
-            // Names that never came to exist leave gaps in the numbers.
-            while self.entries.len() <= number as usize {
-                self.push_entry("".into());
+            if let Ok(Some((name, base, changed))) = self.store.try_load(Kind::Entry.slot(number)) {
+                self.list(DocId(number), name, base, changed);
             }
-            let entry = &mut self.entries[number as usize];
-            (entry.name, entry.exists, entry.base, entry.changed) = (name.into(), true, base, changed);
-            entry.changed_on_disk = changed;
-            self.by_name.insert(entry.name.clone(), DocId(number));
         }
+        for (number, (name, _, changed)) in orphans.values::<(String, BaseFacts, Wall)>(Kind::Entry) {
+            // It was created after a commit that is lost, so only its name still counts.
+            if self.find(&name).is_none() && self.store.try_read(Kind::Entry.slot(number)) == Ok(None) {
+                self.list(DocId(number), name, BaseFacts::default(), changed);
+                self.store.put(Kind::Entry.slot(number), &self.entry_record(DocId(number)));
+            }
+        }
+    }
+
+    fn list(&mut self, doc: DocId, name: String, base: BaseFacts, changed: Wall) {
+        // Names that never came to exist leave gaps in the numbers.
+        while self.entries.len() <= doc.0 as usize {
+            self.push_entry("".into());
+        }
+        let entry = &mut self.entries[doc.0 as usize];
+        (entry.name, entry.exists, entry.base, entry.changed) = (name.into(), true, base, changed);
+        (entry.damaged, entry.changed_on_disk) = (base.is_incomplete, changed);
+        self.by_name.insert(entry.name.clone(), doc);
     }
 
     /// The number of this name, whether or not such a document exists yet.
@@ -110,6 +123,10 @@ impl Library {
 
     pub fn damaged_docs(&self) -> impl Iterator<Item = DocId> + '_ {
         self.docs_where(|entry| entry.damaged)
+    }
+
+    pub fn is_damaged(&self, doc: DocId) -> bool {
+        self.entry(doc).damaged
     }
 
     /// The documents that only a whole base will do for.

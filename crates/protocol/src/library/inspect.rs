@@ -22,10 +22,12 @@ impl Library {
     }
 
     pub fn position_of(&mut self, doc: DocId, id: Id) -> Option<usize> {
+        let id = self.current_ids(id.into()).start;
         self.view(doc).ok()?.document.position_of(id)
     }
 
     pub fn stretches_of(&mut self, doc: DocId, ids: Span) -> Option<Vec<std::ops::Range<usize>>> {
+        let ids = self.current_ids(ids);
         Some(self.view(doc).ok()?.document.stretches_of(ids))
     }
 
@@ -67,6 +69,7 @@ impl Library {
 
     /// Whether a read would include this edit.
     pub fn shows(&self, doc: DocId, ids: Span) -> bool {
+        let ids = self.current_ids(ids);
         if self.shows_old_copy(doc) {
             return self.stranded[&doc].shows(ids);
         }

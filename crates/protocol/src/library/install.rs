@@ -34,10 +34,13 @@ impl Library {
     /// None if the document is as new already.
     pub fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
         let NetChange { since, at, purged: purged_there, form, bytes } = change;
+        if form == Form::Missing {
+            return self.do_without(doc, &at).map(|()| None);
+        }
         let preview = form.is_preview();
         let Some(purged) = self.purge_for(doc, &at, &purged_there, preview)? else { return Ok(None) };
         let old = match form {
-            Form::Image | Form::PreviewImage => None,
+            Form::Image | Form::PreviewImage | Form::Missing => None,
             _ if since.index > Index(0) && purged.index > since.index => return Err(Unfit),
             _ if since.index > Index(0) && self.entry(doc).base.purged > purged_there.index => {
                 // It counts on markers that have gone here, and its sender may stay that far behind.
@@ -68,8 +71,11 @@ impl Library {
     pub fn finish_install(&mut self, installing: Installing) -> Result<(), Unfit> {
         let Installing { doc, since, at, purged: purged_before, preview, decoded } = installing;
         let Some(purged) = self.purge_for(doc, &at, &purged_before, preview)? else { return Ok(()) };
+        let Some(mut base) = decoded.result().filter(|base| base.clock() <= highest_clock(self.read())) else {
+            self.entry_mut(doc).needs_markers = true;
+            return Err(Unfit);
+        };
         self.entry_mut(doc).needs_markers &= preview;
-        let mut base = decoded.result().filter(|base| base.clock() <= highest_clock(self.read())).ok_or(Unfit)?;
         if preview {
             return self.install_preview(doc, base, since, &at);
         }
@@ -78,6 +84,23 @@ impl Library {
         }
         self.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
         self.install_base(doc, base, &at, &purged);
+        Ok(())
+    }
+
+    /// Takes a document to be at this checkpoint, and as damaged here as it is on the neighbour that could not send it.
+    fn do_without(&mut self, doc: DocId, at: &Checkpoint) -> Result<(), Unfit> {
+        if at.index > self.progress.newest.index || self.held().index > Index(0) {
+            return Err(Unfit);
+        }
+        if at.index > self.level(doc).index {
+            self.counts.bump("joined without a document");
+            self.news.extend([News::Base(doc, self.shown(doc).clone()), News::Lost]);
+            self.progress.keep_cut(&mut self.store, at);
+            let least = self.least_base(doc).max(at.index);
+            self.entry_mut(doc).base.at = at.index;
+            self.mark_incomplete(doc, least);
+            self.replace_view(doc, None);
+        }
         Ok(())
     }
 
@@ -94,7 +117,7 @@ impl Library {
             self.entry_mut(doc).needs_markers &= preview;
             return Ok(None);
         }
-        if at.index < self.entry(doc).base.at || at.index > self.progress.newest.index || purged.index > at.index {
+        if at.index < self.least_base(doc) || at.index > self.progress.newest.index || purged.index > at.index {
             return Err(Unfit);
         }
         let further = self.purge_level(doc).index > purged.index && at.index >= self.level(doc).index;
@@ -106,7 +129,7 @@ impl Library {
         self.progress.keep_cut(&mut self.store, at);
         self.progress.keep_cut(&mut self.store, purged);
         self.keep_for_reports(doc, |span| at.cut.covers(span));
-        let (bytes, journal) = self.split_journal(doc, &at.cut, drop);
+        let (entries, journal) = self.split_journal(doc, &at.cut, drop);
         let facts = BaseFacts { at: at.index, changed: at.index, purged: purged.index, ..BaseFacts::default() };
         if base.markers() > self.thresholds.many_markers {
             self.shed_views();
@@ -115,7 +138,7 @@ impl Library {
         let entry = self.entry_mut(doc);
         (entry.exists, entry.damaged) = (true, false);
         self.store.put_large(Kind::Base.slot(doc.0), snapshot);
-        self.store.put_large(Kind::Journal.slot(doc.0), bytes);
+        self.store.put_large(Kind::Journal.slot(doc.0), entries);
         self.store.put(Kind::Entry.slot(doc.0), &self.entry_record(doc));
         if self.preview(doc).is_some_and(|preview| preview.index <= at.index) {
             self.drop_preview(doc);

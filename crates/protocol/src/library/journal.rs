@@ -4,7 +4,7 @@ use super::Library;
 use crate::api::Witness;
 use crate::change::{Change, DocId};
 use crate::codec::{JournalReader, JournalWriter, Record, read_change};
-use crate::store::{self, Cursor, Kind, Part, Store};
+use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Store};
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashSet;
 
@@ -136,25 +136,32 @@ impl Library {
     ///
     /// While no checkpoint comes nothing is folded, so a journal can be days long, and it is read a part at a time.
     /// `visit` must not write to the store.
-    fn scan_journal_while(&mut self, doc: DocId, mut visit: impl FnMut(&mut Library, Record) -> bool) {
-        let (slot, mut bytes, mut cursor) = (Kind::Journal.slot(doc.0), Vec::new(), Cursor::default());
-        let (mut reader, mut is_whole) = (JournalReader::default(), true);
-        while let part @ (Part::Entries | Part::Hole) = self.store.read_part(slot, &mut cursor, &mut bytes) {
-            if part == Part::Hole {
-                (reader, is_whole) = (JournalReader::default(), false);
+    fn scan_journal_while(&mut self, doc: DocId, visit: impl FnMut(&mut Library, Record) -> bool) {
+        if self.scan_to_a_hole(doc, visit).is_err() {
+            self.store.fail(store::damaged(Kind::Journal.slot(doc.0)))
+        }
+    }
+
+    fn scan_to_a_hole(
+        &mut self,
+        doc: DocId,
+        mut visit: impl FnMut(&mut Library, Record) -> bool,
+    ) -> Result<(), Damaged> {
+        let (slot, mut cursor) = (Kind::Journal.slot(doc.0), Cursor::default());
+        let (mut reader, mut bytes) = (JournalReader::default(), Vec::new());
+        loop {
+            match self.store.read_part(slot, &mut cursor, &mut bytes) {
+                Part::Entries => {}
+                Part::Hole => return Err(Damaged),
+                Part::End => return Ok(()),
             }
             let mut rest = &bytes[..];
             while !rest.is_empty() {
-                let record = reader.take(&mut rest).inspect_err(|_| rest = &[]).ok().flatten();
-                is_whole &= record.is_some();
-                if record.is_some_and(|record| !visit(self, record)) {
-                    return;
+                if !visit(self, reader.take(&mut rest).ok().flatten().ok_or(Damaged)?) {
+                    return Ok(());
                 }
             }
             bytes.clear();
-        }
-        if !is_whole {
-            self.store.fail(store::damaged(slot))
         }
     }
 
@@ -164,21 +171,39 @@ impl Library {
         doc: DocId,
         cut: &Version,
         mut take: impl FnMut(Change),
-    ) -> (Vec<u8>, Journal) {
-        let (mut bytes, mut journal, mut writer) = (Vec::new(), Journal::default(), JournalWriter::default());
+    ) -> (Entries, Journal) {
+        let (mut entries, mut journal, mut writer) = (Entries::default(), Journal::default(), JournalWriter::default());
+        let mut entry = Vec::new();
         self.scan_journal_while(doc, |library, record| {
             match record.read() {
                 Ok(change) if cut.covers(record.span) => take(change),
                 Ok(change) => {
-                    write_entry(&mut writer, &mut bytes, &record, library.is_ours(record.span));
+                    let is_ours = library.is_ours(record.span);
+                    entry.clear();
+                    write_entry(&mut writer, &mut entry, &record, is_ours);
+                    if is_ours {
+                        entries.push(&entry)
+                    } else {
+                        entries.push_packed(&entry)
+                    }
                     journal.note(&change, &record);
                 }
                 Err(_garbage) => {}
             }
             true
         });
-        bytes.shrink_to_fit();
-        (bytes, journal)
+        (entries, journal)
+    }
+
+    /// Writes a damaged journal again, as the changes that are indexed already.
+    pub(super) fn replace_journal(&mut self, doc: DocId, changes: impl Iterator<Item = Change>) {
+        let (mut entries, mut edits, mut entry) = (Entries::default(), Vec::new(), Vec::new());
+        for change in changes {
+            entry.clear();
+            JournalWriter::write_alone(&mut entry, &Record::of(&change, &mut edits));
+            entries.push(&entry);
+        }
+        self.store.put_large(Kind::Journal.slot(doc.0), entries);
     }
 
     pub(super) fn journal(&mut self, doc: DocId, change: &Change) {
@@ -196,14 +221,12 @@ impl Library {
         }
     }
 
-    pub(super) fn index_journal(&mut self, doc: DocId) {
-        if !self.is_listed(doc) {
-            return self.store.fail(store::damaged(Kind::Entry.slot(doc.0)));
-        }
-        self.scan_journal_while(doc, |library, record| {
+    /// As far as its first hole.
+    pub(super) fn index_journal(&mut self, doc: DocId) -> Result<(), Damaged> {
+        self.scan_to_a_hole(doc, |library, record| {
             record.read().iter().for_each(|change| library.index_change(doc, change, &record));
             true
-        });
+        })
     }
 
     fn index_change(&mut self, doc: DocId, change: &Change, record: &Record) {
@@ -227,7 +250,7 @@ impl Library {
     }
 }
 
-/// An own change may be the only copy, so it must be possible to rescue it from a log that has lost others.
+/// An own change may be the only copy, so it leans on no other entry, and shares no checksum with one.
 fn write_entry(writer: &mut JournalWriter, out: &mut Vec<u8>, record: &Record, is_ours: bool) {
     if is_ours { JournalWriter::write_alone(out, record) } else { writer.write(out, record) }
 }

@@ -8,24 +8,30 @@ mod carry;
 mod claiming;
 mod edited;
 mod entry;
+mod give_up;
 mod inspect;
 mod install;
 mod journal;
+mod losses;
 mod net_change;
+mod patchwork;
 mod preview;
 mod progress;
 mod receipts;
+mod recovery;
 mod refresh;
 mod reissue;
+mod renames;
 mod reports;
 mod requests;
-mod rescue;
+mod salvage;
 mod shed;
 mod stranded;
 #[cfg(test)]
 mod tests;
 mod tidy;
 mod transcript;
+mod unfinished;
 mod unreported;
 mod view;
 mod withdraw;
@@ -35,7 +41,7 @@ pub use install::Installing;
 pub use journal::{Arrival, Replay};
 pub use net_change::{Form, NetChange};
 pub use preview::Haste;
-pub use rescue::rescue;
+pub use salvage::readable_changes;
 pub use transcript::Transcript;
 
 use crate::api::{Output, Witness};
@@ -45,7 +51,7 @@ use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
-use crate::store::{Kind, Store};
+use crate::store::Store;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Span, Version};
 use entry::Entry;
@@ -110,6 +116,9 @@ pub struct Library {
     claiming: claiming::Claiming,
     outcomes: reports::Outcomes,
     unreported: unreported::Unreported,
+    losses: losses::Losses,
+    renames: renames::Renames,
+    unfinished: unfinished::Unfinished,
 
     rng: SmallRng,
     memory_budget_bytes: usize,
@@ -124,7 +133,10 @@ impl Library {
     pub fn open(mut store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Library {
         let progress = Progress::load(&mut store);
         let mut library = Library {
-            receipts: Receipts::load(&mut store, now),
+            receipts: Receipts::new(now),
+            losses: losses::Losses::load(&mut store, now),
+            renames: renames::Renames::default(),
+            unfinished: unfinished::Unfinished::load(&mut store),
             unreported: unreported::Unreported::load(&mut store),
             have: Version::clone(&progress.held.cut),
             store,
@@ -157,15 +169,7 @@ impl Library {
             last_grown: None,
             buffers: Default::default(),
         };
-        library.load_entries();
-        library.load_dates();
-        for doc in library.store.numbers(Kind::Journal) {
-            library.index_journal(DocId(doc));
-        }
-        for doc in library.store.numbers(Kind::Stranded) {
-            library.load_stranded(DocId(doc));
-        }
-        library.load_previews();
+        library.load_documents();
         library
     }
 

@@ -39,6 +39,7 @@ impl NetChange {
         match self.form {
             Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
             Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
+            Form::Missing => self.bytes.is_empty(),
         }
     }
 }
@@ -51,6 +52,8 @@ pub enum Form {
     Image,
     PreviewDelta,
     PreviewImage,
+    /// No bytes: the sender's base is damaged, and the receiver is to do without.
+    Missing,
 }
 
 impl Form {
@@ -73,6 +76,13 @@ pub struct Coding {
 }
 
 impl Library {
+    /// For a newcomer, which a damaged document must not hold up. None if it is not damaged.
+    pub fn missing(&self, doc: DocId) -> Option<NetChange> {
+        let (at, (since, purged, bytes)) = (self.level(doc).clone(), Default::default());
+        let is_missing = self.is_damaged(doc) && at.index >= self.least_base(doc);
+        is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
+    }
+
     /// For a neighbour at this site. None if the base is damaged.
     pub fn image(&mut self, doc: DocId) -> Option<NetChange> {
         if let Some(at) = self.preview(doc).cloned() {
@@ -155,7 +165,10 @@ impl Library {
     /// A base that has only just come can go on as it is.
     fn settled_image(&mut self, doc: DocId) -> Option<Vec<u8>> {
         let base = self.entry(doc).base;
-        if base.at > Index(0) && (base.at, base.purged) == (self.level(doc).index, self.purge_level(doc).index) {
+        if base.at > Index(0)
+            && !base.is_incomplete
+            && (base.at, base.purged) == (self.level(doc).index, self.purge_level(doc).index)
+        {
             return self.read_base(doc, |bytes| Some(bytes.into_owned()));
         }
         Some(self.settled_copy(doc)?.into_snapshot_fast())

@@ -8,7 +8,7 @@ use super::install::Unfit;
 use super::{Form, Library, NetChange, News};
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
-use crate::store::{self, Kind};
+use crate::store::{self, Damaged, Kind};
 use driftline_text::{Document, Edit, Span, Splice, Version};
 
 /// How much it is worth sending some text twice for a document to show sooner.
@@ -30,13 +30,16 @@ pub struct Preview {
 }
 
 impl Library {
-    pub(super) fn load_previews(&mut self) {
-        for doc in self.store.numbers(Kind::Preview).into_iter().map(DocId) {
-            let Some((at, since)) = self.store.load(Kind::Preview.slot(doc.0)).filter(|_| self.is_listed(doc)) else {
-                continue;
-            };
-            self.previews.insert(doc, Preview { at, since, hidden: Version::default(), told: false });
-            // Finds out which changes are hidden.
+    /// One that is damaged is dropped. The journal may rest on it.
+    pub(super) fn load_preview_facts(&mut self, doc: DocId) -> Result<(), Damaged> {
+        let facts = self.store.try_load(Kind::Preview.slot(doc.0)).inspect_err(|_| self.drop_preview(doc))?;
+        let preview = |(at, since)| (doc, Preview { at, since, hidden: Version::default(), told: false });
+        self.previews.extend(facts.map(preview));
+        Ok(())
+    }
+
+    pub(super) fn find_hidden_changes(&mut self) {
+        for doc in self.previews.keys().copied().collect::<Vec<_>>() {
             self.fleet_copy(doc);
         }
     }
@@ -122,8 +125,7 @@ impl Library {
         Ok(())
     }
 
-    /// What a user has seen must not vanish. Besides, a hidden change cannot be stranded, so one that no other peer has
-    /// would be lost if it died.
+    /// What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
     fn would_hide_more(&mut self, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
         self.has_news_for(doc, |tip| at.cut.contains(tip)) && {
             let hidden = self.apply_journal_to_preview(doc, &mut preview.clone(), at);

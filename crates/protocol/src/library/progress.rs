@@ -42,6 +42,14 @@ pub struct Progress {
 
 impl Progress {
     pub fn load(store: &mut Store) -> Progress {
+        if [HELD, PURGE, READ].into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err()) {
+            Library::forget_progress(store);
+        }
+        for slot in store.numbers(Kind::Cut).into_iter().map(|number| Kind::Cut.slot(number)) {
+            if store.try_read(slot).is_err() {
+                store.delete(slot);
+            }
+        }
         let (read, admitted) = store.load(Kind::Progress.slot(READ)).unwrap_or_default();
         let held = store.load(Kind::Progress.slot(HELD)).unwrap_or_default();
         let purge = store.load(Kind::Progress.slot(PURGE)).unwrap_or_default();
@@ -72,6 +80,13 @@ impl Progress {
 }
 
 impl Library {
+    /// For a disk that can no longer vouch for any checkpoint. The peer then joins again, with all that it still has.
+    pub fn forget_progress(store: &mut Store) {
+        for kind in [Kind::Progress, Kind::Cut] {
+            store.numbers(kind).into_iter().for_each(|number| store.delete(kind.slot(number)));
+        }
+    }
+
     pub fn read(&self) -> Index {
         self.progress.read
     }
@@ -93,7 +108,10 @@ impl Library {
         let before = (self.progress.read, self.progress.admitted);
         self.claiming.refresh_at = self.now + SILENCE;
         self.outcomes.read(ledger, me);
+        self.read_give_ups(ledger);
         self.withdraw_dead(ledger);
+        self.read_renames(ledger);
+        self.audit_receipts();
         let member = me.and_then(|me| ledger.roster().get(me));
         member.into_iter().for_each(|member| self.read_return(ledger, member));
         if let Some(member) = member.filter(|member| member.admitted > before.1) {

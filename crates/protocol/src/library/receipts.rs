@@ -5,7 +5,6 @@
 
 use crate::api::Revision;
 use crate::change::DocId;
-use crate::identity::PeerId;
 use crate::store::{Kind, Store};
 use crate::time::Time;
 use driftline_text::{Span, Version};
@@ -51,32 +50,40 @@ fn hint(doc: DocId, id: &str) -> u32 {
 }
 
 impl Receipts {
-    pub fn load(store: &mut Store, now: Time) -> Receipts {
-        let mut receipts = Receipts { bundles: VecDeque::new(), at_hand: Vec::new(), started: (now, 0) };
+    pub fn new(now: Time) -> Receipts {
+        Receipts { bundles: VecDeque::new(), at_hand: Vec::new(), started: (now, 0) }
+    }
+
+    pub fn load(&mut self, store: &mut Store) {
         for number in store.numbers(Kind::Receipts) {
             for receipt in store.load_all::<Receipt>(Kind::Receipts.slot(number)) {
-                receipts.started.1 = receipt.running_seconds;
-                receipts.index(number, &receipt);
+                self.started.1 = receipt.running_seconds;
+                self.index(number, &receipt);
             }
         }
-        receipts
     }
 
-    /// Whose they are, for when the ledger cannot say.
-    pub fn author(&self) -> Option<PeerId> {
-        self.bundles.back()?.ids.streams().first().copied().map(PeerId::author_of)
+    /// Those of every edit that has a receipt.
+    pub fn ids(&self) -> Version {
+        self.bundles.iter().flat_map(|bundle| bundle.ids.spans()).collect()
     }
 
+    /// The newest. There is an older one only if that edit was lost.
     pub fn find(&mut self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
         let (hint, is_it) = (hint(doc, id), |receipt: &Receipt| receipt.doc == doc && receipt.id == id);
-        self.bundles.iter().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
+        self.bundles.iter().rev().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
             if !self.at_hand.iter().any(is_it) {
                 let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
-                let from = filed.iter().position(is_it)?.saturating_sub(NEARBY_RECEIPTS);
+                let from = filed.iter().rposition(is_it)?.saturating_sub(NEARBY_RECEIPTS);
                 self.at_hand = filed[from..filed.len().min(from + 2 * NEARBY_RECEIPTS)].to_vec();
             }
-            self.at_hand.iter().find(|receipt| is_it(receipt)).cloned()
+            self.at_hand.iter().rfind(|receipt| is_it(receipt)).cloned()
         })
+    }
+
+    /// The next `find` goes to the disk, where there may be a newer receipt than any at hand.
+    pub fn look_afresh(&mut self) {
+        self.at_hand.clear();
     }
 
     /// The receipts for these ids.
@@ -129,12 +136,13 @@ impl Receipts {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::identity::PeerId;
     use crate::store::MemoryDisk;
 
     #[test]
     fn retries_in_a_row_read_their_bundle_once() {
         let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
-        let (mut receipts, doc) = (Receipts::load(store, now), DocId(0));
+        let (mut receipts, doc) = (Receipts::new(now), DocId(0));
         for number in 0..5000 {
             let ids = Span::new(PeerId(0).stream(0), number..number + 1);
             receipts.file(store, now, number.to_string(), doc, ids, Revision(number));

@@ -61,6 +61,6 @@ impl Library {
             self.entry(doc).base.changed > stranded.past.level
                 || self.has_news_for(doc, |tip| stranded.shows(tip.into()))
         };
-        self.is_current(doc) && self.shows_old_copy(doc) && !stranded.past.is_patchwork && has_news()
+        self.is_current(doc) && self.shows_old_copy(doc) && has_news()
     }
 }

@@ -1,7 +1,7 @@
 //! Claiming stranded changes, and issuing them again under their own ids.
 
 use super::claiming::Case;
-use super::stranded::Reanchored;
+use super::stranded::{Fidelity, Reanchored};
 use super::{Library, News};
 use crate::api::Witness;
 use crate::change::{DocId, highest_clock};
@@ -62,6 +62,7 @@ impl Library {
         let me = self.me.and_then(|me| ledger.roster().get(me))?;
         let (mut unclaimed, mut issued) = (Vec::new(), 0);
         for doc in self.stranded.keys().copied().collect::<Vec<_>>() {
+            self.restore_old_copy(doc);
             if me.standing.is_final() {
                 self.report_refused(doc, &ledger.newest().cut);
                 continue;
@@ -121,12 +122,15 @@ impl Library {
 
     /// None if every base turns out to be damaged.
     fn claim(&mut self, by: PeerId, unclaimed: Vec<(DocId, Arc<Version>)>) -> Option<Claim> {
-        let (ids, moved, gone) = Default::default();
-        let mut claim = Claim { by, nonce: self.rng.random(), read: self.progress.read, ids, moved, gone };
+        let (mut claim, mut after_gaps) =
+            (Claim::of_nothing(by, self.rng.random(), self.progress.read), Version::default());
         self.claiming.rehearsed = unclaimed.iter().map(|&(doc, _)| doc).collect();
         for (doc, waiting) in unclaimed {
             // A rehearsal, so that authors who return later can read in the claim what became of their edits.
             let Some(mut copy) = self.fleet_copy(doc) else { continue };
+            let ids = waiting.without(&self.may_issue);
+            after_gaps.merge(&self.after_gaps(doc, &ids));
+            claim.ids.merge(&ids);
             let mut changes = self.stranded_changes(doc);
             changes.retain(|change| waiting.touches(change.span()));
             let mut carrying = self.carrying(doc);
@@ -135,7 +139,6 @@ impl Library {
                 if self.may_issue.covers(span) {
                     continue;
                 }
-                claim.ids.insert(span);
                 if outcome == Outcome::Moved {
                     claim.moved.insert(span);
                 } else if outcome == Outcome::AlreadyGone {
@@ -143,6 +146,7 @@ impl Library {
                 }
             }
         }
+        claim.rename(after_gaps);
         self.claiming.pending = !claim.ids.is_empty();
         self.claiming.nonces.push(claim.nonce);
         self.claiming.pending.then_some(claim)
@@ -168,7 +172,12 @@ impl Library {
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));
         }
-        let (back, dropped) = stranded.into_iter().partition(|change| self.holds(doc, change.span()));
+        if self.stranded[&doc].past.fidelity != Fidelity::Exact {
+            self.note_unfinished(doc, &changes);
+        }
+        self.hand_back(doc, changes.into_iter().filter(|change| !self.holds(doc, change.span())).collect());
+        let (back, mut dropped): (_, Vec<_>) = stranded.into_iter().partition(|change| self.holds(doc, change.span()));
+        dropped.retain(|change| !waiting.touches(change.span()));
         self.report_carried(doc, back, &copy, &reordered);
         self.report_dropped(doc, dropped);
         self.may_issue = self.may_issue.without(waiting);

@@ -10,7 +10,7 @@ use driftline_text::{self as text, Document, Edit, Id, OwnSide, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
-const REPORTS: Slot = Kind::Reports.slot(0);
+pub const REPORTS: Slot = Kind::Reports.slot(0);
 
 /// Which of this peer's edits did not keep their place, by the word of whoever carried them.
 #[derive(Default)]
@@ -177,10 +177,11 @@ impl Library {
     /// Their positions are those in `copy`.
     pub(super) fn write_reports(&mut self, doc: DocId, changes: Vec<(Change, Outcome)>, copy: &Document) {
         self.outcomes.count.take_if(|_| !changes.is_empty());
-        let receipts = self.receipts.of(&mut self.store, &changes.iter().map(|(change, _)| change.span()).collect());
+        let saved_as = changes.iter().map(|(change, _)| self.renames.original(change.span()));
+        let receipts = self.receipts.of(&mut self.store, &Version::from_iter(saved_as));
         let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
         for (change, outcome) in changes {
-            let (ids, mut text, mut place) = (change.span(), String::new(), None);
+            let (ids, mut text, mut place) = (self.renames.original(change.span()), String::new(), None);
             for edit in &change.edits {
                 match edit {
                     Edit::Insert { id, text: inserted, .. } => {

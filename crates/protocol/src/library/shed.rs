@@ -20,7 +20,7 @@ pub struct Shed {
     pub markers: u64,
     /// How many were left the last time.
     left: u64,
-    /// It needed them back, but the base is damaged. It shows nothing new until that is repaired.
+    /// It had to be built again, but the base is damaged. It shows nothing new until that is repaired.
     pub stuck: bool,
 }
 

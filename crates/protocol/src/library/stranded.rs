@@ -5,11 +5,12 @@
 
 use super::Library;
 use super::base::apply;
+use super::patchwork::patched;
 use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
-use crate::store::{self, Kind};
+use crate::store::{self, Damaged, Entries, Kind};
 use crate::time::Time;
-use driftline_text::{Carrying, Document, Id, Outcome, Span, Version};
+use driftline_text::{Carrying, Document, Id, Outcome, Renaming, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -31,19 +32,44 @@ pub struct Past {
     seen: Version,
     /// Each insert's right neighbour from before that.
     neighbours: BTreeMap<Id, Option<Id>>,
-    /// The old copy was pieced together from a damaged disk. It serves to place the changes, and is never shown.
-    pub is_patchwork: bool,
+    pub fidelity: Fidelity,
     /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
-    has_living: bool,
+    pub has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     others: Version,
     /// The checkpoint that it holds in full.
     pub level: Index,
 }
 
+/// How true the old copy is to what the stranded changes were made on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fidelity {
+    #[default]
+    Exact,
+    /// It was pieced together after damage, and changes may be missing from among them.
+    Patchwork,
+    /// The same, but there was nothing to put them on. It is empty, and is never shown.
+    Missing,
+}
+
+impl Past {
+    /// The old copy has been made afresh, from the fleet's copy with these edits and this checkpoint.
+    pub fn rest_on(&mut self, others: Version, level: Index) {
+        (self.others, self.level) = (others, level);
+    }
+
+    pub fn rename(&mut self, renaming: &Renaming) {
+        for ids in [&mut self.moved, &mut self.seen, &mut self.others] {
+            *ids = renaming.version(ids);
+        }
+        let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
+        self.neighbours = self.neighbours.iter().map(rename).collect();
+    }
+}
+
 impl Stranded {
     pub fn shows(&self, ids: Span) -> bool {
-        self.ids.touches(ids) || self.past.others.touches(ids)
+        self.past.fidelity != Fidelity::Missing && (self.ids.touches(ids) || self.past.others.touches(ids))
     }
 }
 
@@ -65,7 +91,6 @@ pub enum Cause {
         moved: Version,
         has_living: bool,
     },
-    Rescued,
 }
 
 /// A change as it was issued again, and what that did to it.
@@ -85,13 +110,20 @@ impl Library {
         self.stranded.get(&doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
     }
 
-    pub(super) fn load_stranded(&mut self, doc: DocId) {
-        let changes = self.stranded_changes(doc);
-        let slot = Kind::OldCopy.slot(doc.0);
-        match self.store.load(slot).filter(|_| self.is_listed(doc)) {
-            Some(old) => self.set_stranded(doc, &changes, old),
-            None => self.store.fail(store::damaged(slot)),
-        }
+    /// Given what could be read of the changes. Fails if any of it is damaged, and then keeps what it can.
+    pub(super) fn load_stranded(&mut self, doc: DocId, changes: &[Result<Change, Damaged>]) -> Result<(), Damaged> {
+        let Some(old) = self.store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0))? else {
+            return if changes.is_empty() { Ok(()) } else { Err(Damaged) };
+        };
+        let sound = Vec::from_iter(changes.iter().flatten().cloned());
+        self.set_stranded(doc, &sound, old.past);
+        if sound.len() == changes.len() && sound.len() >= old.changes { Ok(()) } else { Err(Damaged) }
+    }
+
+    /// The old copy as it was saved, without the changes that were made on it since. None if there is none to be read.
+    pub(super) fn sound_old_copy(&mut self, doc: DocId) -> Option<Document> {
+        let old = self.store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0)).ok()??;
+        Document::from_own_snapshot(&old.snapshot).ok().filter(|_| old.past.fidelity != Fidelity::Missing)
     }
 
     pub(super) fn stranded_changes(&mut self, doc: DocId) -> Vec<Change> {
@@ -111,18 +143,20 @@ impl Library {
 
     /// Keeps `dead` with `copy`, which is the fleet's copy with them applied.
     pub(super) fn strand(&mut self, doc: DocId, mut copy: Document, mut dead: Vec<Change>, cause: Cause) {
-        let is_patchwork = matches!(cause, Cause::Rescued);
         let (mut seen, mut moved, mut has_living) = match cause {
             Cause::Withdrawn { seen, moved, has_living } => (seen, moved, has_living),
-            Cause::Private | Cause::Rescued => Default::default(),
+            Cause::Private => Default::default(),
         };
-        let mut neighbours = BTreeMap::new();
+        let (mut neighbours, mut fidelity) = (BTreeMap::new(), Fidelity::Exact);
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved.merge(&earlier.moved);
             seen.merge(&earlier.seen);
             has_living |= earlier.has_living;
+            if earlier.fidelity != Fidelity::Exact {
+                fidelity = Fidelity::Patchwork;
+            }
             let changes = self.stranded_changes(doc);
             let is_back = |span| self.holds(doc, span) && !self.is_hidden(doc, span);
             let (held, waiting): (_, Vec<_>) = changes.into_iter().partition(|change| is_back(change.span()));
@@ -136,11 +170,18 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let past = Past { moved, neighbours, seen, is_patchwork, has_living, others, level: self.shown(doc).index };
-        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: dead.len(), past };
+        let past = Past { moved, neighbours, seen, fidelity, has_living, others, level: self.shown(doc).index };
+        self.save_stranded(doc, &copy, &dead, past);
+    }
+
+    /// `copy` holds all of `changes`.
+    pub(super) fn save_stranded(&mut self, doc: DocId, copy: &Document, changes: &[Change], past: Past) {
+        let (old, mut entries) =
+            (OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), past }, Entries::default());
+        changes.iter().for_each(|change| entries.push(&store::encode(change)));
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
-        self.store.put(Kind::Stranded.slot(doc.0), &dead.iter().flat_map(store::encode).collect::<Vec<u8>>());
-        self.set_stranded(doc, &dead, old);
+        self.store.put_entries(Kind::Stranded.slot(doc.0), entries);
+        self.set_stranded(doc, changes, old.past);
     }
 
     /// Keeps a change that was just made on the view, and must not be sent as it is.
@@ -195,6 +236,7 @@ impl Library {
     }
 
     /// Issues `changes` again on `copy`, each where it stood in the old copy. One that moved before stays moved.
+    /// One that cannot be issued is left out.
     ///
     /// Also returns what now stands in another order than it did there, which only another carrier can have caused.
     pub(super) fn reanchor(
@@ -204,11 +246,20 @@ impl Library {
         changes: &[Change],
         carrying: &mut Carrying,
     ) -> (Vec<Reanchored>, Version) {
-        let (old, level) = (self.old_copy(doc), self.level(doc).clone());
-        let edits: Vec<_> = changes.iter().flat_map(|change| change.edits.iter().cloned()).collect();
-        let Ok(reissued) = copy.reanchor(&old, &edits, carrying) else {
-            return self.store.fail(store::damaged(Kind::Stranded.slot(doc.0)));
+        let (mut old, level, mut changes) = (self.old_copy(doc), self.level(doc).clone(), Vec::from_iter(changes));
+        let mut issue = |old: &Document, changes: &[&Change], copy: &mut Document| {
+            copy.reanchor(
+                old,
+                &Vec::from_iter(changes.iter().flat_map(|change| change.edits.iter().cloned())),
+                carrying,
+            )
         };
+        let is_exact = self.stranded[&doc].past.fidelity == Fidelity::Exact;
+        let reissued = is_exact.then(|| issue(&old, &changes, copy).ok()).flatten().or_else(|| {
+            old = patched(copy, &mut changes, &old);
+            issue(&old, &changes, copy).ok()
+        });
+        let Some(reissued) = reissued else { return Default::default() };
         let reordered = copy.reordered(&old);
         let mut reissued = reissued.into_iter();
         let one = |change: &Change| {
@@ -217,12 +268,12 @@ impl Library {
             let outcome = if has_moved { Outcome::Moved } else { Outcome::of_all(&outcomes) };
             Reanchored { change: Change { basis: level.index, edits }, outcome }
         };
-        (changes.iter().map(one).collect(), reordered)
+        (changes.into_iter().map(one).collect(), reordered)
     }
 
-    fn set_stranded(&mut self, doc: DocId, changes: &[Change], old: OldCopy) {
+    fn set_stranded(&mut self, doc: DocId, changes: &[Change], past: Past) {
         let ids = changes.iter().map(Change::span).collect();
-        self.stranded.insert(doc, Stranded { ids, changes: changes.len(), past: old.past, copied_at: self.now });
+        self.stranded.insert(doc, Stranded { ids, changes: changes.len(), past, copied_at: self.now });
         self.stranded_may_move_in(doc);
     }
 }

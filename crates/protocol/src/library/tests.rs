@@ -4,7 +4,7 @@ use super::*;
 use crate::api::{Outcome, Rejection, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
-use crate::store::MemoryDisk;
+use crate::store::{Kind, MemoryDisk};
 use driftline_text::{Document, Edit, Splice};
 use std::time::Duration;
 
@@ -88,10 +88,11 @@ impl Shelf {
         reports.iter().map(|report| (report.ids, report.outcome)).collect()
     }
 
-    fn rescued(self, changes: usize) -> Shelf {
-        let empty = MemoryDisk::new();
-        assert_eq!(rescue(Box::new(self.disk), Box::new(empty.clone()), &config()), Ok(changes));
-        Shelf::on(empty)
+    fn restarted(self) -> Shelf {
+        let store = Store::open(Box::new(self.disk.clone())).unwrap();
+        let mut library = Library::open(store, &config(), 1, Time::default(), Wall::default());
+        library.read_ledger(&self.ledger, Some(ME));
+        Shelf { library, ..self }
     }
 
     /// What it claims in the next two minutes.
@@ -185,20 +186,26 @@ fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() 
 }
 
 #[test]
-fn a_rescued_edit_that_lost_its_place_is_called_moved() {
+fn a_change_that_dies_while_a_preview_hides_it_is_kept() {
     let mut shelf = Shelf::new();
-    let ids = shelf.append(" floe");
-    shelf.damage(Kind::Base);
-    assert!(shelf.rescued(1).claim(true).is_some_and(|claim| claim.moved.covers(ids)));
+    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
+    shelf.library.read_ledger(&shelf.ledger, Some(ME));
+    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
+    let (since, purged) = Default::default();
+    shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
+    let hidden = shelf.receive(Id { stream: OTHER.stream(1 << 20), counter: 0 }, Some(2), " floe");
+    assert_eq!(shelf.library.peek(LOG).unwrap(), "snow");
+    shelf.kill(hidden);
+    assert!(shelf.library.is_stranded(hidden));
 }
 
 #[test]
-fn stranded_edits_are_rescued_without_their_old_copy() {
+fn stranded_edits_outlive_their_old_copy() {
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");
     shelf.kill(ids);
     shelf.damage(Kind::OldCopy);
-    assert_eq!(shelf.rescued(1).library.old_copy(LOG).text(), "ice floe");
+    assert_eq!(shelf.restarted().library.peek(LOG).unwrap(), "ice floe");
 }
 
 #[test]
@@ -311,21 +318,6 @@ fn a_large_old_copy_is_refreshed_less_often() {
     };
     assert!(refreshes_with(5) > 20);
     assert!((2..=6).contains(&refreshes_with(5_000_000)));
-}
-
-#[test]
-fn a_rescued_edit_that_the_fleet_had_all_along_is_not_called_moved() {
-    let mut shelf = Shelf::new();
-    let edits = [shelf.insert(0, "thin "), shelf.append(" floe")];
-    let originals = shelf.library.changes(LOG, |_| true);
-    shelf.damage(Kind::Base);
-    let mut shelf = shelf.rescued(2);
-    assert_eq!(shelf.library.old_copy(LOG).text(), " floethin ", "the rescued copy has them in the wrong order");
-
-    originals.iter().for_each(|change| assert_eq!(shelf.library.receive(LOG, change), Arrival::New));
-    assert_eq!(shelf.claim(true), None);
-    assert_eq!(shelf.library.peek(LOG).unwrap(), "thin ice floe");
-    assert_eq!(shelf.outcomes(), edits.map(|ids| (ids, Outcome::Exact)));
 }
 
 #[test]

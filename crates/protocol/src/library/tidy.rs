@@ -71,6 +71,10 @@ impl Library {
     /// A peer that is not a member folds nothing: its reports will be made from its journals.
     pub fn tidy(&mut self, is_member: bool) {
         self.store.is_typed_on = self.now < self.tidying.typing_until;
+        self.review_damage();
+        if is_member {
+            self.finish_deletes();
+        }
         if self.tidying.look_at <= self.now {
             self.tidying.look_at = Time::NEVER;
             self.look(is_member);
@@ -100,7 +104,8 @@ impl Library {
             self.look_at_view(doc, quiet);
         }
         if self.stranded.is_empty() && !self.owes_reports() && is_member {
-            self.receipts.expire(&mut self.store, self.now, &self.progress.held.cut);
+            let done = self.settled_or_lost();
+            self.receipts.expire(&mut self.store, self.now, &done);
         }
         self.tidying.step_at = self.tidying.step_at.min(self.now);
     }

@@ -50,7 +50,11 @@ impl Library {
 
     /// None if there is a view, if the user sees something other than base and journal, or if the base is damaged.
     fn as_stored(&mut self, doc: DocId) -> Option<Form> {
-        if self.entry(doc).view.is_some() || self.shows_old_copy(doc) || self.preview(doc).is_some() {
+        if self.entry(doc).view.is_some()
+            || self.is_damaged(doc)
+            || self.shows_old_copy(doc)
+            || self.preview(doc).is_some()
+        {
             return None;
         }
         let has_base = self.entry(doc).base.at > Index(0);

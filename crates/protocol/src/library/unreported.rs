@@ -36,6 +36,10 @@ impl Unreported {
     pub fn load(store: &mut Store) -> Unreported {
         Unreported { docs: store.numbers(Kind::Unreported).into_iter().map(DocId).collect(), ..Unreported::default() }
     }
+
+    pub fn forget(&mut self, doc: DocId) {
+        self.docs.remove(&doc);
+    }
 }
 
 impl Library {

@@ -4,9 +4,9 @@ use super::Library;
 use super::base::apply;
 use super::preview::apply_to_preview;
 use super::shed::Shed;
+use super::stranded::Fidelity;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
-use crate::store::{self, Kind};
 use crate::time::Time;
 use driftline_text::{Document, PurgeCursor, Span, Splice};
 use std::collections::VecDeque;
@@ -100,8 +100,9 @@ impl Library {
     /// What this peer's user sees of a document. None if it is damaged.
     pub(super) fn visible_copy(&mut self, doc: DocId) -> Option<Document> {
         match self.stranded.get(&doc) {
-            Some(stranded) if stranded.past.is_patchwork => None,
-            _ if self.shows_old_copy(doc) => Some(self.old_copy(doc)),
+            Some(stranded) if self.shows_old_copy(doc) => {
+                (stranded.past.fidelity != Fidelity::Missing).then(|| self.old_copy(doc))
+            }
             _ => self.fleet_copy(doc),
         }
     }
@@ -110,11 +111,6 @@ impl Library {
     pub(super) fn fleet_copy(&mut self, doc: DocId) -> Option<Document> {
         let base = if self.preview(doc).is_some() { self.load_preview(doc) } else { self.load_base(doc)? };
         Some(self.with_journal(doc, base))
-    }
-
-    /// For work that cannot wait for a damaged base to be repaired.
-    pub(super) fn fleet_copy_or_fail(&mut self, doc: DocId) -> Document {
-        self.fleet_copy(doc).unwrap_or_else(|| self.store.fail(store::damaged(Kind::Base.slot(doc.0))))
     }
 
     fn with_journal(&mut self, doc: DocId, mut document: Document) -> Document {
@@ -139,7 +135,7 @@ impl Library {
                 return;
             }
         }
-        if self.has_shed(doc) {
+        if self.has_shed(doc) || self.entry(doc).view.as_ref().is_some_and(|view| view.shed.stuck) {
             let splices = self.show_on_shed_view(doc, change);
             return self.announce(doc, splices, Some(change.span()), None);
         }
@@ -176,9 +172,12 @@ impl Library {
         self.entry_mut(doc).measured = None;
         if let Some(mut view) = self.entry_mut(doc).view.take() {
             let document = match base {
-                Some(base) => self.with_journal(doc, base),
-                None if self.shows_old_copy(doc) => self.old_copy(doc),
-                None => self.fleet_copy_or_fail(doc),
+                Some(base) => Some(self.with_journal(doc, base)),
+                None => self.visible_copy(doc),
+            };
+            let Some(document) = document else {
+                view.shed.stuck = true;
+                return self.entry_mut(doc).view = Some(view);
             };
             if may_reorder && !document.reordered(&view.document).is_empty() {
                 // Splices cannot say which of two passages has moved, so no patch from before this can be placed.

@@ -55,8 +55,9 @@ impl Library {
             if dead.is_empty() {
                 continue;
             }
-            let copy = self.fleet_copy_or_fail(doc);
-            let mut given_up = typed_before(&dead.without(&shut_out), &journal, &copy, &ledger.newest().cut);
+            let copy = self.fleet_copy(doc);
+            let leaning = |copy| typed_before(&dead.without(&shut_out), &journal, copy, &ledger.newest().cut);
+            let mut given_up = copy.as_ref().map(leaning).unwrap_or_default();
             self.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
             let has_living = !dead.includes(&given_up);
             given_up.merge(&dead);
@@ -78,7 +79,7 @@ impl Library {
     fn withdraw(
         &mut self,
         doc: DocId,
-        copy: Document,
+        mut copy: Option<Document>,
         mut dead: Vec<Change>,
         was_seen: impl Fn(Span) -> bool,
         moved: &Version,
@@ -86,15 +87,25 @@ impl Library {
     ) {
         let ids: Version = dead.iter().map(Change::span).collect();
         self.counts.add("changes withdrawn", dead.len() as u64);
-        // A change that was never shown, being hidden or garbage, has no place in the old copy. Its sender can carry it.
-        let has_place = |edit: &Edit| matches!(edit, Edit::Delete { .. }) || copy.position_of(edit.id()).is_some();
+        // This may be the last disk that has a hidden change, so it is given a place. Garbage has none, and is dropped.
+        let hidden = Vec::from_iter(dead.iter().filter(|change| self.is_hidden(doc, change.span())));
+        if let Some(copy) = &mut copy {
+            copy.patch_in(hidden.iter().flat_map(|change| &change.edits), &Document::new());
+        }
+        let is_in_copy = |id| copy.as_ref().is_none_or(|copy| copy.position_of(id).is_some());
+        let has_place = |edit: &Edit| matches!(edit, Edit::Delete { .. }) || is_in_copy(edit.id());
         let was_shown = |change: &Change| self.is_ours(change.span()) || change.edits.iter().all(has_place);
-        dead.retain(|change| !self.is_hidden(doc, change.span()) && was_shown(change));
-        let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
-        self.strand(doc, copy, dead, Cause::Withdrawn { seen, moved: moved.intersection(&ids), has_living });
+        dead.retain(was_shown);
+        if let Some(copy) = copy {
+            let seen = dead.iter().map(Change::span).filter(|&span| was_seen(span)).collect();
+            self.strand(doc, copy, dead, Cause::Withdrawn { seen, moved: moved.intersection(&ids), has_living });
+        } else {
+            dead.extend(self.stranded_changes(doc));
+            self.strand_loose(doc, dead);
+        }
 
-        let (bytes, journal) = self.split_journal(doc, &ids, drop);
-        self.store.put(Kind::Journal.slot(doc.0), &bytes);
+        let (entries, journal) = self.split_journal(doc, &ids, drop);
+        self.store.put_entries(Kind::Journal.slot(doc.0), entries);
         self.entry_mut(doc).journal = journal;
         // A stream that lost a change is given up, so that nothing new follows what is dead.
         self.next_sent.take_if(|next| ids.has_stream(next.stream));

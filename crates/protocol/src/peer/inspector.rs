@@ -1,7 +1,7 @@
 //! Looking at a peer between polls.
 
 use super::{Peer, freshness};
-use crate::api::{Health, Listing, Reach, Rejection, Report, Revision, State};
+use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
 use crate::council::Council;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing};
@@ -153,6 +153,7 @@ impl Inspector<'_> {
 
     /// Never more than this peer knows for sure.
     pub fn reach(&self, ids: Span) -> Reach {
+        let ids = self.0.library.current_ids(ids);
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
         let Some(ledger) = self.ledger().filter(|_| !peer.library.is_stranded(ids)) else { return Reach::ThisPeer };
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
@@ -182,6 +183,10 @@ impl Inspector<'_> {
 
     pub fn reports(&mut self) -> Vec<Report> {
         self.0.library.reports()
+    }
+
+    pub fn losses(&self) -> impl Iterator<Item = &Loss> {
+        self.0.library.losses()
     }
 
     pub fn report_count(&mut self) -> usize {

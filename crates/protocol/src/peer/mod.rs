@@ -77,6 +77,9 @@ impl Peer {
         let mut store = Store::open(disk)?;
         store.flush_after(config.thresholds.flush_bytes, rng.random());
         let council = Council::open(&mut store, &config, rng.random(), now);
+        if council.ledger().is_none() {
+            Library::forget_progress(&mut store);
+        }
         let mut peer = Peer {
             library: Library::open(store, &config, rng.random(), now, wall),
             network: Network::new(&config, rng.random(), now),
@@ -96,9 +99,6 @@ impl Peer {
             synced: Vec::new(),
             witness_sink: None,
         };
-        if peer.library.store.loss().is_some() {
-            return Err(DiskError::Damaged("the log or the table of blobs".into()));
-        }
         peer.library.store.check()?;
         peer.read_ledger(None);
         peer.library.store.check()?;

@@ -25,7 +25,8 @@ pub struct Holdings {
     /// Documents whose bases, or previews, are ahead of `held`.
     pub ahead: FxHashMap<DocId, Checkpoint>,
     pub previews: BTreeMap<DocId, Preview>,
-    pub lost: BTreeSet<DocId>,
+    /// Documents that only a whole base will do for, each with the oldest checkpoint that it may be at.
+    pub lost: BTreeMap<DocId, Index>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.
@@ -75,7 +76,8 @@ impl Feed {
         let marker_queue = theirs.previews.keys().copied().collect();
         let mut feed = Feed { serial, read, theirs, marker_queue, ..Feed::default() };
         let nothing = Checkpoint::default();
-        for doc in library.docs() {
+        // A document that this peer has never heard of is empty at every checkpoint that it holds.
+        for doc in library.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
             if feed.lacks_any_of(doc, library) {
                 feed.owe(doc, &nothing, wanted.contains(&doc));
             }
@@ -203,7 +205,12 @@ impl Feed {
     pub(super) fn lacks_any_of(&self, doc: DocId, library: &Library) -> bool {
         let level = self.level(doc);
         let known = |id: Id| self.theirs.have.contains(id) || level.cut.contains(id);
-        self.theirs.lost.contains(&doc) || library.needs_base(doc, level.index) || library.has_news_for(doc, known)
+        self.owes_whole(doc, library) || library.needs_base(doc, level.index) || library.has_news_for(doc, known)
+    }
+
+    /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again.
+    pub(super) fn owes_whole(&self, doc: DocId, library: &Library) -> bool {
+        self.theirs.lost.contains_key(&doc) && !library.is_damaged(doc)
     }
 }
 

@@ -164,7 +164,9 @@ impl Link {
             let (index, base) = (at.index, theirs.ahead.insert(doc, at));
             theirs.previews.insert(doc, Preview { at: index, whole: base.unwrap_or_default() });
         }
-        theirs.lost.extend(lost.iter().filter_map(|name| library.find(name)));
+        for (name, least) in lost {
+            theirs.lost.insert(intern(library, &name)?, least);
+        }
         self.note_read(read);
         self.custody.forget();
         self.custody.hear(library.me(), &theirs.have);

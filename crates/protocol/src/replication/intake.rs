@@ -7,11 +7,18 @@ use crate::library::{Installing, Library, NetChange};
 use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Twice the longest text that a client may write, and it is only allocated as it arrives.
 const MAX_BASE_BYTES: u32 = 1 << 30;
 /// Once this much has gathered behind a base, the peer waits for its decoding.
 const MAX_UNHEARD_BYTES: usize = 16 << 20;
+
+/// A base that does not fit is asked for whole, and that fits if the sender is sound. If more fail in a row than chance would
+/// explain, the pauses between subscriptions double, up to an hour or so.
+const PROMPT_REFUSALS: u32 = 4;
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 12;
 
 /// How far this peer is behind a neighbour, by that neighbour's word.
 #[derive(Clone, Debug, Default)]
@@ -62,6 +69,10 @@ pub struct Intake {
     pub serial: u32,
     pub stage: Stage,
     pub freshness: Freshness,
+    /// It does not subscribe again before this.
+    pub ask_at: Time,
+    /// How many bases in a row did not fit.
+    refusals: u32,
     arriving: [Option<Arriving>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
@@ -95,8 +106,10 @@ impl Intake {
     pub fn next_message(&mut self, library: &mut Library) -> Option<Vec<u8>> {
         let overflows = self.unheard_bytes > MAX_UNHEARD_BYTES;
         let decoded = self.installing.take_if(|installing| overflows || installing.is_decoded());
-        if decoded.is_some_and(|installing| library.finish_install(installing).is_err()) {
-            self.refuse_base(library);
+        match decoded.map(|installing| library.finish_install(installing)) {
+            Some(Ok(())) => self.refusals = 0,
+            Some(Err(_)) => self.refuse_base(library),
+            None => {}
         }
         let bytes = self.unheard.pop_front_if(|_| self.installing.is_none())?;
         self.unheard_bytes -= bytes.len();
@@ -112,6 +125,10 @@ impl Intake {
 
     fn refuse_base(&mut self, library: &mut Library) {
         library.counts.bump("unfit base");
+        self.refusals += 1;
+        if let Some(doublings) = self.refusals.checked_sub(PROMPT_REFUSALS) {
+            self.ask_at = library.now + FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS));
+        }
         self.reset();
     }
 

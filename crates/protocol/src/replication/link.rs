@@ -255,13 +255,14 @@ impl Link {
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
         self.tell_ledger(ledger, cx);
+        let mut ask_at = Time::NEVER;
         if self.syncing && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
-            self.subscribe(cx);
+            if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
         while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
             self.outbox.send_batch(cx.now, cx.network);
         }
-        let (mut deadline, mut backlog) = (self.tell_custody(cx), false);
+        let (mut deadline, mut backlog) = (self.tell_custody(cx).min(ask_at), false);
         if self.may_feed(cx)
             && let Some(feed) = &mut self.feed
         {
@@ -310,7 +311,7 @@ impl Link {
             have: encode_version(library.have(), &library.held().cut),
             ahead: self.by_checkpoint(library, Library::ahead),
             previews: self.by_checkpoint(library, Library::preview),
-            lost: library.lost_docs().map(|doc| library.name(doc).to_string()).collect(),
+            lost: library.lost_docs().map(|doc| (library.name(doc).to_string(), library.least_base(doc))).collect(),
         };
         self.send(&Message::Subscribe(subscription), cx);
         cx.library.hiding_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));

@@ -120,6 +120,6 @@ pub struct Subscription {
     /// The documents whose bases are ahead of it, and those that have previews.
     pub ahead: Vec<(Mention, Vec<String>)>,
     pub previews: Vec<(Mention, Vec<String>)>,
-    /// The documents that only a whole base will do for, such as those whose own is damaged.
-    pub lost: Vec<String>,
+    /// The documents that only a whole base will do for, such as those whose own is damaged, and how new it must be.
+    pub lost: Vec<(String, Index)>,
 }

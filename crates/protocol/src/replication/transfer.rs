@@ -2,7 +2,7 @@
 
 use super::feed::{Feed, Turn};
 use super::message::{Lane, Message};
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::library::{Haste, NetChange, Replay};
 use crate::time::Time;
@@ -112,8 +112,9 @@ impl Feed {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
         }
-        if self.theirs.lost.contains(&doc) {
-            let able = library.level(doc).index >= self.whole_level(doc).index && library.is_whole(doc);
+        if self.owes_whole(doc, library) {
+            let least = self.theirs.lost[&doc].max(self.whole_level(doc).index);
+            let able = library.level(doc).index >= least && library.is_whole(doc);
             let change =
                 able.then(|| turn.net_change(doc, &Checkpoint::default(), &self.theirs.have, Haste::None)).flatten();
             return self.begin_base(lane, doc, change, turn);
@@ -139,6 +140,8 @@ impl Feed {
             (true, true) => Haste::Much,
         };
         let change = turn.net_change(doc, self.whole_level(doc), &self.theirs.have, haste);
+        let is_newcomer = self.theirs.held.index == Index(0);
+        let change = change.or_else(|| turn.cx.library.missing(doc).filter(|_| is_newcomer));
         self.begin_base(lane, doc, change, turn)
     }
 

@@ -88,6 +88,17 @@ impl Store {
         }
     }
 
+    /// Writes a slot again without its holes, if it has any. That is for a slot whose entries each stand by themselves.
+    pub fn close_holes(&mut self, slot: Slot) -> Result<(), Damaged> {
+        let (all, mut sound) = (self.read_entries(slot), Entries::default());
+        if all.iter().all(Result::is_ok) {
+            return Ok(());
+        }
+        all.iter().flatten().for_each(|entry| sound.push(entry));
+        self.put_large(slot, sound);
+        Err(Damaged)
+    }
+
     pub fn get(&mut self, slot: Slot) -> Option<Blob> {
         self.read(slot).map(Blob::from)
     }

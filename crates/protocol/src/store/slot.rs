@@ -23,6 +23,8 @@ pub enum Kind {
     Layer,
     /// When some documents were last edited.
     Dates,
+    /// What damage has cost, and what is still to be done about it.
+    Losses,
     /// A returned peer's own changes that never died, until it can say what became of them.
     Unreported,
 }
@@ -44,7 +46,10 @@ impl Kind {
 
     /// It is small, and much else depends on it.
     pub(super) fn is_kept_twice(self) -> bool {
-        matches!(self, Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Entry)
+        matches!(
+            self,
+            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Entry | Kind::Losses
+        )
     }
 }
 

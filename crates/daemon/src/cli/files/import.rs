@@ -6,6 +6,7 @@ use super::diff::{Hunk, apply_part, diff, patches};
 use super::merge::merge;
 use super::names::document_of;
 use super::{Outcome, finish_all};
+use crate::cli::losses::give_up_if_hopeless;
 use crate::client::{Client, document_path};
 use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Created, Document, Edit, Saved};
@@ -109,7 +110,14 @@ struct Importer<'a> {
 
 impl Importer<'_> {
     async fn replace(&self, text: &str) -> Result<Outcome> {
-        let held = self.read_or_create().await?;
+        let held = match self.read_or_create().await {
+            Ok(held) if held.fresh => held,
+            Err(error) if Problem::code_of(&error) != Some(Code::Damaged) => return Err(error),
+            _ => {
+                give_up_if_hopeless(self.peer, self.name).await?;
+                self.read().await?
+            }
+        };
         self.bring_in(&held.text.clone(), text, held).await
     }
 

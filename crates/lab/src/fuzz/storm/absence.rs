@@ -23,7 +23,7 @@ impl Storm {
 
     fn send_one_away(&mut self) -> bool {
         let (host, voters) = (self.spared_founder(), (0..self.invited).find_map(|via| self.fleet.voters(via)));
-        let may_go = |peer: &usize| Some(*peer) != host && !self.expelled.contains(peer);
+        let may_go = |peer: &usize| ![host, self.spared].contains(&Some(*peer)) && !self.expelled.contains(peer);
         let candidates = Vec::from_iter((0..self.invited).filter(may_go));
         let weight = |peer: &usize| if voters.as_ref().is_some_and(|voters| voters.contains(peer)) { 1 } else { 10 };
         self.fleet.keep_away(candidates.choose_weighted(&mut self.rng, weight).ok().copied());

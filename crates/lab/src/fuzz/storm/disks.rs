@@ -22,13 +22,13 @@ impl Storm {
     /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
     /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. The only voter
     /// does too, if another member has all that it had decided.
-    fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
+    pub(super) fn may_lose_disk(&mut self, peer: usize) -> bool {
         let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
         let is_voter = councils.iter().any(|voters| voters.contains(&peer));
         let is_dispensable =
             !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
         let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
-        if !all_seen || councils.is_empty() || self.council_lost_its_disk {
+        if !all_seen || councils.is_empty() || self.council_lost_its_disk || self.spared == Some(peer) {
             return false;
         }
         if is_voter && !is_dispensable {
@@ -38,10 +38,18 @@ impl Storm {
             }
         }
         self.voter_lost_a_disk |= is_voter;
+        *self.counts.entry("fuzz: a voter's disk is lost or damaged").or_default() += u64::from(is_voter);
+        *self.counts.entry("fuzz: the only voter's disk is lost or damaged").or_default() +=
+            u64::from(self.council_lost_its_disk);
+        true
+    }
+
+    fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
+        if !self.may_lose_disk(peer) {
+            return false;
+        }
         let is_copy = self.restorer.random() || backup.passes_for_current(peer);
         for (name, is_so) in [
-            ("fuzz: a voter loses its disk", is_voter),
-            ("fuzz: the only voter loses its disk", self.council_lost_its_disk),
             ("fuzz: a lone voter's backup is copied back", backup.decides_alone(peer) && is_copy),
             ("fuzz: a lone voter's backup returns without a trace", backup.decides_alone(peer) && !is_copy),
         ] {

@@ -4,6 +4,7 @@
 //! fleet that can do nothing.
 
 mod absence;
+mod damage;
 mod disks;
 mod expulsions;
 mod limits;
@@ -53,6 +54,7 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: backup", 4.0, 1.0, Storm::backup),
     ("fuzz: old disk", 3.0, 0.5, Storm::old_disk),
     ("fuzz: empty disk", 1.0, 0.3, Storm::empty_disk),
+    ("fuzz: damage", 6.0, 0.0, Storm::damage),
     ("fuzz: wrong clock", 1.0, 0.2, Storm::wrong_clock),
     ("fuzz: removal in contact", 3.0, 0.4, Storm::remove),
     ("fuzz: retirement", 2.0, 0.25, Storm::retire),
@@ -77,6 +79,8 @@ struct Storm {
     voter_lost_a_disk: bool,
     council_lost_its_disk: bool,
     operator_acted: bool,
+    /// The member whose disk is left alone, since others are damaged.
+    spared: Option<usize>,
     /// Those whom an operator has asked to retire or revoke.
     expelled: Vec<usize>,
     counts: Counts,
@@ -155,6 +159,7 @@ impl Storm {
             voter_lost_a_disk: false,
             council_lost_its_disk: false,
             operator_acted: false,
+            spared: None,
             expelled: Vec::new(),
             counts: Counts::new(),
         }
@@ -211,6 +216,7 @@ impl Storm {
             self.restore_council();
         }
         self.recall_if_the_council_needs_it(host);
+        self.spared = None;
         self.fleet.run_until(is_calm) && !self.fleet.has_failed()
     }
 

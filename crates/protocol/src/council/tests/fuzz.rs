@@ -14,12 +14,8 @@ use std::ops::Range;
 /// Claims an edit whether or not it is stranded, which is legal, and makes races with cuts common.
 fn claim(fleet: &mut Fleet, peer: usize, nonce: u64) -> Option<Id> {
     let edit = *fleet.peers[peer].library.tail.keys().choose(&mut fleet.rng)?;
-    let (ids, nothing) = (Version::from_iter([edit.into()]), Version::default());
-    fleet.submit(
-        peer,
-        peer,
-        Motion::Claim(Claim { by: id(peer), nonce, read: Index(u64::MAX), ids, moved: nothing.clone(), gone: nothing }),
-    );
+    let ids = Version::from_iter([edit.into()]);
+    fleet.submit(peer, peer, Motion::Claim(Claim { ids, ..Claim::of_nothing(id(peer), nonce, Index(u64::MAX)) }));
     Some(edit)
 }
 

@@ -1,0 +1,97 @@
+//! `losses` and `give-up`.
+
+use super::fleet::Wait;
+use super::words::{count, date, harmless, list};
+use super::{Format, say};
+use crate::client::{Client, document_path};
+use crate::http::documents::{Append, Saved};
+use crate::http::losses::{Dismissal, Loss, LossKind};
+use crate::http::operate::Agreed;
+use crate::http::status::Status;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use std::time::{Duration, Instant};
+
+/// How long a neighbour that is in contact may take to send a good copy.
+const TIME_TO_REPAIR: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct Losses {
+    /// Then drop them, and any text in them
+    #[arg(long)]
+    dismiss: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn losses(peer: &Client, Losses { dismiss, format }: Losses) -> Result<()> {
+    let all: Vec<Loss> = peer.get("/v1/losses").await?;
+    format.print(&all, |all| match &all[..] {
+        [] => "Nothing has been lost to damage.".into(),
+        all if dismiss => in_words(all),
+        all => format!("{}\n`driftline losses --dismiss` drops these reports.", in_words(all)),
+    })?;
+    if let Some(last) = all.last().filter(|_| dismiss) {
+        peer.post::<Dismissal>("/v1/losses/dismiss", &Dismissal { through: last.number }).await?;
+    }
+    Ok(())
+}
+
+pub fn in_words(losses: &[Loss]) -> String {
+    let groups = losses.chunk_by(|first, next| first.id.is_some() && next.id.is_some() && first.doc == next.doc);
+    let paragraphs = groups.map(|group| {
+        let Loss { at, doc, text, detail, .. } = &group[0];
+        let ids = Vec::from_iter(group.iter().filter_map(|loss| loss.id.clone()));
+        let edits =
+            if ids.is_empty() { String::new() } else { format!("{} ({}). ", count(ids.len(), "edit"), list(&ids)) };
+        let heading = format!("{}, {}: {edits}{detail}", date(*at), doc.as_deref().unwrap_or("no known document"));
+        let lines = text.lines().map(|line| format!("    {}\n", harmless(line)));
+        format!("{}\n{}", harmless(&heading), String::from_iter(lines))
+    });
+    paragraphs.collect()
+}
+
+#[derive(Args)]
+pub struct GiveUp {
+    #[arg(value_name = "DOC", required = true)]
+    docs: Vec<String>,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()> {
+    for doc in docs {
+        let path = document_path(&doc);
+        let agreed = peer.post::<Agreed>(&format!("{path}/give-up?wait={}", wait.wait), &()).await;
+        agreed.with_context(|| format!("cannot give up {doc}"))?;
+        let losses: Vec<Loss> = peer.get("/v1/losses").await?;
+        let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
+        let Loss { number, text, .. } = losses.into_iter().rfind(is_it).context("its text was dismissed meanwhile")?;
+        let kept = count(text.chars().count(), "character");
+        let saved =
+            peer.post::<Saved>(&format!("{path}/append"), &Append { id: format!("give-up-{number}"), text }).await;
+        saved.with_context(|| format!("{doc} is empty now, and `driftline losses` has its text"))?;
+        say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
+    }
+    Ok(())
+}
+
+/// Makes way for a new text, if the document is damaged here and no peer at all has a good copy.
+pub async fn give_up_if_hopeless(peer: &Client, doc: &str) -> Result<()> {
+    let started = Instant::now();
+    let status = loop {
+        let status: Status = peer.get("/v1/status?members=false").await?;
+        if !status.damaged.iter().any(|damaged| damaged == doc) {
+            return Ok(());
+        } else if status.in_contact == 1 || started.elapsed() > TIME_TO_REPAIR {
+            break status;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    ensure!(
+        status.in_contact >= status.member_count && status.catch_up.is_none(),
+        "the document is damaged here, and another member may still have it; \
+         wait for that, or have an operator run `driftline give-up` first"
+    );
+    peer.post::<Agreed>(&format!("{}/give-up", document_path(doc)), &()).await.map(drop)
+}

@@ -1,0 +1,108 @@
+//! What damage to this peer's disk has cost, and giving up a document that nobody can supply.
+
+use super::documents::Named;
+use super::operate::{Agreed, Wait, submit};
+use super::{Answer, App, Body};
+use crate::cli::words::count;
+use crate::problem::Code;
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use driftline_protocol::api::{self, Lost, Request};
+use driftline_protocol::ledger::Motion;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    /// Rises from one to the next.
+    pub number: u64,
+    /// When it was found.
+    pub at: u64,
+    /// None if it may be any document, or if the name is lost too.
+    pub doc: Option<String>,
+    pub kind: LossKind,
+    /// For an `edit`, the client's id for it.
+    pub id: Option<String>,
+    /// For `text` and `given-up`, what could be read.
+    pub text: String,
+    /// What it means, in words.
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LossKind {
+    Unknown,
+    Edit,
+    Text,
+    GivenUp,
+    Records,
+}
+
+impl Loss {
+    fn of(api::Loss { number, at, doc, what }: api::Loss) -> Loss {
+        let (kind, id, text) = match what {
+            Lost::Unknown => (LossKind::Unknown, None, String::new()),
+            Lost::Edit { id, .. } => (LossKind::Edit, Some(id), String::new()),
+            Lost::Text(text) => (LossKind::Text, None, text),
+            Lost::GivenUp(text) => (LossKind::GivenUp, None, text),
+            Lost::Records => (LossKind::Records, None, String::new()),
+        };
+        let detail = match kind {
+            LossKind::Unknown => "Recent edits were damaged on this disk. Those that no other peer had are lost.",
+            LossKind::Edit => {
+                "Saved here, and then damaged. It comes back if another peer has it; if not, enter it again."
+            }
+            LossKind::Text => "This text was read from a damaged disk, and some of it may not be in the document.",
+            LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
+            LossKind::Records => {
+                "Some receipts or reports were damaged. No edit is lost, but a retry may take effect twice."
+            }
+        };
+        Loss { number, at: at.unix_seconds, doc, kind, id, text, detail: detail.into() }
+    }
+}
+
+/// For [`Status::problem`](super::status::Status::problem).
+pub(super) fn problem(losses: usize) -> Option<String> {
+    let reports = count(losses, "report");
+    (losses > 0).then(|| format!("damage to a disk may have cost edits; read the {reports} with `driftline losses`"))
+}
+
+/// What damage has cost this peer, oldest first
+#[utoipa::path(get, path = "/v1/losses", responses((status = OK, body = [Loss])))]
+pub(super) async fn losses(State(app): State<App>) -> Answer<Vec<Loss>> {
+    app.engine.inspect(|scene| Ok(scene.peer.losses().cloned().map(Loss::of).collect())).await.map(Json)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Dismissal {
+    /// The number of the last one that has been read.
+    pub through: u64,
+}
+
+/// Drop the reports of losses, and any text in them
+#[utoipa::path(post, path = "/v1/losses/dismiss", request_body = Dismissal, responses((status = OK, body = Dismissal)))]
+pub(super) async fn dismiss(State(app): State<App>, Body(it): Body<Dismissal>) -> Answer<Dismissal> {
+    app.engine.request(Request::Dismiss { through: it.through }).await.map(|_| Json(it))
+}
+
+/// Empty a damaged document on every peer. Each gets the text that it had as a loss
+#[utoipa::path(post, path = "/v1/docs/{name}/give-up", params(Named, Wait), responses((status = OK, body = Agreed)))]
+pub(super) async fn give_up(
+    State(app): State<App>,
+    Path(Named { name }): Path<Named>,
+    Query(wait): Query<Wait>,
+) -> Answer<Agreed> {
+    let doc = name.to_string();
+    let is_damaged = app.engine.inspect(move |scene| {
+        // Damage is only known once the document has been read.
+        let _ = scene.peer.peek(&name);
+        Ok(scene.peer.health().damaged.contains(&name))
+    });
+    if !is_damaged.await? {
+        return Err(Code::Denied.because("that document is not damaged on this peer"));
+    }
+    submit(&app, wait, Motion::GiveUp { doc }).await
+}

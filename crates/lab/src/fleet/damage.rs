@@ -1,0 +1,146 @@
+//! Damaging a peer's disk, and telling the checker exactly what that has spoilt.
+
+use super::trace::ids;
+use super::{Crash, Fleet};
+use driftline_protocol::api::{Loss, Reply, Request};
+use driftline_protocol::readable_changes;
+use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Place, Store};
+use driftline_text::{Span, Version};
+use rand::rngs::SmallRng;
+
+/// What can be read from a disk.
+struct Survey {
+    logs: [Vec<u8>; 2],
+    /// Whether something has vanished that cannot be pinned on a slot.
+    has_loss: bool,
+    damaged: Vec<Kind>,
+    named: Version,
+    nameless: Version,
+    /// The reports of earlier losses, which may have text that was handed back.
+    losses: Option<Vec<u8>>,
+}
+
+impl Survey {
+    fn of(disk: &MemoryDisk) -> Survey {
+        let mut disk = disk.fork();
+        let logs = [0, 1].map(|log| {
+            disk.choose_log(log);
+            disk.read_log().unwrap_or_default()
+        });
+        let mut store = Store::open(Box::new(disk)).expect("no damage keeps a store from opening");
+        let (has_loss, damaged) = (store.loss().is_some(), store.find_damaged().iter().map(|slot| slot.kind).collect());
+        let (mut named, mut nameless) = (Version::default(), Version::default());
+        for (doc, change) in readable_changes(&mut store) {
+            if doc.is_some() { named.insert(change.span()) } else { nameless.insert(change.span()) }
+        }
+        let losses = store.try_read(Kind::Losses.slot(0)).ok().flatten().map(Vec::from);
+        Survey { logs, has_loss, damaged, named, nameless, losses }
+    }
+
+    fn may_lack_reports(&self) -> bool {
+        let matters = [Kind::Reports, Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Entry];
+        self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
+    }
+}
+
+impl Fleet {
+    /// Harms the disk in each of these places at once. If a log is hit, the peer crashes too, as only a start reads that.
+    ///
+    /// Says whether it did. It leaves the last commit of a log alone, which nothing could tell from a write that was torn.
+    pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Place]) -> bool {
+        let disk = &mut self.machines[peer].host.disk.clone();
+        let spoil =
+            |disk: &MemoryDisk, mut rng: SmallRng| places.iter().all(|&place| disk.damage(harm, place, &mut rng));
+        let is_settled = if self.machines[peer].host.is_running() { disk.sync_blobs().is_ok() } else { true };
+        if !self.machines[peer].host.is_running() {
+            disk.lose_power();
+        }
+        let (before, trial) = (Survey::of(disk), disk.fork());
+        if !is_settled || !spoil(&trial, self.rng.clone()) {
+            return false;
+        }
+        let after = Survey::of(&trial);
+        if after.logs != before.logs {
+            if !after.has_loss || before.has_loss {
+                return false;
+            }
+            self.crash(peer, Crash::PowerLoss);
+        }
+        self.say(format_args!(
+            "{peer}'s disk is damaged: {harm:?} in {:?}, with loss: {}",
+            after.damaged, after.has_loss
+        ));
+        spoil(disk, self.rng.clone());
+        let spoilt = before.named.without(&after.named).without(&after.nameless);
+        self.say(format_args!("that spoils [{}], and leaves nameless [{}]", ids(&spoilt), ids(&after.nameless)));
+        self.machines[peer].is_damaged = true;
+        self.machines[peer].host.record.damaged(&spoilt, &after.nameless);
+        if after.losses != before.losses {
+            self.machines[peer].host.record.lose_handed_back_text();
+        }
+        if after.may_lack_reports() {
+            self.machines[peer].host.record.may_lack_reports();
+        }
+        true
+    }
+
+    /// Flips a bit in the base of the peer's document with this number, if that has reached the disk.
+    pub fn damage_base(&mut self, peer: usize, number: u32) {
+        self.say(format_args!("{peer}'s base {number} is damaged"));
+        self.machines[peer].is_damaged = true;
+        self.machines[peer].host.disk.damage(Harm::FlipBit, Place::Slot(Kind::Base.slot(number)), &mut self.rng);
+    }
+
+    /// Whether damage may have taken some of the peer's reports, or an edit that it would have reported on.
+    pub fn may_lack_reports(&self, peer: usize) -> bool {
+        !self.machines[peer].host.record.has_every_report()
+    }
+
+    /// Only a base can wait for a neighbour. Any other damage that a start leaves would stop the peer again and again.
+    pub(super) fn check_mended(&mut self, peer: usize) {
+        let host = &mut self.machines[peer].host;
+        let left = if host.is_running() { Survey::of(&host.disk).damaged } else { Vec::new() };
+        if let Some(kind) = left.into_iter().find(|&kind| kind != Kind::Base) {
+            host.record.fail(self.now, format!("has started again, and has not mended its {kind:?}"));
+        }
+    }
+
+    /// Stops the peer, and flips a bit wherever its disk has this text.
+    ///
+    /// # Panics
+    /// If that is nowhere.
+    pub fn flip_a_bit(&mut self, peer: usize, text: &str) {
+        self.stop(peer);
+        assert!(self.damage(peer, Harm::FlipBit, &[Place::Text(text.as_bytes())]), "{text:?} is not on the disk");
+    }
+
+    /// Kills the peer, and spoils the commit in its log that has this text.
+    ///
+    /// # Panics
+    /// If there is none, or if it is the last.
+    pub fn lose_a_commit(&mut self, peer: usize, text: &str) {
+        self.crash(peer, Crash::Kill);
+        assert!(self.damage(peer, Harm::FlipBit, &[Place::Text(text.as_bytes())]), "{text:?} is not in the log");
+    }
+
+    /// The names of the documents that the peer knows to be damaged.
+    pub fn damaged(&mut self, peer: usize) -> Vec<String> {
+        self.inspect(peer, |it| it.health().damaged.iter().map(ToString::to_string).collect()).unwrap_or_default()
+    }
+
+    /// Appends to `log` under an id of the caller's choice, unknown to the checker. Returns the ids that it is saved under.
+    pub fn append_as(&mut self, peer: usize, id: &str, text: &str) -> Option<Span> {
+        match self.call(peer, [&Request::Append { doc: Fleet::LOG.into(), id: id.into(), text: text.into() }])? {
+            [Ok(Reply::Saved { ids, .. })] => Some(ids),
+            _ => None,
+        }
+    }
+
+    pub fn losses(&mut self, peer: usize) -> Vec<Loss> {
+        self.inspect(peer, |inspector| inspector.losses().cloned().collect()).unwrap_or_default()
+    }
+
+    pub fn dismiss_losses(&mut self, peer: usize, through: u64) {
+        self.call(peer, [&Request::Dismiss { through }]);
+    }
+}

@@ -1,0 +1,95 @@
+//! The moves that damage a disk: flipped bits, zeroed sectors, unreadable and vanished blobs, and lost commits.
+//!
+//! A document that is damaged on every disk needs an operator. So, as in TigerBeetle's simulator, one sound copy is always
+//! spared: that of a member which has all that the victim has folded. Edits that no cut holds get no such protection.
+
+use super::Storm;
+use driftline_protocol::Inspector;
+use driftline_protocol::change::Index;
+use driftline_protocol::ledger::Standing;
+use driftline_protocol::store::{Harm, Kind, Place};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+const HARMS: [Harm; 6] =
+    [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
+
+/// Most bytes are in a few slots, so the others are aimed at.
+const TARGETS: [Kind; 10] = [
+    Kind::Base,
+    Kind::Base,
+    Kind::Journal,
+    Kind::Journal,
+    Kind::Stranded,
+    Kind::OldCopy,
+    Kind::Preview,
+    Kind::Receipts,
+    Kind::Reports,
+    Kind::Unreported,
+];
+
+impl Storm {
+    pub(super) fn damage(&mut self, peer: usize) -> bool {
+        let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
+        if !self.spare_another_than(peer) || !self.may_lose_disk(peer) {
+            return false;
+        }
+        let standing = (0..self.invited).find_map(|via| self.fleet.standing(via, peer));
+        // The only voter would go on deciding what its heir never reads.
+        if self.council_lost_its_disk || self.rng.random_bool(0.4) {
+            self.fleet.stop(peer);
+        }
+        let harm = *HARMS.choose(&mut self.rng).expect("not empty");
+        let is_done = (0..8).any(|_| {
+            let places = self.draw_places();
+            self.fleet.damage(peer, harm, &places)
+        });
+        if is_done {
+            self.fleet.give_up_retries(peer);
+            self.writers.places.is_any_disk_damaged = true;
+            if self.fleet.may_lack_reports(peer) {
+                self.writers.forget(peer);
+            }
+            for (name, is_so) in [
+                ("fuzz: damage to a peer that is cut off", self.adrift.contains(&peer)),
+                ("fuzz: damage to a removed peer", standing == Some(Standing::Removed)),
+                ("fuzz: damage to a running peer", self.fleet.is_awake(peer)),
+            ] {
+                *self.counts.entry(name).or_default() += u64::from(is_so);
+            }
+        }
+        if self.rng.random() {
+            self.restart(peer);
+            self.write(peer);
+        }
+        is_done
+    }
+
+    fn draw_places(&mut self) -> Vec<Place<'static>> {
+        match self.rng.random_range(0..10) {
+            0..3 => vec![Place::Log],
+            3..5 => vec![Place::Anywhere],
+            5 => vec![Place::Anywhere; self.rng.random_range(2..20)],
+            _ => {
+                let kind = TARGETS.choose(&mut self.rng).expect("not empty");
+                vec![Place::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]
+            }
+        }
+    }
+
+    /// Makes sure of a member with a sound disk that holds all that `peer` has read of. It is spared until the calm.
+    fn spare_another_than(&mut self, peer: usize) -> bool {
+        let newest = |inspector: &mut Inspector| inspector.ledger().map(|it| it.newest().index);
+        let Some(newest) = self.fleet.inspect(peer, newest).map(|newest| newest.unwrap_or(Index(0))) else {
+            return false;
+        };
+        let mut candidates = self.spared.map_or_else(|| self.fleet.in_good_standing(), |spared| vec![spared]);
+        candidates.retain(|&other| {
+            let holds_it = self.fleet.inspect(other, |it| it.health().held >= newest && it.health().damaged.is_empty());
+            other != peer && !self.expelled.contains(&other) && holds_it == Some(true)
+        });
+        let chosen = candidates.choose(&mut self.rng).copied();
+        self.spared = self.spared.or(chosen);
+        chosen.is_some()
+    }
+}

@@ -1,0 +1,303 @@
+//! A damaged disk loses only what was damaged, says so, and harms nobody else.
+
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::store::{Harm, Kind, Place};
+use std::time::Duration;
+
+const SHORE: [usize; 3] = [0, 1, 2];
+const SHIP: usize = 3;
+const MATE: usize = 4;
+const MOMENT: Duration = Duration::from_secs(5);
+
+/// Three voters ashore, and two peers on a vessel that has just lost its link.
+fn at_sea(text: &str) -> Fleet {
+    let mut fleet = Fleet::new(Plan::new(&[0, 1, 2, 3, 3], text));
+    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+    fleet.settle();
+    fleet.isolate(&[SHIP, MATE]);
+    fleet
+}
+
+/// The same, with the mate switched off.
+fn alone_at_sea(text: &str) -> Fleet {
+    let mut fleet = at_sea(text);
+    fleet.stop(MATE);
+    fleet
+}
+
+fn come_home(fleet: &mut Fleet, peer: usize) {
+    fleet.start(peer);
+    fleet.heal();
+    fleet.settle();
+}
+
+fn restart(fleet: &mut Fleet, peer: usize) {
+    fleet.stop(peer);
+    fleet.start(peer);
+}
+
+fn outcomes(fleet: &mut Fleet, peer: usize) -> Vec<Outcome> {
+    fleet.reports(peer).iter().map(|report| report.outcome).collect()
+}
+
+fn lost_edits(fleet: &mut Fleet, peer: usize) -> usize {
+    fleet.losses(peer).iter().filter(|loss| matches!(loss.what, Lost::Edit { .. })).count()
+}
+
+fn end(mut fleet: Fleet, text: &str) {
+    fleet.peers().for_each(|peer| come_home(&mut fleet, peer));
+    assert_eq!(fleet.text(SHORE[0]), text);
+    fleet.assert_promises_kept();
+}
+
+/// The ship loses the first of two edits. Its mate has both, and is off until the second has reached the shore.
+fn lose_the_first_edit(second: impl FnOnce(&mut Fleet), meanwhile: &str) -> Fleet {
+    let mut fleet = at_sea("Day 1.\n");
+    fleet.append(SHIP, "Man overboard.\n");
+    second(&mut fleet);
+    fleet.run_for(MOMENT);
+    fleet.stop(MATE);
+    fleet.lose_a_commit(SHIP, "Man overboard");
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHORE[0]), meanwhile);
+    come_home(&mut fleet, MATE);
+    assert_eq!(fleet.losses(MATE), []);
+    fleet
+}
+
+#[test]
+fn an_edit_that_comes_home_after_a_later_one_of_its_stream_splits_no_text() {
+    let mut fleet = lose_the_first_edit(|fleet| fleet.splice(SHIP, 0..0, "Ship's log\n"), "Ship's log\nDay 1.\n");
+    fleet.append(SHORE[0], "Later.\n");
+    end(fleet, "Ship's log\nDay 1.\nMan overboard.\nLater.\n");
+}
+
+#[test]
+fn an_edit_that_was_typed_on_from_a_lost_one_does_not_ruin_the_shipmate_who_has_both() {
+    let mut fleet = lose_the_first_edit(|fleet| fleet.append(SHIP, "Recovered.\n"), "Day 1.\nRecovered.\n");
+    assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Moved]);
+    let text = fleet.text(MATE);
+    assert!(text.matches("Man overboard.\n").count() == 1 && text.matches("Recovered.\n").count() == 1, "{text}");
+    end(fleet, &text);
+}
+
+#[test]
+fn a_shipmate_who_is_there_gives_back_what_was_lost_with_no_council() {
+    let mut fleet = at_sea("Day 1.\n");
+    ["Day 2.\n", "Day 3.\n"].into_iter().for_each(|day| fleet.append(SHIP, day));
+    fleet.run_for(MOMENT);
+    fleet.flip_a_bit(SHIP, "Day 2");
+    fleet.start(SHIP);
+    fleet.settle();
+    fleet.append(SHIP, "Day 4.\n");
+    fleet.run_for(MOMENT);
+    assert_eq!(fleet.text(MATE), "Day 1.\nDay 2.\nDay 3.\nDay 4.\n");
+    assert_eq!((lost_edits(&mut fleet, SHIP), fleet.damaged(SHIP)), (0, Vec::new()));
+    end(fleet, "Day 1.\nDay 2.\nDay 3.\nDay 4.\n");
+}
+
+#[test]
+fn a_flipped_bit_takes_no_later_edits_and_the_ship_goes_on_writing() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    for day in 2..=4 {
+        fleet.append(SHIP, &format!("Day {day}.\n"));
+        restart(&mut fleet, SHIP);
+    }
+    fleet.flip_a_bit(SHIP, "Day 2");
+    fleet.start(SHIP);
+    assert_eq!(fleet.text(SHIP), "Day 1.\nDay 3.\nDay 4.\n");
+    fleet.append(SHIP, "Day 5.\n");
+    assert_eq!(lost_edits(&mut fleet, SHIP), 1);
+    end(fleet, "Day 1.\nDay 3.\nDay 4.\nDay 5.\n");
+}
+
+#[test]
+fn an_edit_after_a_damaged_one_of_anothers_lands_at_its_own_anchor() {
+    let mut fleet = at_sea("Day 1.\nEnd.");
+    fleet.insert_after(MATE, "Day 1.\n", "Day 2: fog.\n");
+    fleet.run_for(MOMENT);
+    fleet.isolate(&[SHIP]);
+    fleet.insert_after(SHIP, "Day 2: ", "thick ");
+    fleet.flip_a_bit(SHIP, "Day 2: fog");
+    come_home(&mut fleet, MATE);
+    come_home(&mut fleet, SHIP);
+    assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Exact]);
+    end(fleet, "Day 1.\nDay 2: thick fog.\nEnd.");
+}
+
+#[test]
+fn a_damaged_base_on_a_removed_ship_scatters_no_edits() {
+    let mut fleet = alone_at_sea("Tank 2: OPEN\nTank 3: OPEN\nTank 4: OPEN\n");
+    fleet.splice(SHIP, 21..25, "CLOSED");
+    fleet.splice(SHIP, 8..12, "LEAKING");
+    fleet.flip_a_bit(SHIP, "Tank 4");
+    fleet.agree(SHORE[0], Order::Remove(vec![SHIP, MATE]));
+    fleet.append(SHORE[0], "x");
+    fleet.delete(SHORE[0], "x");
+    fleet.settle();
+    come_home(&mut fleet, SHIP);
+    assert_eq!((outcomes(&mut fleet, SHIP), fleet.losses(SHIP)), (vec![Outcome::Exact; 2], Vec::new()));
+    end(fleet, "Tank 2: LEAKING\nTank 3: CLOSED\nTank 4: OPEN\n");
+}
+
+/// The ship deletes a line that only its mate has besides, and loses the commit with this text while the mate is off.
+fn delete_the_mates_line_and_lose(text: &str) {
+    let mut fleet = at_sea("Day 1.\n");
+    fleet.create(SHIP, "notes");
+    fleet.append(MATE, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    let notes = fleet.read(SHIP, "notes").unwrap();
+    fleet.append_to(SHIP, &notes, "Anything at all.");
+    fleet.delete(SHIP, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.stop(MATE);
+    fleet.lose_a_commit(SHIP, text);
+    come_home(&mut fleet, SHIP);
+    end(fleet, "Day 1.\n");
+}
+
+#[test]
+fn a_delete_of_a_shipmates_line_survives_damage_elsewhere() {
+    delete_the_mates_line_and_lose("Anything at all");
+}
+
+#[test]
+fn a_delete_whose_target_was_lost_takes_effect_when_that_comes_back() {
+    delete_the_mates_line_and_lose("Route is safe");
+}
+
+#[test]
+fn a_retry_of_a_lost_edit_takes_effect_once() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    fleet.flip_a_bit(SHIP, "-41 C");
+    come_home(&mut fleet, SHIP);
+    let again = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    assert_ne!(again, ids);
+    restart(&mut fleet, SHIP);
+    assert_eq!(fleet.append_as(SHIP, "reading-1", "-41 C"), Some(again));
+    assert_eq!(fleet.text(SHIP), "Day 1.\n-41 C");
+}
+
+#[test]
+fn a_retry_waits_for_a_neighbour_that_may_have_the_lost_edit() {
+    let mut fleet = at_sea("Day 1.\n");
+    let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    fleet.run_for(MOMENT);
+    fleet.flip_a_bit(SHIP, "-41 C");
+    fleet.start(SHIP);
+    assert_eq!(fleet.append_as(SHIP, "reading-1", "-41 C"), None);
+    fleet.settle();
+    assert_eq!(fleet.append_as(SHIP, "reading-1", "-41 C"), Some(ids));
+}
+
+#[test]
+fn a_loss_is_remembered_until_it_is_dismissed() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    fleet.append(SHIP, "Day 2.\n");
+    fleet.flip_a_bit(SHIP, "Day 2");
+    come_home(&mut fleet, SHIP);
+    fleet.crash(SHIP, Crash::PowerLoss);
+    come_home(&mut fleet, SHIP);
+    let losses = fleet.losses(SHIP);
+    assert_eq!((losses.len(), lost_edits(&mut fleet, SHIP)), (2, 1));
+    fleet.dismiss_losses(SHIP, losses[0].number);
+    restart(&mut fleet, SHIP);
+    assert_eq!(fleet.losses(SHIP), losses[1..]);
+}
+
+#[test]
+fn damage_to_any_other_slot_loses_no_edit() {
+    use Kind::*;
+    for kind in [Entry, Progress, Ledger, Base, Receipts] {
+        for harm in [Harm::FlipBit, Harm::Unreadable, Harm::Vanish] {
+            let mut fleet = alone_at_sea("Day 1.\nEnd.");
+            fleet.insert_after(SHIP, "Day 1.\n", "Day 2.\n");
+            for _ in 0..8 {
+                // By now the receipts have left the layers.
+                fleet.create(SHIP, &fleet.elapsed().as_secs().to_string());
+                fleet.run_for(MOMENT);
+                restart(&mut fleet, SHIP);
+            }
+            fleet.stop(SHIP);
+            assert!(fleet.damage(SHIP, harm, &[Place::Slot(kind.slot(0))]), "{kind:?}");
+            end(fleet, "Day 1.\nDay 2.\nEnd.");
+        }
+    }
+}
+
+#[test]
+fn a_document_that_has_lost_both_copies_of_its_name_comes_back_and_its_edits_are_handed_back() {
+    let mut fleet =
+        Fleet::new(Plan { documents: vec![("soundings".into(), "12 m. ".into())], ..Plan::new(&[0, 1, 2, 3], "") });
+    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+    fleet.isolate(&[SHIP]);
+    let now = fleet.read(SHIP, "soundings").unwrap();
+    fleet.append_to(SHIP, &now, "9 m.");
+    fleet.flip_a_bit(SHIP, "soundings");
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.read(SHIP, "soundings").unwrap().text, "12 m. ");
+    assert!(fleet.losses(SHIP).iter().any(|loss| loss.what == Lost::Text("12 m. 9 m.".into())));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn cold_damage_is_found_and_mended_though_nobody_reads_it() {
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "Day 1.\n") });
+    fleet.settle();
+    assert!(fleet.damage(2, Harm::FlipBit, &[Place::Text(b"Day 1")]));
+    fleet.settle();
+    assert_eq!(fleet.counts().get("base by snapshot"), Some(&1));
+    fleet.assert_promises_kept();
+}
+
+/// Peer 0 has the only copy of `log`, and that is damaged. Peer 1 has just joined.
+fn joined_without_the_log() -> Fleet {
+    let documents = vec![(Fleet::LOG.into(), "Day 1.\n".into()), ("ice".into(), "thin".into())];
+    let mut fleet = Fleet::new(Plan { founders: 1, documents, ..Plan::new(&[0, 1], "") });
+    fleet.settle();
+    fleet.flip_a_bit(0, "Day 1");
+    fleet.start(0);
+    fleet.join(1, 0);
+    fleet.settle();
+    fleet
+}
+
+#[test]
+fn a_document_that_nobody_can_supply_holds_up_no_newcomer_and_no_cleanup() {
+    let mut fleet = joined_without_the_log();
+    assert_eq!((fleet.state(1), fleet.damaged(1)), (Some(State::Member), vec![Fleet::LOG.to_owned()]));
+    let ice = fleet.read(1, "ice").unwrap();
+    assert!(ice.confirmed && ice.text == "thin");
+    fleet.edit(1, &ice, vec![driftline_text::Splice { position: 0, deleted: 4, inserted: "thick".into() }]);
+    fleet.settle();
+    assert_eq!((fleet.read(0, "ice").unwrap().text.as_str(), fleet.markers(0)), ("thick", 0));
+}
+
+#[test]
+fn an_operator_replaces_a_document_that_nobody_can_supply() {
+    let mut fleet = joined_without_the_log();
+    fleet.agree(0, Order::GiveUp(Fleet::LOG.into()));
+    fleet.append(0, "From the backup.");
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    restart(&mut fleet, 1);
+    assert_eq!(fleet.text(1), "From the backup.");
+}
+
+#[test]
+fn a_peer_that_turns_up_with_a_document_that_was_given_up_agrees_and_keeps_its_text() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    fleet.append(SHIP, "Day 2.\n");
+    SHORE.into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 1"));
+    SHORE.into_iter().for_each(|peer| fleet.start(peer));
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.append(SHORE[0], "Anew.");
+    fleet.settle();
+    [SHIP, MATE].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    fleet.append(SHIP, " Home.");
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    fleet.peers().for_each(|peer| assert_eq!(fleet.text(peer), "Anew. Home."));
+    assert_eq!(fleet.losses(SHIP)[0].what, Lost::GivenUp("Day 1.\nDay 2.\n".into()));
+}

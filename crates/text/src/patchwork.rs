@@ -1,0 +1,93 @@
+//! Making a copy out of edits that a damaged disk has left without all that they name.
+
+use crate::atlas::Atlas;
+use crate::{Document, Edit, Id, Span, Version};
+
+/// How far back in its stream an anchor that is lost may be stood in for: about a line of typing.
+const NEAR_IDS: u64 = 64;
+
+impl Document {
+    /// Applies `edits` in order, as well as can be. The result is only fit to show, or to be the old copy in
+    /// [`Document::reanchor`]: keys are not kept, so no other replica would agree with it.
+    ///
+    /// An insert goes right after its own anchor. If that is missing, it goes after the nearest character on its left in
+    /// `guide`, or else after what was typed just before its anchor, or else at the end. A delete takes the targets that
+    /// are there. Returns the ids of the edits that it had to leave out, as those are in use.
+    pub fn patch_in<'a>(&mut self, edits: impl IntoIterator<Item = &'a Edit>, guide: &Document) -> Version {
+        let (guide, mut left_out) = (Guide::of(guide), Version::default());
+        for edit in edits {
+            if self.check_room(edit.id(), edit.span().len, 0).is_err() {
+                left_out.insert(edit.span());
+                continue;
+            }
+            let placed = match edit {
+                Edit::Insert { id, anchor, text, .. } => {
+                    let anchor = anchor.and_then(|anchor| self.stand_in_for(anchor, *id, &guide));
+                    Edit::Insert { id: *id, anchor, clock: self.clock + 1, text: text.clone() }
+                }
+                Edit::Delete { id, targets } => {
+                    Edit::Delete { id: *id, targets: targets.iter().flat_map(|&span| self.present(span)).collect() }
+                }
+            };
+            if self.apply(&placed).is_err() {
+                left_out.insert(edit.span());
+            }
+        }
+        left_out
+    }
+
+    /// The parts of `span` that it has, live or as markers.
+    fn present(&mut self, span: Span) -> Vec<Span> {
+        let mut parts = Vec::new();
+        self.for_each_present(span, |document, _, run| {
+            let part = Span { start: document.sequence.streams.id(run.name), len: run.len };
+            parts.extend((!document.is_gap(&run)).then_some(part));
+        });
+        parts
+    }
+
+    /// None is the start of the document.
+    fn stand_in_for(&mut self, anchor: Id, insert: Id, guide: &Guide) -> Option<Id> {
+        if self.position_of(anchor).is_some() {
+            return Some(anchor);
+        }
+        if let Some(mut left) = guide.left_of(insert) {
+            return left.find_map(|span| self.last_present(span));
+        }
+        let typed_before = Span::new(anchor.stream, anchor.counter.saturating_sub(NEAR_IDS)..anchor.counter);
+        self.last_present(typed_before).or_else(|| {
+            let last = self.sequence.seek(self.len().checked_sub(1)?);
+            let run = self.sequence.rest(last);
+            Some(self.sequence.streams.id(run.name))
+        })
+    }
+
+    fn last_present(&mut self, span: Span) -> Option<Id> {
+        self.present(span).last().map(|part| part.start.plus(part.len - 1))
+    }
+}
+
+/// The order of an earlier copy's characters, markers included.
+struct Guide {
+    ranks: Atlas,
+    /// From left to right, each with the rank of its first character.
+    spans: Vec<(u64, Span)>,
+}
+
+impl Guide {
+    fn of(document: &Document) -> Guide {
+        let (mut spans, mut rank) = (Vec::new(), 0);
+        for piece in document.outline().pieces.drain() {
+            spans.push((rank, piece.span));
+            rank += piece.span.len;
+        }
+        Guide { ranks: Atlas::counting(spans.iter().map(|&(_, span)| span)), spans }
+    }
+
+    /// All that stands before `id`, the nearest first. None if it lacks `id`.
+    fn left_of(&self, id: Id) -> Option<impl Iterator<Item = Span>> {
+        let (_, end) = self.ranks.parts(id.into()).next()?;
+        let before = &self.spans[..self.spans.partition_point(|&(rank, _)| rank < end)];
+        Some(before.iter().rev().map(move |&(rank, span)| Span { len: span.len.min(end - rank), ..span }))
+    }
+}

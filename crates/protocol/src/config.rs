@@ -58,14 +58,25 @@ pub struct Limits {
     pub unpacked_batch_bytes: u64,
     /// What a delta may take in memory. A heavier document goes as an image, which does not unpack.
     pub unpacked_delta_bytes: u64,
+    /// A larger change that comes too late for its subscription is kept, so that it need not cross the link again.
+    pub small_change_bytes: u64,
 }
 
 impl Limits {
-    pub const USUAL: Limits =
-        Limits { untrusted_bytes: 4 << 10, unpacked_batch_bytes: 256 << 20, unpacked_delta_bytes: 1 << 30 };
+    pub const USUAL: Limits = Limits {
+        untrusted_bytes: 4 << 10,
+        unpacked_batch_bytes: 256 << 20,
+        unpacked_delta_bytes: 1 << 30,
+        small_change_bytes: 8 << 10,
+    };
 
     /// Lets a fuzzer meet each limit with a few edits.
-    pub const TINY: Limits = Limits { untrusted_bytes: 160, unpacked_batch_bytes: 1400, unpacked_delta_bytes: 2000 };
+    pub const TINY: Limits = Limits {
+        untrusted_bytes: 160,
+        unpacked_batch_bytes: 1400,
+        unpacked_delta_bytes: 2000,
+        small_change_bytes: 375,
+    };
 }
 
 impl Thresholds {

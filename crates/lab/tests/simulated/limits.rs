@@ -5,6 +5,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::{Limits, Thresholds};
 use driftline_text::Splice;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 const SHORE: usize = 0;
@@ -90,5 +91,31 @@ fn the_largest_delete_that_is_saved_gets_across_however_it_is_cut_up() {
     assert!(fleet.run_until(|fleet| fleet.markers(SHORE) == 0));
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.text(SHORE).len() == 100 - deleted / 2));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_paste_that_takes_minutes_to_cross_arrives_though_claims_keep_coming() {
+    let castaways = Vec::from_iter(4..10);
+    let sites = vec![0, 1, 2, 3, 2, 2, 2, 2, 2, 2];
+    let mut fleet = founded(Plan { founders: sites.len(), sites, ..bases_and_ship(8) });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    for &castaway in &castaways {
+        fleet.isolate(&[castaway]);
+        fleet.insert_after(castaway, "Day", "!");
+    }
+    fleet.agree(SHORE, Order::Remove(castaways.clone()));
+    fleet.insert_after(SHORE, "Day", "?");
+    fleet.settle();
+
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let paste = String::from_iter((0..500_000).map(|_| rng.random_range('a'..='z')));
+    fleet.append(SHIP, &paste);
+    // The paste takes over five minutes, and every three another castaway comes back with a claim.
+    for &castaway in &castaways {
+        fleet.connect(&Vec::from_iter(0..=castaway));
+        fleet.run_for(Duration::from_secs(180));
+    }
+    assert!(fleet.text(SHORE).ends_with(&paste));
     fleet.assert_promises_kept();
 }

@@ -7,7 +7,8 @@ use super::Link;
 use super::feed::{Feed, Holdings, Preview};
 use super::intake::Stage;
 use super::message::{CHANGES, Lane, Mention, Message, Subscription};
-use crate::change::{DocId, Index, highest_clock};
+use super::repeat::LastIgnored;
+use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{Malformed, decode_version};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
@@ -85,7 +86,11 @@ impl Link {
                     self.intake.reset();
                 }
             }
+            Message::Repeat if fed => self.hear_repeat(library)?,
             Message::Owed { count, fresh } if fed => {
+                if count == 0 {
+                    self.intake.last_large = LastIgnored::default();
+                }
                 self.intake.freshness.update(count, fresh.iter().filter_map(|name| library.find(name)).collect());
             }
             Message::Custody(ids) if ids.iter().any(|ids| ids.start.counter.checked_add(ids.len).is_none()) => {
@@ -97,7 +102,7 @@ impl Link {
             Message::Backlog(backlog) => self.backlog = backlog,
             Message::Tick { seconds } => self.dates.hear_tick(library.now, seconds),
             Message::Age { doc, seconds } => self.dates.hear_age(intern(library, doc)?, seconds, library),
-            Message::Piece { .. } | Message::Owed { .. } => {}
+            Message::Piece { .. } | Message::Repeat | Message::Owed { .. } => {}
         }
         Ok(None)
     }
@@ -118,28 +123,46 @@ impl Link {
         self.changes.decode(batch, doc_of, &mut decoded)?;
         names?;
         for (doc, change) in decoded {
-            if self.intake.stage != Stage::Fed {
-                break;
+            if self.intake.stage == Stage::Fed {
+                self.intake.last_large.note_taken(&change, &library.thresholds.limits);
+                self.hear_change(doc, change, library)?;
+            } else {
+                self.intake.last_large.note_ignored(doc, change, &library.thresholds.limits);
             }
-            if change.clock() > highest_clock(library.read()) {
-                return Err(Garbage);
-            }
-            self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
-            if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
-                self.custody.note_arrival();
-            }
-            match library.receive(doc, &change) {
-                Arrival::New => {
-                    library.note_edited(doc, self.dates.edited(doc, library));
-                    if self.upward {
-                        library.warm(doc);
-                    }
-                    library.news.push(News::Change(doc, change));
+        }
+        Ok(())
+    }
+
+    fn hear_repeat(&mut self, library: &mut Library) -> Result<(), Garbage> {
+        let Some((doc, change)) = self.intake.last_large.take() else {
+            // The next feed sends it in full.
+            library.counts.bump("large change asked for again");
+            self.intake.reset();
+            return Ok(());
+        };
+        library.counts.bump("large change spared a second crossing");
+        self.hear_change(doc, change, library)
+    }
+
+    fn hear_change(&mut self, doc: DocId, change: Change, library: &mut Library) -> Result<(), Garbage> {
+        if change.clock() > highest_clock(library.read()) {
+            return Err(Garbage);
+        }
+        self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
+        if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
+            self.custody.note_arrival();
+        }
+        match library.receive(doc, &change) {
+            Arrival::New => {
+                library.note_edited(doc, self.dates.edited(doc, library));
+                if self.upward {
+                    library.warm(doc);
                 }
-                Arrival::Duplicate => {}
-                // What follows may depend on it, so take no more until the sender has read as far as this peer.
-                Arrival::Dead => self.intake.reset(),
+                library.news.push(News::Change(doc, change));
             }
+            Arrival::Duplicate => {}
+            // What follows may depend on it, so take no more until the sender has read as far as this peer.
+            Arrival::Dead => self.intake.reset(),
         }
         Ok(())
     }

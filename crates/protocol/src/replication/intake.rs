@@ -2,6 +2,7 @@
 
 use super::Garbage;
 use super::message::Lane;
+use super::repeat::LastIgnored;
 use crate::change::DocId;
 use crate::library::{Installing, Library, NetChange};
 use crate::time::Time;
@@ -73,6 +74,7 @@ pub struct Intake {
     pub ask_at: Time,
     /// How many bases in a row did not fit.
     refusals: u32,
+    pub last_large: LastIgnored,
     arriving: [Option<Arriving>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,

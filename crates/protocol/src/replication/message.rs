@@ -78,6 +78,8 @@ pub enum Message<'a> {
         lane: Lane,
         bytes: &'a [u8],
     },
+    /// Stands for the last large change on this link, once more.
+    Repeat,
     /// The receiver has now been sent all of this checkpoint.
     Holds(Mention),
     /// Goes ahead of the changes that it speaks of.

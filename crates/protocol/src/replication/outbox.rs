@@ -4,6 +4,7 @@ use super::Surroundings;
 use super::backlog::{Backlog, BacklogWarning};
 use super::dates::{CLOSELY, DateWriter, ROUGHLY};
 use super::message::{CHANGES, Mention, Message};
+use super::repeat::LastSent;
 use super::siding::Siding;
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeEncoder, VersionEncoder};
@@ -45,6 +46,7 @@ pub struct Outbox {
     pub local: bool,
     thresholds: Thresholds,
     changes: ChangeEncoder,
+    last_large: LastSent,
     /// None while it is empty.
     siding: Option<Box<Siding>>,
     cuts: VersionEncoder,
@@ -66,6 +68,7 @@ impl Outbox {
             local,
             thresholds,
             changes,
+            last_large: LastSent::default(),
             siding: None,
             cuts,
             shared: VecDeque::new(),
@@ -106,6 +109,10 @@ impl Outbox {
 
     /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
     pub fn push(&mut self, network: &mut Network, doc: DocId, name: &str, change: &Change) {
+        if self.last_large.is_repeated_by(doc, change, &self.thresholds.limits) {
+            self.end_batch(network);
+            return self.transmit(store::encode(&Message::Repeat), network);
+        }
         if self.changes.unpacked_bytes() + change.unpacked_bytes() > self.thresholds.limits.unpacked_batch_bytes {
             self.end_batch(network);
         }
@@ -190,8 +197,10 @@ impl Outbox {
     }
 
     fn end_batch(&mut self, network: &mut Network) {
-        let batch = [&[CHANGES][..], &self.changes.finish()].concat();
-        self.transmit(batch, network);
+        if !self.changes.is_empty() {
+            let batch = [&[CHANGES][..], &self.changes.finish()].concat();
+            self.transmit(batch, network);
+        }
     }
 
     pub fn clear_siding(&mut self, now: Time, network: &mut Network) {

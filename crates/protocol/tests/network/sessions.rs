@@ -3,6 +3,7 @@
 use crate::figures::{PEAK, quantile, resumption, transfer};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, secs};
 use crate::node::Load;
+use driftline_protocol::identity::PeerId;
 use rand::Rng;
 
 fn base_and_ship(load: Load) -> Fleet {
@@ -121,6 +122,32 @@ fn a_silent_link_has_no_room_and_holds_little() {
             assert_eq!(network.contact().len(), 1);
         }
     }
+}
+
+#[test]
+fn repeats_of_a_routed_message_do_not_fill_a_thin_link_for_minutes() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), Site::new(8, 700, 0.0).of(1)], Load::Idle);
+    for _ in 0..100 {
+        fleet.node_mut(1).network.route(PeerId(0), vec![0; 10_000]);
+        fleet.run(secs(1));
+    }
+    fleet.run_until(secs(60), |fleet| fleet.node(1).network.links(fleet.now)[0].queued_bytes == 0);
+}
+
+#[test]
+fn a_long_message_keeps_its_link_through_outages_after_which_another_parent_answers_first() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), BASE.of(1), Site::new(24, 700, 0.0).of(1)], Load::Idle);
+    let (now, parent) = (fleet.now, fleet.parent(2).unwrap());
+    let (&link, _) = fleet.node(parent).neighbours.iter().find(|(_, child)| child.key == key(2)).unwrap();
+    fleet.node_mut(parent).send(now, link, 1 << 20);
+    for _ in 0..5 {
+        fleet.run(secs(100));
+        let site = fleet.fabric.site_of(parent);
+        fleet.fabric.cut(site);
+        fleet.run(secs(25));
+        fleet.fabric.restore(site);
+    }
+    assert_eq!(fleet.node(2).received_bytes, 1 << 20);
 }
 
 #[test]

@@ -6,16 +6,22 @@ use crate::fleet::{Crash, Plan};
 use driftline_text::Splice;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::time::Duration;
 
 /// Each start that writes adds ten bytes to every later cut. The longer runs take seconds, so they are rare.
 const RESTARTS: [(u32, f64); 3] = [(40, 0.85), (250, 0.14), (2000, 0.01)];
+/// Nothing is pasted into a longer one, since the checks go through every text again and again.
+const LONGEST_TEXT: usize = 300;
+const THIN_KBIT: [u32; 3] = [2, 4, 12];
+/// For a removal, and the checkpoints that make stable what was deleted meanwhile.
+const CLEANUP_TAKES: Duration = Duration::from_secs(100);
 
 /// In one fleet of six, some sites or all take seconds over a single packet.
 pub(super) fn draw_site_kbit(seed: u64) -> Vec<u32> {
     let (mut rng, mut kbit) = (generator(seed, "links", 0), Vec::from(Plan::USUAL_KBIT));
     if rng.random_ratio(1, 6) {
         kbit.truncate(rng.random_range(0..kbit.len()));
-        kbit.push(*[2, 4, 12].choose(&mut rng).expect("not empty"));
+        kbit.push(*THIN_KBIT.choose(&mut rng).expect("not empty"));
     }
     kbit
 }
@@ -23,11 +29,28 @@ pub(super) fn draw_site_kbit(seed: u64) -> Vec<u32> {
 impl Storm {
     /// Once in a seed at most.
     pub(super) fn restart_often(&mut self, peer: usize) -> bool {
+        let (restarts, _) = *RESTARTS.choose_weighted(&mut self.rng, |&(_, weight)| weight).expect("not empty");
+        self.restart_and_write(peer, restarts)
+    }
+
+    /// A ship on a thin link is removed, and the ledger grows by more than that link carries in a moment.
+    pub(super) fn outgrow_a_ship(&mut self, ashore: usize) -> bool {
+        let thinnest = *self.plan.site_kbit.last().expect("not empty");
+        let ship = (0..self.invited).max_by_key(|&peer| self.plan.sites[peer]).expect("there is a peer");
+        let is_thin = thinnest <= THIN_KBIT[1] && self.plan.sites[ship] + 1 >= self.plan.site_kbit.len();
+        if !is_thin || !self.maroon(ship) || self.adrift.contains(&ashore) || !self.restart_and_write(ashore, 150) {
+            return false;
+        }
+        self.fleet.crash(ship, Crash::Kill);
+        self.fleet.run_for(CLEANUP_TAKES);
+        true
+    }
+
+    fn restart_and_write(&mut self, peer: usize, restarts: u32) -> bool {
         let doc = self.documents[0].clone();
         if self.counts.contains_key("fuzz: start that writes") || self.fleet.read(peer, &doc).is_none() {
             return false;
         }
-        let (restarts, _) = *RESTARTS.choose_weighted(&mut self.rng, |&(_, weight)| weight).expect("not empty");
         for _ in 0..restarts {
             self.fleet.crash(peer, Crash::Kill);
             self.fleet.start(peer);
@@ -50,31 +73,42 @@ impl Storm {
 
     /// About as much as a change may hold under tiny limits, or more.
     pub(super) fn paste(&mut self, peer: usize) -> bool {
+        let (characters, place) = (self.rng.random_range(100..400), self.rng.random_range(0..LONGEST_TEXT));
+        self.insert(peer, characters, place)
+    }
+
+    fn insert(&mut self, peer: usize, characters: u32, place: usize) -> bool {
         let Some(now) = self.fleet.read(peer, &self.documents[0]) else { return false };
         let length = now.text.chars().count();
-        if length > 300 {
+        if length > LONGEST_TEXT {
             return false;
         }
-        let (position, inserted) = (self.rng.random_range(0..=length), self.rng.random_range(100..400));
-        let inserted = self.writers.fresh_text(inserted).into();
+        let position = place % (length + 1);
+        let inserted = self.writers.fresh_text(characters).into();
         self.writers.edit(&mut self.fleet, peer, &now, vec![Splice { position, deleted: 0, inserted }])
     }
 
-    /// A peer that is cut off deletes a passage, and this one every other character of it. Issued again, the first
-    /// delete is then as large as it can get.
+    /// A removed ship deletes a passage, and this peer every other character of it. Issued again, the ship's delete is
+    /// then as large as it can get.
     pub(super) fn delete_into_scraps(&mut self, peer: usize) -> bool {
-        let (doc, deleted) = (self.documents[0].clone(), self.rng.random_range(60..120));
-        let Some(&ship) = self.adrift.choose(&mut self.rng).filter(|_| !self.adrift.contains(&peer)) else {
+        let (doc, deleted, ship) = (self.documents[0].clone(), self.rng.random_range(60..130), self.any_peer());
+        if ship == peer || !self.insert(peer, deleted as u32, 0) {
             return false;
-        };
+        }
+        self.fleet.run_for(Duration::from_secs(5));
+        if !self.maroon(ship) {
+            return false;
+        }
         let delete = |position, deleted| Splice { position, deleted, inserted: "".into() };
         let passage = (ship, vec![delete(0, deleted)]);
         let scraps = Vec::from_iter((0..deleted / 2).map(|scrap| delete(scrap + 1, 1)));
         let mut edits = [passage].into_iter().chain(scraps.chunks(8).map(|patches| (peer, patches.to_vec())));
-        edits.all(|(author, patches)| {
+        let are_saved = edits.all(|(author, patches)| {
             let reach = patches.iter().map(|patch| patch.position + patches.len() * patch.deleted).max();
             let now = self.fleet.read(author, &doc).filter(|now| Some(now.text.chars().count()) >= reach);
             now.is_some_and(|now| self.writers.edit(&mut self.fleet, author, &now, patches))
-        })
+        });
+        self.fleet.run_for(CLEANUP_TAKES);
+        are_saved
     }
 }

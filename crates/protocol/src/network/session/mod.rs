@@ -32,7 +32,9 @@ const LOCAL_WINDOW_BYTES: u64 = 128 << 10;
 const QUEUE_BYTES: (u64, u64) = (1200, 256 << 10);
 /// A probe carries bytes that are waiting only if it is cheap to lose: an outage swallows thousands.
 const TAIL_BYTES: u64 = 1200;
+/// A link is swamped once this much waits, or on a thin one, this many seconds' worth.
 const SWAMPED_BYTES: u64 = 512 << 10;
+const SWAMPED_SECONDS: u64 = 30;
 /// No more than this much lag widens the window, since all of it may wait in the other end's socket.
 const WINDOW_LAG: Duration = Duration::from_secs(4);
 /// Whatever has been crossing for longer than this is a transfer, and not worth beginning again.
@@ -213,7 +215,7 @@ impl Session {
 
     /// So much is waiting that messages which can be repeated later should not join it.
     pub fn is_swamped(&self) -> bool {
-        self.outbox.queued_bytes() > SWAMPED_BYTES
+        self.outbox.queued_bytes() > SWAMPED_BYTES.min(SWAMPED_SECONDS * self.bytes_per_second())
     }
 
     pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {

@@ -93,7 +93,7 @@ Each fault was put back, one at a time.
 | Put back | Seeds that fail |
 |---|--:|
 | A guest's message has a limit | 59 of 300 |
-| A batch does not end early | over 10 of 40 |
+| A batch does not end early | 13 of 40 |
 | A heavy delta is sent as it is | 8 of 40 |
 | A request is weighed as it is, not at its worst | 2 of 600 |
 | Offers are taken during a transfer | 1 of 600 |

@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
+import type { Patch } from "../src/peer/types";
 import { docLink } from "../src/route";
 import { becomesSaved, newProfile, visit } from "./support/browser";
 import { Chance } from "./support/chance";
@@ -115,6 +116,27 @@ test("a 1 MB document opens in under a second, and takes typing within a frame",
     show("  from key to paint, with the wait for the next frame", toPaint);
     await page.close();
   }
+});
+
+test("a 1 MB document that has been edited all over opens in under a second too", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, logbook(900_000).replaceAll("🐧", "ab"));
+  for (let end = 900_000; end > 0; end -= 9000) {
+    await peer.edit(DOC, ...Array.from({ length: 1000 }, (_, index): Patch => [end - 9 * index - 1, 0, "e"]));
+  }
+  const opens = [];
+  for (let round = 0; round < 10; round++) {
+    const page = await visit(peer, docLink(DOC, 500_000));
+    opens.push(await drawnAt(page, ".cm-line"));
+    if (round === 0) {
+      await page.locator(".cm-content").focus();
+      const keys = await page.evaluateHandle(timeKeys);
+      await page.keyboard.type(Array.from({ length: 40 }, word).join(" "), { delay: 50 });
+      expect.soft(show("work for a key among 200,000 runs", (await keys.jsonValue()).work)).toBeLessThan(FRAME_MS);
+    }
+    await page.close();
+  }
+  expect(show("open 1 MB in 200,000 runs", opens)).toBeLessThan(1000);
 });
 
 test("a search of 2,000 documents answers in under 300 ms", async () => {

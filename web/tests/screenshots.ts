@@ -134,6 +134,29 @@ test("a station and a ship", async () => {
   await shoot(page, "revoked");
 });
 
+test("typing that could not be saved", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, `${LOG}Gauge: 12\r5\r\n`);
+  const page = await openDoc(peer, DOC);
+  await peer.kill();
+  await comesToSay(page, "May be out of date");
+  await page.getByText("Stake 3").click();
+  await page.keyboard.press("End");
+  for (const _ of "tide crack") await page.keyboard.press("Backspace");
+  await page.keyboard.type("seal hole, and set again 5 m to the north");
+  await page.getByRole("link", { name: "Documents" }).click();
+  await comesToSay(page, "It will be saved as soon as");
+  await shoot(page, "typing-waits");
+  await page.close();
+  await peer.start();
+  await peer.edit(DOC, [LOG.indexOf("- Stake 3"), "- Stake 3: lost to a tide crack\n".length, ""]);
+  const next = await openDoc(peer, DOC, page.context());
+  await comesToSay(next, "Some typing was not saved");
+  await shoot(next, "unsaved");
+  await next.emulateMedia({ media: "print", colorScheme: "dark" });
+  await next.screenshot({ path: "screenshots/printed.png" });
+});
+
 test("600 members, made up from a real peer's answer", async () => {
   const page = await visit(await lonePeer(), "#/fleet");
   await page.route("**/v1/fleet", async (route) => {

@@ -126,7 +126,7 @@ test("an input method's composition survives edits to the same line", async () =
 test("a carriage return is drawn unless it is part of a line end", async () => {
   const peer = await lonePeer();
   await peer.create(DOC, "12\r5\r\n7\r\r\n8\r");
-  await comesToShow(await openDoc(peer, DOC), "12␍5\n7␍\n8␍");
+  await comesToShow(await openDoc(peer, DOC), "12CR5\n7CR\n8CR");
 });
 
 test("printing gives the whole document, as text and as a preview", async () => {

@@ -48,16 +48,25 @@ test("undo after a catch-up leaves alone a sentence that shares letters with the
   const { station, ship, link } = await stationAndShip();
   await station.create(DOC, "Runway:\n");
   await ship.comesToShow(DOC, "Runway:\n");
-  const page = await openDoc(ship, DOC);
+  const profile = await newProfile();
+  const heard: string[] = [];
+  profile.on("page", (page) =>
+    page.on("websocket", (socket) => socket.on("framereceived", ({ payload }) => heard.push(`${payload}`))),
+  );
+  const page = await openDoc(ship, DOC, profile);
   await page.keyboard.insertText("Safe to land.");
   await station.comesToShow(DOC, "Runway:\nSafe to land.");
   link.isCut = true;
-  await station.edit(DOC, [8, 13, "Soft snow, do not land."]);
-  // Once cleanup has passed the ship by, it can catch up only by taking a whole copy.
   await station.command("remove", "bo");
+  await expect.poll(async () => (await ship.status()).in_contact).toBe(1);
+  await station.edit(DOC, [8, 13, "Soft snow, do not land."]);
+  await station.edit(DOC, [0, 0, "x".repeat(100_000)]);
+  await station.edit(DOC, [0, 100_000, ""]);
+  // Once cleanup has passed the ship by, it can catch up only by taking a whole copy.
   await expect.poll(async () => (await station.status()).markers).toBe(0);
   link.isCut = false;
   await comesToShow(page, "Runway:\nSoft snow, do not land.");
+  expect(heard.find((message) => message.includes("Soft snow"))).toContain('"ids":null');
   await press(page, "Control+z", "Control+Home", "#");
   await expect.poll(() => station.text(DOC)).toContain("#");
   await becomesSaved(page);

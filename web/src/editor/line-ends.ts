@@ -1,6 +1,6 @@
 // Line ends survive editing. A "\r" stays in the text, so that positions agree with the peer's, but the user never
 // meets the one in "\r\n": it is not drawn, the cursor cannot rest after it, and it comes and goes with its "\n". Any
-// other is drawn as a symbol, like all control characters.
+// other is drawn in a box, like all control characters.
 
 import { type ChangeSpec, EditorSelection, EditorState, Prec, type Text, type Transaction } from "@codemirror/state";
 import {
@@ -70,5 +70,13 @@ export const lineEnds = [
   keepPairsWhole,
   Prec.high(keymap.of([{ key: "End", run: isAtLineEnd, shift: isAtLineEnd }])),
   Prec.high(hideReturnsOfPairs),
-  highlightSpecialChars(),
+  highlightSpecialChars({
+    // Few fonts have the symbol for a carriage return.
+    render: (code, description, symbol) =>
+      Object.assign(document.createElement("span"), {
+        className: "cm-specialChar",
+        title: description ?? "",
+        textContent: code === 13 ? "CR" : symbol,
+      }),
+  }),
 ];

@@ -6,7 +6,7 @@ export function Printed({ view }: { view: EditorView }) {
   const paper = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => {
     const printing = matchMedia("print");
-    const fill = () => (paper.current!.textContent = view.state.doc.toString().replace(/\r(?!\n)/g, "␍"));
+    const fill = () => (paper.current!.textContent = view.state.doc.toString().replace(/\r(?!\n)/g, "[CR]"));
     const clear = () => printing.matches || paper.current!.replaceChildren();
     const ending = new AbortController();
     const options = { signal: ending.signal };

@@ -3,7 +3,7 @@
 import { useComputed } from "@preact/signals";
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { count, utc } from "../format";
+import { number, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Some } from "../parts/some";
 import { docLink } from "../route";
@@ -34,7 +34,7 @@ export function UnsavedTyping() {
   return (
     <details class="unsaved" open>
       <summary>
-        <b>Unsaved typing</b> in {count(total, "passage")}. It is only in this browser.
+        <b>Unsaved typing{total > 1 && ` (${number(total)})`}.</b> It is only in this browser.
       </summary>
       <ul tabIndex={0} aria-label="Unsaved typing">
         {waitingCount > 0 &&

@@ -25,7 +25,8 @@ interface Place {
 export function splitOffBatch(text: Text, changes: ChangeSet): [batch: ChangeSet, rest: ChangeSet] {
   const places: Place[] = [];
   changes.iterChanges((from, to, _fromAfter, _toAfter, insert) => {
-    if (insert.length !== to - from || !insert.eq(text.slice(from, to))) places.push({ from, to, insert });
+    if (insert.length !== to - from || insert.toString() !== text.sliceString(from, to))
+      places.push({ from, to, insert });
   });
   const [batch, rest]: Place[][] = [[], []];
   const mostPlaces = places.length > MOST_PLACES_APART ? MOST_PLACES : 1;

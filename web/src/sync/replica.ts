@@ -87,7 +87,9 @@ export class Replica {
   /** How many places the pending typing has, and how much text. */
   get size(): { places: number; units: number } {
     const size = { places: 0, units: 0 };
-    this.pending.iterChangedRanges((_from, _to, from, to) => (size.places++, (size.units += to - from)));
+    for (const part of [this.sentChanges, this.unsent]) {
+      part.iterChangedRanges((_from, _to, from, to) => (size.places++, (size.units += to - from)));
+    }
     return size;
   }
 

@@ -18,16 +18,16 @@ interface Piece {
 
 /** Every method takes one pass over the row, however many places a change has. */
 export class Weave {
-  private pieces: Piece[];
+  private row?: Piece[];
+  /** What `between` has worked out since the last change. */
+  private readonly known = new Map<number, ChangeSet>();
 
   constructor(sent: ChangeSet, unsent = ChangeSet.empty(sent.newLength)) {
-    this.pieces = [{ length: sent.length, layers: ALL }];
-    this.write(sent, SENT, SENT | SHOWN);
-    this.type(unsent);
+    this.known.set(SAVED | SENT, sent).set(SENT | SHOWN, unsent);
   }
 
   type(changes: ChangeSet): void {
-    this.write(changes, SHOWN, SHOWN);
+    this.pieces = written(this.pieces, changes, SHOWN, SHOWN);
   }
 
   /** Takes in a change to the peer's text, and returns what it does to the editor's. */
@@ -61,6 +61,11 @@ export class Weave {
 
   /** The changes that lead from one layer to a later one. */
   between(earlier: number, later: number): ChangeSet {
+    if (!this.known.has(earlier | later)) this.known.set(earlier | later, this.compare(earlier, later));
+    return this.known.get(earlier | later)!;
+  }
+
+  private compare(earlier: number, later: number): ChangeSet {
     const changes: ChangeSpec[] = [];
     let from = 0;
     for (const { length, layers, text } of this.pieces) {
@@ -71,18 +76,32 @@ export class Weave {
     return ChangeSet.of(changes, from);
   }
 
-  private write(changes: ChangeSet, base: number, layers: number): void {
-    const cursor = new Cursor(this.pieces, base);
-    changes.iterChanges((from, to, _fromAfter, _toAfter, text) => {
-      cursor.moveTo(from);
-      const before = cursor.behind.at(-1);
-      // Joined, so that an hour's typing while the peer is down is still one piece.
-      if (before?.text && before.layers === layers) before.length = (before.text = before.text.append(text)).length;
-      else if (text.length > 0) cursor.behind.push({ length: text.length, layers, text });
-      cursor.moveTo(to, (piece) => (piece.layers &= ~layers));
-    });
-    this.pieces = cursor.row().filter(({ text, layers }) => !text || layers !== 0);
+  /** Made only when needed. While a large edit goes out in batches and nothing else happens, it never is. */
+  private get pieces(): Piece[] {
+    if (this.row) return this.row;
+    const [sent, unsent] = [this.between(SAVED, SENT), this.between(SENT, SHOWN)];
+    const withSent = written([{ length: sent.length, layers: ALL }], sent, SENT, SENT | SHOWN);
+    return (this.row = written(withSent, unsent, SHOWN, SHOWN));
   }
+
+  private set pieces(row: Piece[]) {
+    this.row = row;
+    this.known.clear();
+  }
+}
+
+/** `changes` refer to the layer `base`, and take effect in `layers`. */
+function written(row: Piece[], changes: ChangeSet, base: number, layers: number): Piece[] {
+  const cursor = new Cursor(row, base);
+  changes.iterChanges((from, to, _fromAfter, _toAfter, text) => {
+    cursor.moveTo(from);
+    const before = cursor.behind.at(-1);
+    // Joined, so that an hour's typing while the peer is down is still one piece.
+    if (before?.text && before.layers === layers) before.length = (before.text = before.text.append(text)).length;
+    else if (text.length > 0) cursor.behind.push({ length: text.length, layers, text });
+    cursor.moveTo(to, (piece) => (piece.layers &= ~layers));
+  });
+  return cursor.row().filter(({ text, layers }) => !text || layers !== 0);
 }
 
 /** A place in the row, which only moves to the right. Its offsets are those of one layer, as it was at the start. */

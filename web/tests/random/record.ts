@@ -1,7 +1,7 @@
 // What everyone did to one document, and the judgement of what became of it. It shares no code with the page.
 //
-// Every character that a tab types is used only once in a run, and is its own label. The checklist's own characters
-// are much alike, and are labelled by their ids.
+// Every character that a tab types is new to the run, and is its own label. The colleague's are labelled by their ids:
+// they are much alike, and where the colleague writes a line again, some are the very same as a tab's were.
 
 import { expect } from "vitest";
 import type { LiveMessage } from "../../src/peer/types";
@@ -20,26 +20,12 @@ export function eachId(runs: string[]): string[] {
   });
 }
 
-/** The peer's text once `message` has been heard. */
-export function follow(text: Character[], message: LiveMessage): Character[] {
-  if (message.type !== "text" && message.type !== "change") return text;
-  const unlabelled = (values: string) => [...values].map((value) => ({ value, label: "" }));
-  const after = message.type === "text" ? unlabelled(message.text) : text.slice();
-  for (const [position, count, inserted] of message.type === "change" ? message.patches : []) {
-    after.splice(position, count, ...unlabelled(inserted));
-  }
-  const ids = eachId(message.runs);
-  const added = after.filter(({ label }) => label === "");
-  expect(ids.length, "the peer names each new character").toBe(added.length);
-  added.forEach((character, index) => (character.label = isTyped(character.value) ? character.value : ids[index]));
-  return after;
-}
-
 export class Record {
   readonly written = new Set<string>();
   readonly deleted = new Set<string>();
   /** What an editor showed after each edit. */
   readonly sights: string[][] = [];
+  colleaguesStream = "";
   private count = 0;
 
   /** One UTF-16 unit long, or two. */
@@ -47,6 +33,21 @@ export class Record {
     const value = String.fromCodePoint((units === 1 ? 0x4e00 : 0x20000) + this.count++);
     this.written.add(value);
     return value;
+  }
+
+  /** The peer's text once `message` has been heard. */
+  follow(text: Character[], message: LiveMessage): Character[] {
+    if (message.type !== "text" && message.type !== "change") return text;
+    const unlabelled = (values: string) => [...values].map((value) => ({ value, label: "" }));
+    const after = message.type === "text" ? unlabelled(message.text) : text.slice();
+    for (const [position, count, inserted] of message.type === "change" ? message.patches : []) {
+      after.splice(position, count, ...unlabelled(inserted));
+    }
+    const ids = eachId(message.runs);
+    const added = after.filter(({ label }) => label === "");
+    expect(ids.length, "the peer names each new character").toBe(added.length);
+    added.forEach((character, index) => (character.label = this.label(character.value, ids[index])));
+    return after;
   }
 
   judge(text: Character[], unsaved: string): void {
@@ -61,5 +62,9 @@ export class Record {
       const [was, is] = [spell(seen), spell(seen.toSorted((a, b) => a - b))];
       expect.fail(`typing is not between its own neighbours:\n${was}\nbecame\n${is}`);
     }
+  }
+
+  private label(value: string, id: string): string {
+    return isTyped(value) && !id.startsWith(this.colleaguesStream) ? value : id;
   }
 }

@@ -7,12 +7,16 @@ import { docPath, freshId } from "../../src/peer/api";
 import type { Patch } from "../../src/peer/types";
 import { Chance } from "../support/chance";
 import type { Peer } from "../support/fleet";
-import { type Character, eachId, follow, Record } from "./record";
+import { type Character, eachId, Record } from "./record";
 import { Profile, type Setting, Typist } from "./typist";
 import { dial } from "./wire";
 
 /** So that a run on a slow machine does not grow without end. */
 const MOST_STEPS = 400;
+
+type Action = (typist: Typist) => unknown;
+
+const spell = (text: Character[]) => text.map(({ value }) => value).join("");
 
 export class Run {
   private readonly setting: Setting;
@@ -20,6 +24,8 @@ export class Run {
   /** What the colleague sees. */
   private text: Character[] = [];
   private version = "";
+  /** The colleague likes to work where the ship has just typed. */
+  private lastArrived?: string;
   private socket?: WebSocket;
 
   constructor(
@@ -33,13 +39,14 @@ export class Run {
   }
 
   async begin(): Promise<void> {
-    const { peer, doc, chance } = this.setting;
+    const { peer, doc, chance, record } = this.setting;
     await this.station.create(doc, "");
     const socket = (this.socket = dial(this.station));
     socket.onopen = () => socket.send(JSON.stringify({ type: "watch", doc, runs: true }));
     socket.onmessage = ({ data }) => {
       const message = JSON.parse(data);
-      this.text = follow(this.text, message);
+      this.text = record.follow(this.text, message);
+      if (message.author === peer.name) this.lastArrived = [...(message.patches.at(-1)?.[2] ?? "")][0];
       this.version = message.version ?? this.version;
     };
     await once(socket, "message");
@@ -50,17 +57,23 @@ export class Run {
 
   async play(isOver: () => boolean): Promise<void> {
     const { chance, count } = this.setting;
+    const ifOpen =
+      (action: Action): Action =>
+      (typist) =>
+        typist.session.hasText.value && action(typist);
+    const actions: [Action, shares: number[]][] = [
+      [ifOpen((typist) => typist.type()), [20]],
+      [ifOpen((typist) => typist.undoOrRedo(chance.pick([1, 1, 3, 10]))), [2, 6]],
+      [() => this.colleague(), [4, 8, 24]],
+      [(typist) => (typist.dropSockets(chance.pick([0, 0, 1000])), count("dropped sockets")), [1, 4]],
+      [(typist) => this.reopen(typist), [0, 1, 2]],
+      [(typist) => typist.tab.adoptDrafts(), [3]],
+    ];
+    // Each run has a mix of its own. With one for all, no tab lived long enough for undo to reach back over a gap.
+    const mix = actions.flatMap(([action, shares]) => Array<Action>(chance.pick(shares)).fill(action));
     for (let step = 0; step < MOST_STEPS && !isOver(); step++) {
       await sleep(chance.pick([0, 10, 50, 200]));
-      const [index, draw] = [chance.below(this.typists.length), chance.below(100)];
-      const typist = this.typists[index];
-      if (draw < 20) await this.colleague();
-      else if (draw < 24) (typist.dropSockets(chance.pick([0, 0, 1000])), count("dropped sockets"));
-      else if (draw < 27) this.reopen(index);
-      else if (draw < 35) await typist.tab.adoptDrafts();
-      else if (!typist.session.hasText.value) continue;
-      else if (draw < 50) typist.undoOrRedo();
-      else typist.type();
+      await chance.pick(mix)(chance.pick(this.typists));
     }
   }
 
@@ -73,15 +86,13 @@ export class Run {
     };
     await expect.poll(isAllSaved).toBe(true);
     const texts = async () => {
-      const [ashore, aboard] = [this.text.map(({ value }) => value).join(""), await peer.text(doc)];
+      const [ashore, aboard] = [spell(this.text), await peer.text(doc)];
       return [...new Set([ashore, aboard, ...this.typists.map(({ text }) => text.toString())])];
     };
     // A mark from each side shows that all before it has crossed, even edits that cancel out.
-    for (const side of [peer, this.station]) {
-      const mark = record.fresh(1);
-      await side.edit(doc, [0, 0, mark]);
-      await expect.poll(texts).toEqual([expect.stringContaining(mark)]);
-    }
+    const mark = record.fresh(1);
+    await Promise.all([peer.edit(doc, [0, 0, mark]), this.editAtStation([0, 0, "#"])]);
+    await expect.poll(texts).toEqual([expect.stringMatching(new RegExp(`${mark}.*#|#.*${mark}`, "s"))]);
     const unsaved = this.typists[0].tab.unsaved.entries.value.flatMap(({ typing }) => typing.map(({ text }) => text));
     unsaved.forEach(() => count("passages listed as unsaved"));
     record.sights.forEach(() => count("edits in tabs"));
@@ -97,17 +108,24 @@ export class Run {
     return `- [ ] Tank ${1 + this.setting.chance.below(3)} drained\n`;
   }
 
-  private reopen(index: number): void {
-    this.setting.count(`tabs closed ${this.typists[index].tab.pending.value.length > 0 ? "with" : "without"} a draft`);
-    this.typists[index].close();
-    this.typists[index] = new Typist(this.setting);
+  private reopen(typist: Typist): void {
+    this.setting.count(`tabs closed ${typist.tab.pending.value.length > 0 ? "with" : "without"} a draft`);
+    typist.close();
+    this.typists[this.typists.indexOf(typist)] = new Typist(this.setting);
   }
 
-  /** Adds a line, deletes one, writes one again, or changes a few characters. */
+  /** Adds a line, deletes one, writes one again as it is or as it was, or changes a few characters. */
   private colleague(): Promise<void> {
     const { chance } = this.setting;
     const starts = [0, ...this.text.flatMap(({ value }, index) => (value === "\n" ? index + 1 : []))];
-    const line = chance.below(starts.length);
+    const newest = this.text.findIndex(({ value }) => value === this.lastArrived);
+    const line = chance.pick([
+      chance.below(starts.length),
+      Math.max(
+        0,
+        starts.findLastIndex((start) => start <= newest),
+      ),
+    ]);
     const [start, length] = [starts[line], (starts[line + 1] ?? this.text.length) - starts[line]];
     const within = chance.below(length + 1);
     return this.editAtStation(
@@ -116,6 +134,7 @@ export class Run {
         [start, 0, this.line()],
         [start, length, ""],
         [start, length, this.line()],
+        [start, length, spell(this.text.slice(start, start + length))],
         [start + within, Math.min(length - within, chance.below(4)), chance.pick(["", "x", " drained"])],
       ]),
     );
@@ -127,6 +146,7 @@ export class Run {
     for (const { label } of this.text.slice(position, position + count)) record.deleted.add(label);
     const edit = { id: freshId(), base: this.version, patches: [patch] };
     const { ids } = await this.station.ask<{ ids: string }>("POST", `${docPath(doc)}/edits`, edit);
-    for (const id of inserted ? eachId([ids]).slice(-inserted.length) : []) record.written.add(id);
+    for (const id of inserted ? eachId([ids]).slice(-[...inserted].length) : []) record.written.add(id);
+    record.colleaguesStream = ids.split(":")[0];
   }
 }

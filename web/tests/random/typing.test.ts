@@ -35,7 +35,7 @@ test.each(firsts)("all typing ends up between its own neighbours or listed, once
 
   async function restarts() {
     for (let kills = 0; kills < 3; kills++) {
-      await sleep(500 + chance.below(2000));
+      await sleep(500 + chance.below(3000));
       await ship.kill();
       await sleep(chance.below(600));
       await ship.start();
@@ -43,7 +43,7 @@ test.each(firsts)("all typing ends up between its own neighbours or listed, once
     }
   }
   async function absence() {
-    await sleep(500 + chance.below(2000));
+    await sleep(2000 + chance.below(3000));
     link.isCut = true;
     await sleep(1000);
     await station.command("remove", "bo");

@@ -1,7 +1,7 @@
 // One person at one tab, which runs the page's own sync code and undo, with no screen.
 
 import { redo, undo } from "@codemirror/commands";
-import { ChangeSet, type ChangeSpec, EditorState, Text } from "@codemirror/state";
+import { ChangeSet, type ChangeSpec, EditorState, type StateCommand, Text } from "@codemirror/state";
 import { expect } from "vitest";
 import { fromPeer, ownHistory } from "../../src/editor/undo";
 import type { Session } from "../../src/sync/session";
@@ -9,7 +9,7 @@ import type { Store } from "../../src/sync/shelf";
 import { Tab } from "../../src/sync/tab";
 import type { Chance } from "../support/chance";
 import type { Peer } from "../support/fleet";
-import { type Character, follow, isTyped, type Record } from "./record";
+import { type Character, isTyped, type Record } from "./record";
 import { Wire } from "./wire";
 
 /** What the tabs of one browser share. */
@@ -90,22 +90,9 @@ export class Typist {
     this.make(changes);
   }
 
-  undoOrRedo(): void {
-    const { chance, record, count } = this.setting;
-    chance.pick([undo, undo, redo])({
-      state: this.editor,
-      dispatch: (transaction) => {
-        const specs: ChangeSpec[] = [];
-        transaction.changes.iterChanges((from, to, _fromAfter, _toAfter, { length }) => {
-          const foreign = [...this.text.sliceString(from, to)].filter((value) => !this.typed.has(value));
-          expect(foreign, "undo takes out only its user's own characters").toEqual([]);
-          specs.push({ from, to, insert: Array.from({ length }, () => record.fresh(1)).join("") });
-        });
-        this.editor = transaction.state;
-        this.make(ChangeSet.of(specs, this.text.length));
-        count("undos and redos");
-      },
-    });
+  undoOrRedo(times: number): void {
+    const command = this.setting.chance.pick([undo, undo, redo]);
+    for (let time = 0; time < times; time++) this.run(command);
   }
 
   dropSockets(forMs: number): void {
@@ -119,17 +106,39 @@ export class Typist {
     for (const wire of this.wires.splice(0)) wire.close();
   }
 
+  private run(command: StateCommand): void {
+    const { record, count } = this.setting;
+    command({
+      state: this.editor,
+      dispatch: (transaction) => {
+        const specs: ChangeSpec[] = [];
+        transaction.changes.iterChanges((from, to, _fromAfter, _toAfter, { length }) => {
+          const foreign = this.labelsBetween(from, to).filter((label) => !this.typed.has(label));
+          expect(foreign, "undo takes out only its user's own characters").toEqual([]);
+          specs.push({ from, to, insert: Array.from({ length }, () => record.fresh(1)).join("") });
+        });
+        this.editor = transaction.state;
+        this.make(ChangeSet.of(specs, this.text.length));
+        count("undos and redos");
+      },
+    });
+  }
+
   private make(changes: ChangeSet): void {
     const { record } = this.setting;
-    const before = this.labels();
+    const deleted: string[] = [];
     changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
-      const [start, end] = [from, to].map((offset) => [...this.text.sliceString(0, offset)].length);
-      for (const label of before.slice(start, end)) [this.deleted, record.deleted].forEach((set) => set.add(label));
+      deleted.push(...this.labelsBetween(from, to));
       for (const value of inserted.toString()) this.typed.add(value);
     });
+    for (const label of deleted) [this.deleted, record.deleted].forEach((set) => set.add(label));
     this.text = changes.apply(this.text);
     record.sights.push(this.labels());
     this.session.type(changes);
+  }
+
+  private labelsBetween(from: number, to: number): string[] {
+    return this.labels().slice(...[from, to].map((offset) => [...this.text.sliceString(0, offset)].length));
   }
 
   /** Of the checklist's characters, the editor must show the peer's, less those that were deleted here. */
@@ -139,15 +148,16 @@ export class Typist {
     const shown = values.filter((value) => !isTyped(value)).join("");
     expect(shown, "the editor shows the peer's text").toBe(plain.map(({ value }) => value).join(""));
     let next = 0;
-    return values.map((value) => (isTyped(value) ? value : plain[next++].label));
+    const saved = new Map(this.taken.map(({ value, label }) => [value, label]));
+    return values.map((value) => (isTyped(value) ? (saved.get(value) ?? value) : plain[next++].label));
   }
 
   private openSocket(): Partial<Wire> {
     if (this.isClosed) return { close: () => {} };
-    const { peer, chance, count } = this.setting;
+    const { peer, chance, record, count } = this.setting;
     let text: Character[] = [];
     const wire = new Wire(peer, chance, (message) => {
-      this.overheard = text = follow(text, message);
+      this.overheard = text = record.follow(text, message);
       if (message.type === "error") count(`answers of ${message.code}`);
       if (message.type === "change" && message.ids === null) count("copies replaced under a tab");
     });

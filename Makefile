@@ -51,8 +51,7 @@ damage-short: toolchain
 
 test-page: toolchain page chromium
 	cargo build --workspace --locked
-	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser
-	cd web && npm run --silent test:random
+	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser -- --project random
 
 # The page's sync code against real peers, at random: see docs/page.md.
 fuzz-page: toolchain page

@@ -2,7 +2,7 @@
 
 **The problem.** The editor must answer at once, while its peer may be slow, dead, or taking edits from elsewhere.
 Nothing typed may be lost or doubled. A peer's versions do not outlive a restart, so after one the page cannot ask for
-what it missed. docs/page.md has the result.
+what it missed. This was the first design. Its diff and its drafts have since given way to [ids](typing-by-id.md).
 
 ## Options
 

@@ -43,6 +43,9 @@ Simulated, one run each. The ship's `return_to_reported`:
 | At 4 kbit/s | not run | 7.5 min |
 | Five aboard, with 3% loss | not run | 3.1 min |
 
+An empty ship fetched two million characters at 8 kbit/s, from hubs that stalled for up to 70 s every five minutes. 99% of edits showed
+within 14.5 min before, and 6.0 min after (simulated, one run each). Where only the ship's own link stalled or lost packets, nothing changed.
+
 Looking for siblings gave three more. A guest was also sent away once 2 MiB was queued for it, which a ledger reaches with age. Repeats of the
 council's messages could queue 512 KiB, which is half an hour at 2 kbit/s; a link now counts as swamped at 30 s. And every claim in the fleet makes
 a hub subscribe again, and ignore the paste that a ship has spent minutes sending. We could have taught the hub which changes a claim cannot

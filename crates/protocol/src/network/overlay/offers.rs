@@ -39,8 +39,8 @@ const FULL: Duration = Duration::from_secs(4);
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
 /// For a doubtful parent, a peer waits this fraction of the time that transfers have taken it since one last got through.
 const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
-/// If the parent is silent while others answer, no transfer is worth a longer wait than this.
-const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(30);
+/// If the parent is silent while others answer, no transfer is worth a longer wait than this, which covers a stall.
+const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]
 pub struct Heard {

@@ -117,6 +117,15 @@ impl Fleet {
 
     /// Lets a test tamper with the evidence first, to see that the checker notices.
     pub fn judge_after(mut self, tamper: impl FnOnce(&Annals, &mut [Record], &mut [Option<LastLook>])) -> Report {
+        self.verdict(tamper)
+    }
+
+    /// [`Fleet::judge`], for a fleet whose story goes on.
+    pub fn judge_so_far(&mut self) -> Report {
+        self.verdict(|_, _, _| {})
+    }
+
+    fn verdict(&mut self, tamper: impl FnOnce(&Annals, &mut [Record], &mut [Option<LastLook>])) -> Report {
         self.heal();
         let came_to_rest = self.run_until(|fleet| fleet.has_failed() || fleet.is_at_rest());
         let (members, now, charter) = (self.in_good_standing(), self.now, self.charter.clone());
@@ -126,11 +135,11 @@ impl Fleet {
         };
         let unclaimed = members.first().and_then(|&peer| self.inspect(peer, unclaimed)?);
         let flickered = self.vanished.intersection(&unclaimed.unwrap_or_default());
-        let look = |mut machine: super::Machine| {
+        let look = |machine: &mut super::Machine| {
             let island = members.contains(&machine.host.number).then_some(0);
-            (machine.host.last_look(now, island), machine.host.record)
+            (machine.host.last_look(now, island), std::mem::replace(&mut machine.host.record, Record::new(0, "", "")))
         };
-        let (mut looks, mut records): (Vec<_>, Vec<_>) = self.machines.into_iter().map(look).unzip();
+        let (mut looks, mut records): (Vec<_>, Vec<_>) = self.machines.iter_mut().map(look).unzip();
         tamper(&charter.annals, &mut records, &mut looks);
 
         let evidence = Evidence {
@@ -144,6 +153,7 @@ impl Fleet {
         };
         let mut report = Report::new("sim");
         check::judge(&evidence, &mut report);
+        self.machines.iter_mut().zip(records).for_each(|(machine, record)| machine.host.record = record);
         if let Some(ids) = flickered.spans().next() {
             report.fail(format!("{ids:?} left a peer's text, and came back without being issued again"));
         }

@@ -4,6 +4,7 @@ mod catching_up;
 mod checker;
 mod council;
 mod damage;
+mod crews;
 mod dates;
 mod figures;
 mod fuzzer;

@@ -6,6 +6,7 @@
 mod base;
 mod carry;
 mod claiming;
+mod deferral;
 mod edited;
 mod entry;
 mod give_up;
@@ -115,6 +116,8 @@ pub struct Library {
     may_issue: Version,
     claiming: claiming::Claiming,
     outcomes: reports::Outcomes,
+    /// While this peer is removed.
+    deferral: Option<deferral::Deferral>,
     unreported: unreported::Unreported,
     losses: losses::Losses,
     renames: renames::Renames,
@@ -137,6 +140,7 @@ impl Library {
             losses: losses::Losses::load(&mut store, now),
             renames: renames::Renames::default(),
             unfinished: unfinished::Unfinished::load(&mut store),
+            deferral: deferral::Deferral::load(&mut store),
             unreported: unreported::Unreported::load(&mut store),
             have: Version::clone(&progress.held.cut),
             store,

@@ -104,12 +104,13 @@ impl Library {
     /// Must follow every change to the ledger, before anything else is sent or received (`ledger-first`).
     pub fn read_ledger(&mut self, ledger: &Ledger, me: Option<PeerId>) {
         self.me = me;
-        (self.progress.newest, self.progress.stable) = (ledger.newest().clone(), ledger.stable().index);
+        self.progress.newest = ledger.newest().clone();
+        let read_in_full = self.read_stable(ledger);
         let before = (self.progress.read, self.progress.admitted);
         self.claiming.refresh_at = self.now + SILENCE;
         self.outcomes.read(ledger, me);
         self.read_give_ups(ledger);
-        self.withdraw_dead(ledger);
+        self.withdraw_dead(ledger, read_in_full);
         self.read_renames(ledger);
         self.audit_receipts();
         let member = me.and_then(|me| ledger.roster().get(me));
@@ -157,7 +158,7 @@ impl Library {
         if let Some(me) = self.me.filter(|_| self.owes_reports()).and_then(|me| ledger.roster().get(me)) {
             self.report_unharmed(me);
         }
-        if std::mem::take(&mut self.progress.purge_due) {
+        if std::mem::take(&mut self.progress.purge_due) && self.deferral.is_none() {
             self.advance_purge(ledger);
         }
         let row = std::mem::take(&mut self.progress.row_due).then(|| self.row(ledger))??;

@@ -87,7 +87,7 @@ impl Library {
                 self.claiming.stale.push(doc);
             }
         }
-        if me.is_member() {
+        if !me.standing.is_final() {
             self.refresh_old_copies();
         }
         self.hurry_stranded();

@@ -11,8 +11,8 @@ use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
 
 impl Library {
-    /// Withdraws what has died since the ledger was last read.
-    pub(super) fn withdraw_dead(&mut self, ledger: &Ledger) {
+    /// Withdraws what has died since the ledger was last read. Stable was last heeded at `read_in_full`.
+    pub(super) fn withdraw_dead(&mut self, ledger: &Ledger, read_in_full: Index) {
         let mut doomed = Version::default();
         for (_, claim) in ledger.claims_after(self.progress.read) {
             if Rule::ClaimsRemembered.holds() || !ledger.newest().cut.overlaps(&claim.ids) {
@@ -29,7 +29,7 @@ impl Library {
         let mut shut_out = Version::default();
         self.tail.retain_mut(|(basis, ids)| {
             *ids = ids.without(&ledger.newest().cut);
-            if *basis < ledger.stable().index {
+            if *basis < self.progress.stable {
                 doomed.merge(ids);
             }
             shut_out.extend(ids.spans().filter(is_shut_out));
@@ -40,7 +40,7 @@ impl Library {
             return;
         }
         // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
-        let was_away = self.progress.read < ledger.stable().index;
+        let was_away = read_in_full < ledger.stable().index;
         let read_before = ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= self.progress.read);
         let (mut reissued, mut moved) = (Version::default(), Version::default());
         for (_, claim) in read_before {

@@ -4,7 +4,7 @@
 //! repeated a packet is, two ends that share a session have seen both its streams from their start.
 
 use super::links::Link;
-use super::overlay::{Heard, Lineage, Offer, Teller, Tree};
+use super::overlay::{Lineage, Offer, Teller, Tree};
 use super::session::{Session, Terms};
 use super::wire::{Call, End, SessionId};
 use super::{Event, LinkId, Network};
@@ -18,9 +18,17 @@ const LOCAL_KBIT: u32 = 90_000;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
 const JOIN_GAP: Duration = Duration::from_millis(300);
 
+/// What a joiner wants the other end for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Parent,
+    Crewmate,
+}
+
 /// A join that has been neither welcomed nor refused.
 pub struct Joining {
     pub key: Key,
+    role: Role,
     call: Call,
     nonce: u32,
     offer: Offer,
@@ -48,7 +56,10 @@ impl Network {
             Call::Answer { sent_micros, offer } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, self.lag.allowance());
                 if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.atlas.trusts(&from) {
-                    self.offers.hear(now, from, offer, rtt, lag);
+                    self.hear_crewmate(now, from, &offer, rtt);
+                    if !self.crew.has(&from) || offer.epoch > self.atlas.epoch() {
+                        self.offers.hear(now, from, offer, rtt, lag);
+                    }
                     self.think_at = now;
                 }
             }
@@ -94,7 +105,7 @@ impl Network {
         };
         let shares_our_parent =
             adrift && !place.is_gateway() && caller.is_some_and(|caller| self.atlas.is_mate(caller));
-        if is_member || (epoch < self.atlas.epoch() && self.atlas.may_be_told(&from)) {
+        if is_member || self.crew.has(&from) || (epoch < self.atlas.epoch() && self.atlas.may_be_told(&from)) {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let offer = Offer {
                 lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
@@ -146,8 +157,8 @@ impl Network {
         Some(session)
     }
 
-    /// Asks the maker of an offer to be our parent. The old one stays until it agrees.
-    pub(super) fn join(&mut self, now: Time, Heard { key, offer, rtt, .. }: Heard) {
+    /// Asks the maker of an offer to take that role. Whoever has it stays until it agrees.
+    pub(super) fn join(&mut self, now: Time, key: Key, offer: Offer, rtt: Duration, role: Role) {
         if let Some(stale) = self.links.by_key(&key) {
             self.end_link(stale.id);
         }
@@ -155,6 +166,7 @@ impl Network {
         let invitation = self.atlas.invitation();
         self.joining = Some(Joining {
             key,
+            role,
             call: Call::Join { nonce, end: self.end, rtt_micros, insists: offer.is_full, invitation },
             nonce,
             offer,
@@ -189,6 +201,15 @@ impl Network {
         }
         self.refresh_branch(now);
         let joining = self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce));
+        if let Some(joining) = joining.as_ref().filter(|joining| joining.role == Role::Crewmate) {
+            if !self.crew.has(&from) {
+                return self.call(from, &Call::Reset { session });
+            }
+            self.counts.bump("crew linked");
+            self.crew.link.into_iter().for_each(|old| self.end_link(old));
+            self.crew.link = Some(self.open_link(now, from, false, nonce, self.terms(session, true, end, joining.rtt)));
+            return;
+        }
         // If the old parent has come back meanwhile, its session is worth more than a new one.
         let is_needed = |joining: &Joining| !joining.was_adrift || self.place().is_adrift();
         // Our roster may have changed since the offer.

@@ -7,6 +7,7 @@
 //! Call it in this order: any inputs, [`Network::advance`], [`Network::next_event`] until there is none, any sends,
 //! [`Network::transmit`]. Do so again after the next input, or at [`Network::deadline`].
 
+mod crew;
 mod guests;
 mod handshake;
 mod lag;
@@ -112,6 +113,7 @@ pub struct Network {
     branch: Branch,
     offers: Offers,
     scout: Scout,
+    crew: crew::Crew,
     lag: Lag,
     /// The most on any link that answers.
     neighbourhood_lag: Duration,
@@ -144,6 +146,7 @@ impl Network {
             atlas,
             offers: Offers::default(),
             scout: Scout::new(now, &mut rng),
+            crew: crew::Crew::default(),
             lag: Lag::new(now),
             neighbourhood_lag: Duration::ZERO,
             is_behind: false,
@@ -159,11 +162,13 @@ impl Network {
     }
 
     /// Call it at the start, if there is a ledger, and whenever the roster changes. A child that is no longer a member
-    /// stays as a guest. A parent that is no longer one is left, and a peer that is no longer one sends its children away.
+    /// stays as a guest. A parent that is no longer one is left, and a peer that is no longer one sends its children away,
+    /// but for those that are removed too.
     /// A link begins again if its key has come to be trusted, and some of what it sent went unread.
     pub fn set_roster(&mut self, now: Time, roster: &Roster) {
         let was_me = self.atlas.me();
         self.atlas.read(roster);
+        self.crew.read(roster, self.atlas.key());
         let (mut unfit, untrusted) = (Vec::new(), Trust::FirstBytes(self.untrusted_bytes));
         for link in self.links.iter_mut() {
             let peer = self.atlas.member(&link.key).map(|member| member.id);
@@ -173,7 +178,7 @@ impl Network {
             (link.peer, link.trust) = (peer, if self.atlas.trusts(&link.key) { Trust::Full } else { untrusted });
             let is_fit = match link.upward {
                 true => self.atlas.may_attach(&link.key, self.atlas.epoch()),
-                false => self.atlas.me().is_some(),
+                false => self.crew.has(&link.key) || (self.atlas.me().is_some() && self.crew.link != Some(link.id)),
             };
             if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
                 unfit.push(link.id);

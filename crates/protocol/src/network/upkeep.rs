@@ -1,6 +1,7 @@
 //! Keeps the tree in shape. It runs when a link, the roster or a neighbour's news has changed, or one of its own timers
 //! has come, and never for an ordinary packet.
 
+use super::handshake::Role;
 use super::lag::LONGEST_LAG;
 use super::links::Link;
 use super::overlay::{News, Parent, Place};
@@ -65,6 +66,8 @@ impl Network {
                 }
                 self.branch.set_above(Some((lineage, contact.peers())));
             }
+            // A crewmate that is back in the fleet takes this peer for its child, until its ledger has come.
+            (News::Above { .. }, false) if self.crew.link == Some(id) => {}
             (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
             _ => return Err(Garbled),
         }
@@ -98,7 +101,7 @@ impl Network {
             self.end_link(parent);
             return self.think(now);
         }
-        let seeks_at = self.seek(now);
+        let seeks_at = self.seek(now).min(self.seek_crew(now));
         self.refresh_branch(now);
         self.think_at = seeks_at.min(leaves_at).min(self.spread_news(now));
     }
@@ -130,7 +133,7 @@ impl Network {
         let best = self.offers.best(now, &place);
         let ripe_at = best.map_or(Time::NEVER, |(_, ripe_at)| ripe_at);
         if let Some((heard, _)) = best.filter(|_| now >= ripe_at) {
-            self.join(now, heard.clone());
+            self.join(now, heard.key, heard.offer.clone(), heard.rtt, Role::Parent);
             return self.pursue_join(now);
         }
         let mut knocks = Vec::new();

@@ -270,6 +270,11 @@ impl Peer {
                 }
             }
             Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
+            Some(Ask::Stable(stable)) => {
+                if self.library.defer_only_from(stable) {
+                    self.read_ledger(None);
+                }
+            }
             Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
             None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}

@@ -32,6 +32,8 @@ pub(crate) enum Ask {
     Compare(Position),
     Learn(Update),
     Admit(Motion),
+    /// It has taken this checkpoint for stable.
+    Stable(Index),
     Denied(Denial, Index),
 }
 
@@ -60,7 +62,11 @@ impl Link {
                 self.outbox.share(&newest);
                 return Ok(Some(Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
-            Message::Subscribe(subscription) => self.hear_subscription(subscription, library)?,
+            Message::Subscribe(subscription) => {
+                let stable = subscription.stable;
+                self.hear_subscription(subscription, library)?;
+                return Ok(Some(Ask::Stable(stable)));
+            }
             Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
             Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(library.find(doc))),
             Message::Feeding { serial } => {
@@ -179,7 +185,7 @@ impl Link {
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, library: &mut Library) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, ahead, previews, lost } = subscription;
+        let Subscription { serial, read, held, have, ahead, previews, lost, .. } = subscription;
         let held = self.resolve(held)?;
         let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, ..Holdings::default() };
         theirs.ahead.extend(self.resolve_all(ahead, library)?);

@@ -27,6 +27,14 @@ pub struct Surroundings<'a> {
     pub network: &'a mut Network,
 }
 
+/// What the two ends of a link are, if documents may pass between them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Syncing {
+    Members,
+    /// Both are removed. They can vouch for nothing, and only keep each other's text in step.
+    Crew,
+}
+
 pub struct Link {
     pub key: Key,
     /// None until the roster has the neighbour.
@@ -42,8 +50,7 @@ pub struct Link {
     pub(super) is_out_of_step: bool,
     /// This peer is in its own roster. Until then its neighbour would not listen to what it wants.
     is_listed: bool,
-    /// Both ends are members, so documents may pass.
-    syncing: bool,
+    syncing: Option<Syncing>,
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
     /// How far it had read when it greeted this peer.
@@ -72,7 +79,7 @@ impl Link {
             is_out_of_step: false,
             trusted: false,
             is_listed: false,
-            syncing: false,
+            syncing: None,
             their_read: None,
             first_read: None,
             wanted: BTreeSet::new(),
@@ -108,8 +115,12 @@ impl Link {
             // Only a new greeting makes it send that again.
             return cx.network.drop_link(cx.now, self.id());
         }
-        self.syncing = ours == Some(Standing::Member) && theirs == Some(Standing::Member);
-        if !self.syncing {
+        let syncing = match ours.zip(theirs) {
+            Some((Standing::Member, Standing::Member)) => Some(Syncing::Members),
+            Some((Standing::Removed, Standing::Removed)) => Some(Syncing::Crew),
+            _ => None,
+        };
+        if std::mem::replace(&mut self.syncing, syncing) != syncing {
             self.intake.reset();
         }
         match (ours, config.invitation) {
@@ -124,13 +135,17 @@ impl Link {
         }
     }
 
+    fn is_between_members(&self) -> bool {
+        self.syncing == Some(Syncing::Members)
+    }
+
     pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
         self.send(&Message::Denied(denial, cx.library.read()), cx);
     }
 
     /// None unless the neighbour is a member that can be heard.
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
-        (self.syncing && network.is_alive(self.id())).then_some(&self.intake.freshness)
+        (self.is_between_members() && network.is_alive(self.id())).then_some(&self.intake.freshness)
     }
 
     /// Nothing, unless the neighbour is a member that can be heard.
@@ -156,12 +171,12 @@ impl Link {
             return (first_read > read).then_some(Cause::UnknownNeighbour);
         }
         let has_subscribed = self.feed.is_some();
-        (self.syncing && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)
+        (self.is_between_members() && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)
     }
 
     /// Whether the neighbour has said that it holds this change, which was made here.
     pub fn has_delivered(&self, ids: Span) -> bool {
-        self.syncing && self.custody.is_taken(ids)
+        self.is_between_members() && self.custody.is_taken(ids)
     }
 
     /// Ids will come again as new edits, so old versions must be neither sent nor taken. The neighbour that `told_it`
@@ -232,7 +247,7 @@ impl Link {
     fn may_feed(&self, cx: &Surroundings) -> bool {
         let read = cx.library.read();
         let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
-        self.syncing && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
+        self.syncing.is_some() && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
     }
 
     /// Whether to say now what could as well be said later, and then only once.
@@ -256,7 +271,7 @@ impl Link {
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
-        if self.syncing && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
+        if self.syncing.is_some() && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
         while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
@@ -290,7 +305,7 @@ impl Link {
 
     /// It leans on no other message, so it goes past the outbox, which would send all that it has gathered first.
     fn tell_custody(&mut self, cx: &mut Surroundings) -> Time {
-        if self.local || !self.syncing || !cx.network.is_alive(self.id()) {
+        if self.local || !self.is_between_members() || !cx.network.is_alive(self.id()) {
             return Time::NEVER;
         }
         if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.library.have()) {
@@ -307,6 +322,7 @@ impl Link {
         let subscription = Subscription {
             serial: self.intake.serial,
             read: library.read(),
+            stable: library.stable(),
             held: self.outbox.mention(library.held()),
             have: encode_version(library.have(), &library.held().cut),
             ahead: self.by_checkpoint(library, Library::ahead),

@@ -116,6 +116,8 @@ pub struct Subscription {
     pub serial: u32,
     /// The feed waits until its sender has read the ledger this far, and so has withdrawn what is dead.
     pub read: Index,
+    /// The sender takes no change with an older basis. Only removed peers can differ in this when they have read alike.
+    pub stable: Index,
     pub held: Mention,
     /// Coded against the held cut.
     pub have: Vec<u8>,

@@ -1,24 +1,29 @@
-//! In a real fleet someone is always away. So some seeds end with a silent member, and only cleanup may wait for it.
+//! In a real fleet someone is always away. So seeds end with a silent member, and only cleanup may wait for it.
 
 use super::Storm;
 use crate::host::Order;
-use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
 
-/// More than half, since some fleets are too small to spare anyone, or lose their council without that one.
-const CHANCE: f64 = 0.85;
 const TIME_TO_AGREE: Duration = Duration::from_secs(900);
 
 impl Storm {
-    /// Perhaps a member falls silent in the middle of the last faults, and is still away when the fleet is judged.
+    /// A member falls silent in the middle of the last faults. The fleet is judged without it, and then it comes back.
+    ///
+    /// That works in about half of the seeds. The other fleets are too small, or have no council without it.
     pub(super) fn last_calm(&mut self) -> bool {
-        if self.rng.random_bool(CHANCE) && !self.fleet.has_failed() && self.send_one_away() {
+        if !self.fleet.has_failed() && self.send_one_away() {
             self.blow();
         }
         let is_calm = self.calm();
-        self.counts.insert("fuzz: judged while a member is away", self.fleet.away().is_some().into());
-        is_calm
+        if self.fleet.away().is_none() {
+            return is_calm;
+        }
+        self.counts.insert("fuzz: judged while a member is away", 1);
+        let failures = [self.writers.places.broken(&mut self.fleet), self.fleet.judge_so_far().failures].concat();
+        self.failures.extend(failures.into_iter().map(|failure| format!("while a member is away: {failure}")));
+        self.fleet.keep_away(None);
+        self.calm()
     }
 
     fn send_one_away(&mut self) -> bool {

@@ -84,6 +84,8 @@ struct Storm {
     spared: Option<usize>,
     /// Those whom an operator has asked to retire or revoke.
     expelled: Vec<usize>,
+    /// Found before the last verdict.
+    failures: Vec<String>,
     counts: Counts,
 }
 
@@ -103,7 +105,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         storm.last_calm();
     }
     storm.counts.insert("fuzz: thin links", (storm.plan.site_kbit != Plan::USUAL_KBIT).into());
-    let Storm { mut fleet, mut counts, writers, .. } = storm;
+    let Storm { mut fleet, mut counts, writers, failures, .. } = storm;
     let misplaced = writers.places.broken(&mut fleet);
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
     let report = fleet.judge();
@@ -115,7 +117,7 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         ("checker: edits refused", figures.refused),
         ("checker: edits destroyed with their only disks", figures.destroyed),
     ]);
-    ([report.failures, misplaced].concat(), counts)
+    ([failures, report.failures, misplaced].concat(), counts)
 }
 
 impl Storm {
@@ -162,6 +164,7 @@ impl Storm {
             operator_acted: false,
             spared: None,
             expelled: Vec::new(),
+            failures: Vec::new(),
             counts: Counts::new(),
         }
     }

@@ -139,6 +139,10 @@ impl Atlas {
         self.invitation.filter(|_| !self.lists(&self.profile.key))
     }
 
+    pub fn key(&self) -> &Key {
+        &self.profile.key
+    }
+
     pub fn epoch(&self) -> u64 {
         self.epoch
     }

@@ -14,7 +14,7 @@ mod scout;
 
 pub use atlas::Atlas;
 pub use branch::{Branch, News, Teller};
-pub use offers::{Heard, Offers};
+pub use offers::Offers;
 pub use scout::Scout;
 
 use super::session::Session;

@@ -1,0 +1,100 @@
+//! A crew that hears of its removal, in a contact too short to be admitted again, goes on as one that has not heard.
+
+use crate::reports::{fleet_with_a_vessel, outcomes};
+use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::host::Order;
+use driftline_protocol::api::{Outcome, State};
+use std::time::Duration;
+
+const A_MOMENT: Duration = Duration::from_secs(20);
+
+/// `messenger` has read the ledger, and cannot reach the council. Only it is in contact with the crew, and it stays so.
+fn hear_from(fleet: &mut Fleet, messenger: usize, crew: &[usize]) {
+    fleet.isolate(&[messenger]);
+    fleet.connect(&[crew, &[messenger]].concat());
+    assert!(fleet.run_until(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Removed))));
+}
+
+#[test]
+fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {
+    for (sites, keeps_contact) in [([3, 3, 3], false), ([3, 3, 3], true), ([3, 5, 6], false)] {
+        let (mut fleet, [base, _, _, camp, crew @ ..]) =
+            Fleet::with_text([0, 1, 2, 4, sites[0], sites[1], sites[2]], "Day 1. Fog.");
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.append(crew[1], " Ice.");
+        fleet.agree(base, Order::Remove(crew.to_vec()));
+        fleet.delete(base, " Fog.");
+        fleet.settle();
+        assert_eq!(fleet.markers(base), 0);
+
+        hear_from(&mut fleet, camp, &crew);
+        if !keeps_contact {
+            fleet.isolate(&crew);
+        }
+        for (peer, words) in crew.into_iter().zip([" Fire", " in the", " hold."]) {
+            fleet.crash(peer, Crash::PowerLoss);
+            fleet.start(peer);
+            fleet.append(peer, words);
+            fleet.run_for(A_MOMENT);
+        }
+        assert_eq!(crew.map(|peer| fleet.text(peer)), ["Day 1. Fog. Ice. Fire in the hold."; 3]);
+        assert!(!fleet.read(crew[2], Fleet::LOG).unwrap().confirmed, "shipmates cannot vouch for each other");
+
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Day 1. Ice. Fire in the hold.");
+        assert_eq!(
+            outcomes(&mut fleet, crew[1]),
+            [(" Ice.".into(), Outcome::Moved), (" in the".into(), Outcome::Exact)]
+        );
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_removed_crew_shuts_out_a_thief_at_once() {
+    let (mut fleet, [base, _, _, camp, ship, mate, stolen]) = Fleet::with_text([0, 1, 2, 4, 3, 3, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate, stolen]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.splice(stolen, 0..6, "thief");
+    fleet.settle();
+    assert_eq!(fleet.text(mate), "thief");
+
+    hear_from(&mut fleet, camp, &[ship, mate]);
+    fleet.append(ship, " At sea.");
+    fleet.run_for(A_MOMENT);
+    assert_eq!(fleet.text(mate), "Day 1. At sea.");
+    assert_eq!(outcomes(&mut fleet, mate), [("thief".into(), Outcome::Refused)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_crewmate_that_has_discarded_more_is_sent_nothing_that_names_its_markers() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[mate]);
+    fleet.append(mate, " Ice.");
+    fleet.agree(base, Order::Remove(vec![mate]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    assert_eq!(fleet.markers(ship), 0);
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+
+    hear_from(&mut fleet, camp, &[ship]);
+    fleet.isolate(&[ship]);
+    hear_from(&mut fleet, camp, &[mate]);
+    fleet.connect(&[ship, mate]);
+    fleet.splice(ship, 0..0, "Log. ");
+    fleet.settle();
+    assert_eq!([fleet.text(ship), fleet.text(mate)], ["Log. Day 1.", "Log. Day 1. Ice."]);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Ice.");
+    fleet.assert_promises_kept();
+}

@@ -76,3 +76,17 @@ test("where the council has lost its majority, the fleet view says so", async ()
   link.isCut = false;
   await comesToSay(operator, "Nobody is holding up cleanup");
 });
+
+test("an operator retires a laptop from its site's list, and its user is told", async () => {
+  const { station, link, page } = await shipAtSea();
+  const operator = await visit(station, "#/fleet");
+  await operator.locator("button.site", { hasText: "aurora" }).click();
+  await operator.getByRole("button", { name: "Retire bo" }).click();
+  await comesToSay(operator, "its name is free for another");
+  await operator.getByLabel("Reason").fill("sold");
+  await operator.keyboard.press("Enter");
+  await comesToSay(operator, "ada retired bo: “sold”");
+
+  link.isCut = false;
+  await comesToSay(page, "This laptop has been retired by ada");
+});

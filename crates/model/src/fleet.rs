@@ -1,10 +1,8 @@
 //! The whole fleet: everything that can happen to it, and what must hold whatever does.
 
-use crate::ledger::{Index, Ledger, Set, has, includes, members_of};
-use crate::peer::{Edit, IDS, Peer, is_late};
-use crate::{Bounds, Rule, World};
-
-const PEERS: usize = Bounds::MOST.peers as usize;
+use crate::ledger::{Index, Ledger, PEERS, Set, has, includes, members_of};
+use crate::peer::{Edit, IDS, Peer};
+use crate::{Rule, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -17,6 +15,7 @@ pub enum Action {
     Checkpoint { voter: usize, stable: Index },
     Remove { peer: usize },
     Return { peer: usize },
+    Revoke { peer: usize },
     Claim { peer: usize },
     Reissue { peer: usize },
     OldDisk { peer: usize },
@@ -38,7 +37,7 @@ pub struct Fleet {
 impl Fleet {
     pub fn found(world: &World) -> Fleet {
         let ledger = Ledger::found((1 << world.bounds.peers) - 1);
-        let (peers, intents) = ([Peer::first(); PEERS], [Edit::default(); IDS]);
+        let (peers, intents) = (std::array::from_fn(Peer::first), [Edit::default(); IDS]);
         Fleet { ledger, peers, rows: [0; PEERS], intents, edits: 0, old_disks: 0, hasty: false }
     }
 
@@ -57,7 +56,10 @@ impl Fleet {
             }
             actions.extend((state.read + 1..=self.ledger.last).map(|through| Action::Read { peer, through }));
             actions.extend([Action::Purge { peer }, Action::Reissue { peer }]);
-            if self.ledger.last < world.bounds.records {
+            if self.ledger.last < world.bounds.records && !has(page.revoked, peer as u8) {
+                if page.revoked.count_ones() < world.bounds.revocations.into() {
+                    actions.push(Action::Revoke { peer });
+                }
                 let checkpoints = (page.stable..=page.newest).filter(|&index| self.ledger.at(index).newest == index);
                 actions.extend(checkpoints.map(|stable| Action::Checkpoint { voter: peer, stable }));
                 if self.ledger.epochs() < world.bounds.epochs {
@@ -86,12 +88,18 @@ impl Fleet {
                 self.ledger.record(|page, _| page.members ^= 1 << peer);
                 require(self.ledger.now().members != 0)?;
             }
+            Action::Revoke { peer } => {
+                self.ledger.record(|page, index| {
+                    (page.members, page.revoked) = (page.members & !(1 << peer), page.revoked | 1 << peer);
+                    (page.newest_claim, page.fresh_from) = (index, index);
+                });
+                require(self.ledger.now().members != 0 && self.holds_the_cut())?;
+            }
             Action::Claim { peer } => self.claim(world, peer)?,
             Action::Reissue { peer } => self.peers[peer].reissue(world, &self.ledger, &self.intents)?,
             Action::OldDisk { peer } => {
-                (self.peers[peer], self.old_disks) = (Peer::first(), self.old_disks + 1);
-                // A majority holds every cut, so one disk is never its last copy.
-                require(includes(self.union(|peer| peer.have), self.ledger.now().cut))?;
+                (self.peers[peer], self.old_disks) = (Peer::first(peer), self.old_disks + 1);
+                require(self.holds_the_cut())?;
             }
         }
         self.rows = std::array::from_fn(|peer| self.rows[peer].max(self.peers[peer].basis));
@@ -102,12 +110,23 @@ impl Fleet {
         &self.peers[..self.ledger.at(0).members.count_ones() as usize]
     }
 
+    /// Those that are not revoked.
+    fn honest(&self) -> impl Iterator<Item = &Peer> {
+        self.peers().iter().filter(|peer| !has(self.ledger.now().revoked, peer.number))
+    }
+
     fn union(&self, of: impl Fn(&Peer) -> Set) -> Set {
-        self.peers().iter().fold(0, |set, peer| set | of(peer))
+        self.honest().fold(0, |set, peer| set | of(peer))
+    }
+
+    /// A majority holds every cut, so one disk is never its last copy.
+    fn holds_the_cut(&self) -> bool {
+        includes(self.union(|peer| peer.have), self.ledger.now().cut)
     }
 
     fn make(&mut self, world: &World, peer: usize, deletes: bool, names: Option<u8>) {
         self.edits += 1;
+        self.ledger.written_by[peer] |= Set::from(world.bounds.revocations > 0) << self.edits;
         let (author, intent) = (&mut self.peers[peer], Edit { deletes, names, ..Edit::default() });
         self.intents[usize::from(self.edits)] = intent;
         author.apply(world, &self.ledger, self.edits, Edit { basis: author.basis, ..intent });
@@ -117,8 +136,10 @@ impl Fleet {
     fn send(&mut self, world: &World, from: usize, to: usize, id: u8) -> Option<()> {
         let (sender, receiver) = (self.peers[from], &mut self.peers[to]);
         let (edit, page) = (sender.edit(id), self.ledger.at(receiver.read));
+        require(!has(page.revoked, sender.number))?;
         require(edit.names.is_none_or(|item| has(receiver.have, item)))?;
-        let is_in_order = (page.newest_claim..=receiver.read).contains(&sender.read) && !is_late(world, page, id, edit);
+        let is_in_order =
+            (page.newest_claim..=receiver.read).contains(&sender.read) && !receiver.is_late(world, page, id, edit);
         require(is_in_order || !world.holds(Rule::LedgerFirst))?;
         receiver.apply(world, &self.ledger, id, edit);
         Some(())
@@ -126,11 +147,16 @@ impl Fleet {
 
     /// The receiver takes the donor's copy, with its markers gone, and puts its own edits on top.
     fn snapshot(&mut self, world: &World, from: usize, to: usize) -> Option<()> {
-        let (donor, old) = (self.peers[from], self.peers[to]);
+        let (donor, mut old) = (self.peers[from], self.peers[to]);
+        if world.holds(Rule::CrewAgrees) {
+            old.stable = old.stable.max(donor.stable);
+            old.learn(world, &self.ledger, old.read);
+            require(old.stable == donor.stable)?;
+        }
         require(donor.read == old.read && !includes(old.have, self.ledger.at(self.ledger.at(old.read).stable).cut))?;
         require(includes(donor.have, self.ledger.at(donor.read).cut))?;
         let new = &mut self.peers[to];
-        *new = Peer { stranded: old.stranded, claim: old.claim, ..donor };
+        *new = Peer { number: old.number, stable: old.stable, stranded: old.stranded, claim: old.claim, ..donor };
         members_of(old.have & !donor.have).for_each(|id| new.apply(world, &self.ledger, id, old.edit(id)));
         Some(())
     }
@@ -150,7 +176,8 @@ impl Fleet {
         let acknowledged = rows.fold(0, |set, (peer, &row)| set | Set::from(row >= stable) << peer);
         let acknowledged = if world.holds(Rule::AllAcknowledge) { acknowledged } else { last.members };
         require(stable == last.stable || includes(acknowledged, last.members))?;
-        require(voter.read >= last.fresh_from || !world.holds(Rule::FreshVotes))?;
+        let has_withdrawn = voter.stable == self.ledger.at(voter.read).stable;
+        require(voter.read >= last.fresh_from && has_withdrawn || !world.holds(Rule::FreshVotes))?;
         self.ledger.record(|page, index| {
             if stable > page.stable {
                 page.fresh_from = index;
@@ -185,13 +212,22 @@ impl Fleet {
         self.peers().iter().all(|a| self.peers().iter().all(|b| a.read != b.read || agree(a, b)))
     }
 
+    pub fn shuts_out(&self) -> bool {
+        let last = self.ledger.now();
+        (0..self.ledger.last)
+            .map(|index| self.ledger.at(index))
+            .all(|page| last.cut & !page.cut & self.ledger.outlawed(page) == 0)
+    }
+
     /// Lets everyone return and meet, and looks at where that ends.
     pub fn heals(&self, world: &World) -> bool {
         let (mut fleet, peers) = (*self, self.peers().len());
-        let saved = self.union(|peer| peer.have | peer.stranded) | self.ledger.now().cut;
-        fleet.ledger.record(|page, _| page.members = self.ledger.at(0).members);
+        let last = self.ledger.now();
+        let saved = self.union(|peer| peer.have | peer.stranded) & !self.ledger.outlawed(last) | last.cut;
+        let honest = Vec::from_iter(self.honest().map(|peer| usize::from(peer.number)));
+        fleet.ledger.record(|page, _| page.members = self.ledger.at(0).members & !last.revoked);
         fleet.meet(world);
-        for peer in 0..peers {
+        for &peer in &honest {
             for action in [Action::Claim { peer }, Action::Reissue { peer }] {
                 if fleet.peers[peer].lacking() != 0 && fleet.attempt(world, action) {
                     fleet.meet(world);
@@ -199,7 +235,7 @@ impl Fleet {
             }
         }
         for _ in 0..2 {
-            fleet.attempt(world, Action::Checkpoint { voter: 0, stable: fleet.ledger.now().newest });
+            fleet.attempt(world, Action::Checkpoint { voter: honest[0], stable: fleet.ledger.now().newest });
             fleet.meet(world);
         }
         (0..peers).for_each(|peer| fleet.purge(world, peer));
@@ -210,7 +246,7 @@ impl Fleet {
             None => text | 1 << id,
         });
         let is_healed = |peer: &Peer| peer.have == saved && peer.items() == text && peer.stranded == 0;
-        fleet.peers().iter().all(is_healed) && fleet.all_names_resolve() && fleet.agrees() && !fleet.hasty
+        fleet.honest().all(is_healed) && fleet.all_names_resolve() && fleet.agrees() && !fleet.hasty
     }
 
     fn attempt(&mut self, world: &World, action: Action) -> bool {

@@ -1,5 +1,6 @@
 //! The ledger as a list, and what a peer knows that has read some of it.
 
+use crate::Bounds;
 use std::hash::{Hash, Hasher};
 
 /// A set of edits, or of peers, as bits.
@@ -7,6 +8,8 @@ pub type Set = u8;
 
 /// A place in the ledger.
 pub type Index = u8;
+
+pub const PEERS: usize = Bounds::MOST.peers as usize;
 
 /// Enough for the longest history, and the records that heal it.
 const CAPACITY: usize = 16;
@@ -27,6 +30,7 @@ pub fn includes(set: Set, part: Set) -> bool {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Page {
     pub members: Set,
+    pub revoked: Set,
     pub newest: Index,
     pub cut: Set,
     pub stable: Index,
@@ -35,7 +39,7 @@ pub struct Page {
     /// What this very record claims.
     pub claimed: Set,
     pub newest_claim: Index,
-    /// The newest claim, or advance of stable.
+    /// The newest claim, revocation, or advance of stable.
     pub fresh_from: Index,
 }
 
@@ -43,11 +47,14 @@ pub struct Page {
 pub struct Ledger {
     pages: [Page; CAPACITY],
     pub last: Index,
+    /// Each peer's edits. No record says that: a real id names its author. It is left empty if nobody is ever revoked.
+    pub written_by: [Set; PEERS],
 }
 
 impl Hash for Ledger {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.pages[..=usize::from(self.last)].hash(state);
+        self.written_by.hash(state);
     }
 }
 
@@ -56,7 +63,7 @@ impl Ledger {
     pub fn found(members: Set) -> Ledger {
         let mut pages = [Page::default(); CAPACITY];
         pages[0] = Page { members, cut: 1, acknowledged: members, ..Page::default() };
-        Ledger { pages, last: 0 }
+        Ledger { pages, last: 0, written_by: [0; PEERS] }
     }
 
     pub fn at(&self, index: Index) -> Page {
@@ -76,6 +83,11 @@ impl Ledger {
 
     pub fn epochs(&self) -> u8 {
         (1..=self.last).filter(|&index| self.at(index).members != self.at(index - 1).members).count() as u8
+    }
+
+    /// The edits of the keys that are revoked on this page.
+    pub fn outlawed(&self, page: Page) -> Set {
+        members_of(page.revoked).fold(0, |ids, peer| ids | self.written_by[usize::from(peer)])
     }
 
     /// All that was claimed after `after`, up to and including `through`.

@@ -31,10 +31,16 @@ pub enum Rule {
     /// The two halves of `fresh-claim`.
     ClaimOutsideCut,
     NewestClaimOnly,
+    /// A revoked key's edits are dead, unless they lie in the newest cut.
+    RevokedEditsDie,
+    /// A removed peer goes on by the stable checkpoint that it knew as a member, so it discards no later markers.
+    DeferPurge,
+    /// It takes a copy only from a crewmate that goes by the same one.
+    CrewAgrees,
 }
 
 impl Rule {
-    pub const ALL: [Rule; 11] = [
+    pub const ALL: [Rule; 14] = [
         Rule::AllAcknowledge,
         Rule::CurrentEpoch,
         Rule::LateEditsDie,
@@ -46,6 +52,9 @@ impl Rule {
         Rule::FreshVotes,
         Rule::ClaimOutsideCut,
         Rule::NewestClaimOnly,
+        Rule::RevokedEditsDie,
+        Rule::DeferPurge,
+        Rule::CrewAgrees,
     ];
 }
 
@@ -60,10 +69,12 @@ pub struct Bounds {
     pub epochs: u8,
     /// How often a peer may be put back on its first disk.
     pub old_disks: u8,
+    pub revocations: u8,
 }
 
 impl Bounds {
-    pub const MOST: Bounds = Bounds { peers: 3, edits: 3, records: 7, epochs: u8::MAX, old_disks: u8::MAX };
+    pub const MOST: Bounds =
+        Bounds { peers: 3, edits: 3, records: 7, epochs: u8::MAX, old_disks: u8::MAX, revocations: 2 };
 }
 
 #[derive(Clone, Copy)]
@@ -136,6 +147,7 @@ impl Model for World {
             Property::always("once all meet, no edit is lost and no marker is left", |world, fleet: &Fleet| {
                 fleet.heals(world)
             }),
+            Property::always("no cut gains an edit of a revoked key", |_, fleet: &Fleet| fleet.shuts_out()),
             Property::sometimes("a marker goes without a removed peer", |_, fleet: &Fleet| fleet.purged_past_someone()),
             Property::sometimes("an edit is issued again, and cut", |_, fleet: &Fleet| fleet.has_cut_a_reissue()),
         ]

@@ -18,7 +18,10 @@ pub struct Edit {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Peer {
+    pub number: u8,
     pub read: Index,
+    /// The ledger's, or while it is removed, the one that it or a crewmate last knew as a member.
+    pub stable: Index,
     /// The newest checkpoint that it holds in full.
     pub basis: Index,
     pub have: Set,
@@ -32,8 +35,8 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn first() -> Peer {
-        Peer { have: 1, ..Peer::default() }
+    pub fn first(number: usize) -> Peer {
+        Peer { number: number as u8, have: 1, ..Peer::default() }
     }
 
     pub fn edit(&self, id: u8) -> Edit {
@@ -65,15 +68,20 @@ impl Peer {
     /// The ledger spreads as state, so a peer sees only the claims and the last page, however much it skips.
     pub fn learn(&mut self, world: &World, ledger: &Ledger, through: Index) {
         let page = ledger.at(through);
+        if has(page.members, self.number) {
+            self.stable = page.stable;
+        }
+        let outlawed = if world.holds(Rule::RevokedEditsDie) { ledger.outlawed(page) & !page.cut } else { 0 };
         let mut dead = if world.holds(Rule::ClaimsRemembered) { ledger.claimed(self.read, through) } else { 0 };
-        dead &= self.have;
+        dead = (dead | outlawed) & self.have;
         for id in members_of(self.have) {
             let edit = self.edit(id);
             let depends = world.holds(Rule::DependentsDie) && edit.names.is_some_and(|item| has(dead, item));
-            dead |= Set::from(depends || is_late(world, page, id, edit)) << id;
+            dead |= Set::from(depends || self.is_late(world, page, id, edit)) << id;
         }
         members_of(dead).for_each(|id| self.edits[usize::from(id)] = Edit::default());
-        (self.read, self.have, self.stranded) = (through, self.have & !dead, (self.stranded | dead) & !page.cut);
+        (self.read, self.have, self.stranded) =
+            (through, self.have & !dead, (self.stranded | dead) & !page.cut & !outlawed);
         if includes(self.have, page.cut) {
             self.basis = page.newest;
         }
@@ -84,7 +92,8 @@ impl Peer {
         let page = ledger.at(self.read);
         let all_acknowledged = includes(page.acknowledged, page.members) || !world.holds(Rule::CurrentEpoch);
         let holds_cut = includes(self.have, page.cut) || !world.holds(Rule::HoldBeforePurge);
-        if all_acknowledged && holds_cut { self.deleted_by(ledger.at(page.stable).cut) & !self.purged } else { 0 }
+        let stable = if world.holds(Rule::DeferPurge) { self.stable } else { page.stable };
+        if all_acknowledged && holds_cut { self.deleted_by(ledger.at(stable).cut) & !self.purged } else { 0 }
     }
 
     /// What it would have to issue again.
@@ -109,8 +118,8 @@ impl Peer {
         }
         Some(())
     }
-}
 
-pub fn is_late(world: &World, page: Page, id: u8, edit: Edit) -> bool {
-    world.holds(Rule::LateEditsDie) && edit.basis < page.stable && !has(page.cut, id)
+    pub fn is_late(&self, world: &World, page: Page, id: u8, edit: Edit) -> bool {
+        world.holds(Rule::LateEditsDie) && edit.basis < self.stable && !has(page.cut, id)
+    }
 }

@@ -1,6 +1,6 @@
 use driftline_model::{Bounds, Rule, World};
 
-const SMALL: Bounds = Bounds { peers: 2, edits: 2, records: 3, epochs: 3, old_disks: 0 };
+const SMALL: Bounds = Bounds { peers: 2, edits: 2, records: 3, epochs: 3, old_disks: 0, revocations: 0 };
 
 /// Long enough for rival claims.
 const LONG: Bounds = Bounds { records: 4, epochs: 0, ..SMALL };
@@ -8,11 +8,13 @@ const LONG: Bounds = Bounds { records: 4, epochs: 0, ..SMALL };
 /// With a single edit there is room for a claim to race the cut of a re-issue.
 const LONGEST: Bounds = Bounds { edits: 1, records: 5, epochs: 2, ..SMALL };
 
+const THEFT: Bounds = Bounds { epochs: 0, revocations: 1, ..SMALL };
+
 #[test]
 fn the_rules_keep_the_promises() {
     let more = [Bounds { records: 2, old_disks: 1, ..SMALL }, Bounds { records: 2, peers: 3, ..SMALL }];
     let mut unreached = None::<Vec<_>>;
-    for bounds in [SMALL, LONG, LONGEST].into_iter().chain(more) {
+    for bounds in [SMALL, LONG, LONGEST, THEFT].into_iter().chain(more) {
         let verdict = World { bounds, dropped: None }.check(4);
         println!("{bounds:?}: {} states", verdict.states);
         assert_eq!(verdict.broken, None, "{bounds:?}");
@@ -22,7 +24,8 @@ fn the_rules_keep_the_promises() {
 }
 
 fn assert_needed(rule: Rule) {
-    let mut verdicts = [LONGEST, SMALL, LONG].into_iter().map(|bounds| World { bounds, dropped: Some(rule) }.check(1));
+    let mut verdicts =
+        [LONGEST, SMALL, THEFT, LONG].into_iter().map(|bounds| World { bounds, dropped: Some(rule) }.check(1));
     let (promise, history) = verdicts.find_map(|verdict| verdict.broken).unwrap_or_else(|| panic!("{rule:?} is idle"));
     println!("without {rule:?}, it is false that {promise}:\n  {}", history.join("\n  "));
 }

@@ -26,6 +26,10 @@ pub enum Rule {
     FreshClaim,
     /// A revoked key's edits that no cut holds are dead at once, whatever their basis.
     RevokedEditsDie,
+    /// A removed peer goes on by the stable checkpoint that it knew as a member, so it discards no later markers.
+    DeferPurge,
+    /// Removed peers that sync go by the newest stable checkpoint that either knew.
+    CrewAgrees,
     /// After a start, a voter votes only once the others have confirmed that its disk is not old.
     VoterConfirms,
     /// Nothing is called saved, shown, forwarded or acknowledged before it is synced to disk.

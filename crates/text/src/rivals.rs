@@ -10,6 +10,13 @@ pub struct OwnSide {
     targets: Version,
 }
 
+impl OwnSide {
+    pub fn merge(&mut self, other: &OwnSide) {
+        self.deletes.merge(&other.deletes);
+        self.targets.merge(&other.targets);
+    }
+}
+
 impl<'a> FromIterator<&'a Edit> for OwnSide {
     fn from_iter<T: IntoIterator<Item = &'a Edit>>(edits: T) -> OwnSide {
         let deletes = Vec::from_iter(edits.into_iter().filter(|edit| matches!(edit, Edit::Delete { .. })));

@@ -4,7 +4,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { isCutOff, status } from "../peer/status";
+import { isFinal, isCutOff, status } from "../peer/status";
 import { route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
@@ -26,7 +26,7 @@ export function EditorPage({ name }: { name: string }) {
   const me = status.peek()!.name;
   const { folder, file } = splitName(name);
   const { query } = route.value;
-  const isReadOnly = useComputed(() => session.isRevoked.value || status.value!.state === "revoked").value;
+  const isReadOnly = useComputed(() => session.isRevoked.value || isFinal(status.value!.state)).value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
 

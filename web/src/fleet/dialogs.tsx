@@ -49,25 +49,47 @@ export function InviteDialog({ onClose }: { onClose: () => void }) {
   );
 }
 
-export function RemoveDialog({ who, onClose }: { who: string[]; onClose: () => void }) {
+/** The three ways out of the fleet: for a laptop that is away, one that is broken or sold, and one that is stolen. */
+export const WAYS_OUT = {
+  remove: {
+    label: "Remove",
+    about:
+      "They lose nothing. They go on saving their edits, return by themselves when they are next in contact, and get a report of where each edit went.",
+  },
+  retire: {
+    label: "Retire",
+    about:
+      "For a laptop that is broken or sold. It can never return, and its name is free for another. Whatever other laptops hold of its edits still reaches the fleet. This cannot be undone.",
+  },
+  revoke: {
+    label: "Revoke",
+    about:
+      "For a laptop that is stolen. It can never return, and all that it wrote and the fleet has not confirmed is taken out again, also on ships that hear of this later. They keep that text in their reports. This cannot be undone.",
+  },
+};
+
+export interface Leaving {
+  way: keyof typeof WAYS_OUT;
+  who: string[];
+}
+
+export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => void }) {
+  const { label, about } = WAYS_OUT[way];
   const [preview, setPreview] = useState("Working out what this would free…");
   useEffect(() => {
-    void ask<Removal>("POST", "/fleet/remove", { names: who, preview: true }).then(describe, explain).then(setPreview);
-  }, [who]);
+    void ask<Removal>("POST", `/fleet/${way}`, { names: who, preview: true }).then(describe, explain).then(setPreview);
+  }, [way, who]);
   async function run(form: FormData) {
-    await ask("POST", "/fleet/remove", { names: who, reason: form.get("reason") });
+    await ask("POST", `/fleet/${way}`, { names: who, reason: form.get("reason") });
     onClose();
   }
-  const submit = { label: "Remove", busyLabel: WAITING, isGrave: true, run };
+  const submit = { label, busyLabel: WAITING, isGrave: true, run };
   return (
-    <Dialog title={`Remove ${names(who)}?`} submit={submit} onClose={onClose}>
+    <Dialog title={`${label} ${names(who)}?`} submit={submit} onClose={onClose}>
       <p class="notice calm" role="status">
         {preview}
       </p>
-      <p>
-        They lose nothing. They go on saving their edits, return by themselves when they are next in contact, and get a
-        report of where each edit went.
-      </p>
+      <p>{about}</p>
       <label>
         Reason, for them and for the record
         <input name="reason" autocomplete="off" maxLength={200} />

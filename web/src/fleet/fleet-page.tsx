@@ -8,7 +8,7 @@ import { status } from "../peer/status";
 import type { Fleet, Sample } from "../peer/types";
 import { Waits } from "../status/waits";
 import { Cleanup } from "./cleanup";
-import { InviteDialog, RemoveDialog } from "./dialogs";
+import { InviteDialog, LeaveDialog, type Leaving } from "./dialogs";
 import { Plot } from "./plot";
 import { History, Links } from "./records";
 import { Sites } from "./sites";
@@ -18,14 +18,15 @@ export function FleetPage() {
   const fleet = usePolled<Fleet>("/fleet", 1500);
   const samples = usePolled<Sample[]>("/history", 5000) ?? [];
   const [isInviting, setInviting] = useState(false);
-  const [leaving, setLeaving] = useState<string[]>();
+  const [leaving, setLeaving] = useState<Leaving>();
   useTitle("Fleet");
   if (!fleet) return null;
   const peer = status.peek()!;
   const members = fleet.members.filter(({ standing }) => standing === "member");
   const present = members.filter(({ in_contact }) => in_contact);
   const siteCount = (list: typeof members) => number(new Set(list.map(({ site }) => site)).size);
-  const onRemove = peer.operator ? setLeaving : undefined;
+  const onLeave = peer.operator ? setLeaving : undefined;
+  const onRemove = onLeave && ((who: string[]) => onLeave({ way: "remove", who }));
   const tile = (label: string, value: string, rest: string) => (
     <div class="card">
       <dt>{label}</dt>
@@ -52,13 +53,13 @@ export function FleetPage() {
         <Plot title="Markers" about="left by deleted text" samples={samples} of="markers" format={number} />
         <Plot title="Memory" about="on this laptop" samples={samples} of="heap_bytes" format={bytes} />
       </div>
-      <Sites fleet={fleet} onRemove={onRemove} />
+      <Sites fleet={fleet} onLeave={onLeave} />
       <div class="pair">
         <Links links={fleet.links} />
         <History epochs={fleet.history} />
       </div>
       {isInviting && <InviteDialog onClose={() => setInviting(false)} />}
-      {leaving && <RemoveDialog who={leaving} onClose={() => setLeaving(undefined)} />}
+      {leaving && <LeaveDialog {...leaving} onClose={() => setLeaving(undefined)} />}
     </div>
   );
 }

@@ -4,8 +4,9 @@ import { useState } from "preact/hooks";
 import { ago } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Some } from "../parts/some";
-import { secondsSince, status } from "../peer/status";
+import { isFinal, secondsSince, status } from "../peer/status";
 import type { Fleet, Member } from "../peer/types";
+import { type Leaving, WAYS_OUT } from "./dialogs";
 
 /** From the most to the least in need of a look. */
 const CONDITIONS = { waiting: "holds up cleanup", away: "out of contact", out: "removed", well: "in contact" };
@@ -14,10 +15,10 @@ const ORDER = Object.keys(CONDITIONS) as Condition[];
 
 interface Props {
   fleet: Fleet;
-  onRemove?: (names: string[]) => void;
+  onLeave?: (leaving: Leaving) => void;
 }
 
-export function Sites({ fleet, onRemove }: Props) {
+export function Sites({ fleet, onLeave }: Props) {
   const [filter, setFilter] = useState("");
   const [opened, setOpened] = useState<string>();
   const blockers = new Set(fleet.blockers.map(({ name }) => name));
@@ -72,18 +73,23 @@ export function Sites({ fleet, onRemove }: Props) {
         <Dialog title={opened} onClose={() => setOpened(undefined)}>
           <ul class="members">
             {bySite.get(opened)?.map((member) => (
-              <li key={member.name}>
+              <li>
                 <span class={`dot ${condition(member)}`} />
                 <span>
                   <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
                   {member.voter && <span class="tag">voter</span>}
                   <small>{describeMember(member, fleet)}</small>
                 </span>
-                {onRemove && member.standing === "member" && member.name !== status.peek()!.name && (
-                  <button type="button" aria-label={`Remove ${member.name}`} onClick={() => onRemove([member.name])}>
-                    Remove…
-                  </button>
-                )}
+                {onLeave &&
+                  waysOut(member).map((way) => (
+                    <button
+                      type="button"
+                      aria-label={`${WAYS_OUT[way].label} ${member.name}`}
+                      onClick={() => onLeave({ way, who: [member.name] })}
+                    >
+                      {WAYS_OUT[way].label}…
+                    </button>
+                  ))}
               </li>
             ))}
           </ul>
@@ -91,6 +97,11 @@ export function Sites({ fleet, onRemove }: Props) {
       )}
     </section>
   );
+}
+
+function waysOut({ name, standing }: Member): Leaving["way"][] {
+  if (name === status.peek()!.name || isFinal(standing)) return [];
+  return standing === "member" ? ["remove", "retire", "revoke"] : ["retire", "revoke"];
 }
 
 function describeContact(members: Member[]): string {

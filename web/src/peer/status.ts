@@ -40,3 +40,6 @@ export function followStatus(): void {
     }
   }, 700);
 }
+
+/** Whether a peer in this state or standing can never return. */
+export const isFinal = (standing: string) => standing === "retired" || standing === "revoked";

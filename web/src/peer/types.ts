@@ -68,6 +68,8 @@ export interface Report {
   ids: string;
   doc: string;
   outcome: "exact" | "moved" | "already-gone" | "refused";
+  /** A revoked peer, if the edit was not this one's own. */
+  author?: string | null;
   text: string;
   position: number | null;
   stretches: [start: number, end: number][];
@@ -89,7 +91,7 @@ export interface Status {
   key: string;
   now: number;
   operator: boolean;
-  state: "joining" | "member" | "removed" | "rejoining" | "revoked";
+  state: "joining" | "member" | "removed" | "rejoining" | "retired" | "revoked";
   confirmed: boolean;
   epoch: number;
   checkpoint: number;
@@ -99,6 +101,7 @@ export interface Status {
   stranded: number;
   reports: number;
   losses: number;
+  dropped: number;
   catch_up: { left: number; total: number; seconds_left: number | null } | null;
   in_contact: number;
   member_count: number;
@@ -119,7 +122,7 @@ export interface Sample {
 export interface Member {
   name: string;
   site: string;
-  standing: "member" | "removed" | "revoked";
+  standing: "member" | "removed" | "retired" | "revoked";
   operator: boolean;
   voter: boolean;
   acked: number;
@@ -146,7 +149,7 @@ export interface Link {
 
 export interface Epoch {
   epoch: number;
-  event: "founded" | "joined" | "returned" | "removed" | "revoked";
+  event: "founded" | "joined" | "returned" | "removed" | "retired" | "revoked";
   names: string[];
   by: string | null;
   reason: string | null;

@@ -20,6 +20,7 @@ export interface Passage {
 /** Edits that are not. */
 export interface Refused {
   ids: string;
+  author?: string;
   edits: number;
   text: string;
 }
@@ -104,13 +105,15 @@ function join(passages: Passage[], widestGap: number): Passage[] {
   return joined;
 }
 
-/** In the order written. A jump to another place starts a new passage. */
+/** In the order written. A jump to another place, or another author, starts a new passage. */
 function refusals(reports: Report[]): Refused[] {
   const list: Refused[] = [];
   let expected: number | null = null;
-  for (const { ids, position, text } of reports) {
+  for (const { ids, author, position, text } of reports) {
     const hasJumped = position !== null && expected !== null && Math.abs(position - expected) > NEAR;
-    if (list.length === 0 || hasJumped) list.push({ ids, edits: 0, text: "" });
+    const isAnothers = list.at(-1)?.author !== (author ?? undefined);
+    if (list.length === 0 || hasJumped || isAnothers)
+      list.push({ ids, author: author ?? undefined, edits: 0, text: "" });
     list.at(-1)!.edits++;
     list.at(-1)!.text += text;
     if (position !== null) expected = position + countCodePoints(text);

@@ -3,13 +3,13 @@
 import type { Text } from "@codemirror/state";
 import { useComputed } from "@preact/signals";
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { count, number, utc } from "../format";
+import { count, names, number, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Empty } from "../parts/empty";
 import { useAction, useTitle } from "../parts/hooks";
 import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
-import { noteSaved, status } from "../peer/status";
+import { isFinal, noteSaved, status } from "../peer/status";
 import type { Fleet, Report, Snapshot } from "../peer/types";
 import { docLink } from "../route";
 import { textOf } from "../sync/positions";
@@ -42,6 +42,7 @@ export function ReportPage() {
       </Empty>
     );
   }
+  const revoked = [...new Set(reports!.flatMap(({ author }) => author ?? []))];
   const total = (edits: (summary: Summary) => number) => summaries.reduce((sum, each) => sum + edits(each), 0);
   const editsIn = (passages: { edits: number }[]) => passages.reduce((sum, { edits }) => sum + edits, 0);
   const tally = [
@@ -53,10 +54,21 @@ export function ReportPage() {
   return (
     <div class="page report">
       <div class="heading">
-        <h1>What became of your {reports!.length === 1 ? "edit" : count(reports!.length, "edit")}</h1>
+        <h1>
+          What became of{" "}
+          {revoked.length > 0
+            ? count(reports!.length, "edit")
+            : `your ${reports!.length === 1 ? "edit" : count(reports!.length, "edit")}`}
+        </h1>
         {unread.length > 0 && <button onClick={() => markRead(known.reports)}>Mark as read</button>}
       </div>
-      <p class="story">{story(known.fleet)}</p>
+      {reports!.some(({ author }) => !author) && <p class="story">{story(known.fleet)}</p>}
+      {revoked.length > 0 && (
+        <p class="story">
+          An operator has revoked {names(revoked)}, and the fleet takes nothing more that was written there. This laptop
+          had some of it, and may have the only copy, so it is kept below.
+        </p>
+      )}
       <dl class="tiles">
         {tally.map(({ tone, label, edits }) => (
           <div class={`card ${edits > 0 ? tone : ""}`}>
@@ -74,12 +86,12 @@ export function ReportPage() {
 
 function story({ history }: Fleet): string {
   const mine = history.filter(({ names }) => names.includes(status.peek()!.name)).sort((a, b) => a.epoch - b.epoch);
-  const out = mine.findLast(({ event }) => event === "removed" || event === "revoked");
+  const out = mine.findLast(({ event }) => event === "removed" || isFinal(event));
   if (!out)
     return "The fleet did not have these edits, most likely because this laptop was restored from an older copy.";
   const how = `On ${utc(out.at)}, ${out.by ?? "the fleet’s policy"} ${out.event} this laptop`;
   const reason = out.reason ? ` (“${out.reason}”)` : "";
-  if (out.event === "revoked") return `${how}${reason}. The fleet takes nothing more from it, but your text is below.`;
+  if (isFinal(out.event)) return `${how}${reason}. The fleet takes nothing more from it, but your text is below.`;
   return `${how}${reason}, so the fleet went on without waiting for it. What you wrote meanwhile was kept here, and has been fitted into the documents as they are now.`;
 }
 
@@ -127,10 +139,10 @@ function DocumentReport({ summary }: { summary: Summary }) {
   );
 }
 
-function Refusal({ doc, passage: { ids, edits, text } }: { doc: string; passage: Refused }) {
+function Refusal({ doc, passage: { ids, author, edits, text } }: { doc: string; passage: Refused }) {
   const [isBack, setBack] = useState(false);
   const action = useAction();
-  const mayWrite = useComputed(() => status.value!.state !== "revoked").value;
+  const mayWrite = useComputed(() => !isFinal(status.value!.state)).value;
   async function putBack() {
     await ask("POST", `${docPath(doc)}/append`, { id: `put-back-${ids}`, text: `\n${text}\n` });
     noteSaved();
@@ -141,7 +153,8 @@ function Refusal({ doc, passage: { ids, edits, text } }: { doc: string; passage:
       <div class="about">
         <span class="tag">Refused</span>
         <span class="faint">
-          {count(edits, "edit")}. {text ? "This text is not in the document." : "What you deleted is still there."}
+          {count(edits, "edit")}
+          {author && ` by ${author}`}. {text ? "This text is not in the document." : "What you deleted is still there."}
         </span>
         {text && <CopyButton text={text} />}
         {text && mayWrite && (

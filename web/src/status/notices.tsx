@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { count, names, utc } from "../format";
-import { status } from "../peer/status";
+import { isFinal, status } from "../peer/status";
 import type { Status } from "../peer/types";
 import { reportsRead } from "../report/reading";
 import { route } from "../route";
@@ -26,10 +26,14 @@ export function Notices() {
           This laptop’s disk damaged {names(peer.damaged)}. A good copy is being fetched from other members.
         </Notice>
       )}
-      {peer.state === "revoked" && (
+      {isFinal(peer.state) && (
         <Notice tone="grave">
-          <b>This laptop’s access has been revoked{circumstances(peer)}.</b> What it had not sent is in the{" "}
-          <a href="#/report">report</a>, for you to copy. To join again, ask an operator for a new ticket.
+          <b>
+            This laptop{peer.state === "retired" ? " has been retired" : "’s access has been revoked"}
+            {circumstances(peer)}.
+          </b>{" "}
+          What it had not sent is in the <a href="#/report">report</a>, for you to copy. To join again, ask an operator
+          for a new ticket.
         </Notice>
       )}
       {peer.state === "removed" && (
@@ -53,7 +57,8 @@ export function Notices() {
         ))}
       {isBack && unread > 0 && route.value.path !== "/report" && (
         <Notice tone="calm">
-          <b>You are back in the fleet.</b> <a href="#/report">See what became of your edits</a>
+          {peer.dropped === 0 ? <b>You are back in the fleet.</b> : <b>There is a new report.</b>}{" "}
+          <a href="#/report">See what became of {peer.dropped < peer.reports ? "your" : "a revoked laptop’s"} edits</a>
         </Notice>
       )}
     </aside>

@@ -90,8 +90,12 @@ fn warnings(status: &Status) -> Vec<String> {
     if !status.damaged.is_empty() {
         warnings.push(format!("Damaged on this disk, and being fetched again: {}.", list(&status.damaged)));
     }
-    if status.reports > 0 {
-        let edits = count(status.reports, "edit");
+    if status.dropped > 0 {
+        let edits = count(status.dropped, "edit");
+        warnings.push(format!("This peer dropped {edits} by a revoked one; `driftline reports` has the text."));
+    }
+    if status.reports > status.dropped {
+        let edits = count(status.reports - status.dropped, "edit");
         warnings.push(format!("`driftline reports` says what became of {edits} that the fleet lacked."));
     }
     warnings

@@ -46,6 +46,8 @@ pub struct Status {
     pub reports: usize,
     /// Reports of what damage has cost, which nobody has dismissed.
     pub losses: usize,
+    /// How many of `reports` are of a revoked peer's edits, which this one held.
+    pub dropped: usize,
     pub catch_up: Option<CatchUp>,
     pub in_contact: usize,
     pub member_count: usize,
@@ -105,6 +107,7 @@ pub(super) async fn status(extract::State(app): extract::State<App>, Query(detai
 impl Status {
     pub(super) fn of(scene: &mut Scene, with_members: bool) -> Status {
         let (reports, losses) = (scene.peer.report_count(), scene.peer.losses().count());
+        let dropped = scene.peer.dropped_count();
         let (health, nothing) = (scene.peer.health(), Ledger::default());
         let ledger = scene.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&scene.profile.key);
@@ -143,6 +146,7 @@ impl Status {
             stranded: health.stranded,
             reports,
             losses,
+            dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {
                 left: health.behind,
                 total: health.behind_at_first.max(health.behind),

@@ -83,18 +83,19 @@ impl Fleet {
     /// Whether all of those are members that hold and have read the same, with no markers and nothing stranded.
     /// Markers may stay while a peer is kept away.
     pub fn is_at_rest(&mut self) -> bool {
-        let is_anyone_away = self.away.is_some();
+        let (is_anyone_away, peers) = (self.away.is_some(), self.in_good_standing());
+        // A peer is confirmed only by another.
+        let is_left_alone = is_anyone_away && peers.len() == 1;
         let at_rest = |inspector: &mut Inspector| {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
                 && health.damaged.is_empty()
-                && health.confirmed;
+                && (health.confirmed || is_left_alone);
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;
             (is_clean && is_cut).then(|| ledger.index())
         };
-        let peers = self.in_good_standing();
         let reads: Vec<_> = peers.into_iter().map(|peer| self.inspect(peer, at_rest).flatten()).collect();
         reads.iter().all(|read| read.is_some() && *read == reads[0])
     }

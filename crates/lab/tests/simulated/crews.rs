@@ -4,6 +4,7 @@ use crate::reports::{fleet_with_a_vessel, outcomes};
 use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
+use driftline_rules::Rule;
 use std::time::Duration;
 
 const A_MOMENT: Duration = Duration::from_secs(20);
@@ -75,6 +76,11 @@ fn a_removed_crew_shuts_out_a_thief_at_once() {
 
 #[test]
 fn a_crewmate_that_has_discarded_more_is_sent_nothing_that_names_its_markers() {
+    one_was_removed_before_the_other();
+    assert!(Rule::CrewAgrees.dropped(|| std::panic::catch_unwind(one_was_removed_before_the_other)).is_err());
+}
+
+fn one_was_removed_before_the_other() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[mate]);
     fleet.append(mate, " Ice.");

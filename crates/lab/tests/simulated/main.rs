@@ -3,8 +3,8 @@
 mod catching_up;
 mod checker;
 mod council;
-mod damage;
 mod crews;
+mod damage;
 mod dates;
 mod figures;
 mod fuzzer;

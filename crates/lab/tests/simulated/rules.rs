@@ -113,3 +113,22 @@ fn ledger_first() {
 fn fresh_claim() {
     the_fuzzer_needs(Rule::FreshClaim);
 }
+
+#[test]
+fn defer_purge() {
+    the_story_needs(Rule::DeferPurge, || {
+        let (mut fleet, [base, messenger, ship]) = hasty_fleet("wind 40");
+        fleet.toggle_watch(ship, Fleet::LOG, true);
+        fleet.delete(base, " 40");
+        fleet.run_to_the_moment(|fleet| fleet.text(ship) == "wind");
+        fleet.isolate(&[ship]);
+        fleet.agree(base, Order::Remove(vec![ship]));
+        fleet.settle();
+        fleet.isolate(&[messenger]);
+        fleet.connect(&[messenger, ship]);
+        fleet.settle();
+        // A shipmate's edit may name them, and would be taken.
+        assert_eq!(fleet.read(ship, Fleet::LOG).unwrap().markers, 3);
+        fleet.assert_promises_kept();
+    });
+}

@@ -189,7 +189,7 @@ impl Library {
         let entry = self.entry(doc);
         if entry.base.at == Index(0) && entry.journal.tips.is_empty() && self.is_whole(doc) {
             self.entry_mut(doc).exists = false;
-            [Kind::Journal, Kind::Entry].into_iter().for_each(|kind| self.store.delete(kind.slot(doc.0)));
+            self.delete_slots(doc);
         }
     }
 

@@ -120,6 +120,10 @@ impl Library {
         if at.index < self.least_base(doc) || at.index > self.progress.newest.index || purged.index > at.index {
             return Err(Unfit);
         }
+        if self.deferral.is_some() && purged.index > self.progress.stable {
+            // Its sender has yet to say how far it has purged, so changes here may still name those markers.
+            return Err(Unfit);
+        }
         let further = self.purge_level(doc).index > purged.index && at.index >= self.level(doc).index;
         Ok(Some(if further { self.purge_level(doc) } else { purged }.clone()))
     }

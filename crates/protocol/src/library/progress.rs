@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 const HELD: u32 = 0;
 const PURGE: u32 = 1;
 const READ: u32 = 2;
+pub const DEFERRAL: u32 = 3;
 
 /// A row that owes more than this would swamp the link that has yet to carry those edits, and cannot count before.
 const MAX_OWED_SPANS: usize = 256;
@@ -42,7 +43,8 @@ pub struct Progress {
 
 impl Progress {
     pub fn load(store: &mut Store) -> Progress {
-        if [HELD, PURGE, READ].into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err()) {
+        if [HELD, PURGE, READ, DEFERRAL].into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err())
+        {
             Library::forget_progress(store);
         }
         for slot in store.numbers(Kind::Cut).into_iter().map(|number| Kind::Cut.slot(number)) {
@@ -158,7 +160,7 @@ impl Library {
         if let Some(me) = self.me.filter(|_| self.owes_reports()).and_then(|me| ledger.roster().get(me)) {
             self.report_unharmed(me);
         }
-        if std::mem::take(&mut self.progress.purge_due) && self.deferral.is_none() {
+        if std::mem::take(&mut self.progress.purge_due) && (self.deferral.is_none() || !Rule::DeferPurge.holds()) {
             self.advance_purge(ledger);
         }
         let row = std::mem::take(&mut self.progress.row_due).then(|| self.row(ledger))??;

@@ -27,6 +27,8 @@ pub struct Outcomes {
     refused: FxHashMap<DocId, Version>,
     /// How many reports there are, unless more have come since they were counted.
     count: Option<usize>,
+    /// How many of those were of others' edits.
+    dropped: usize,
 }
 
 impl Outcomes {
@@ -99,12 +101,19 @@ impl Library {
             *earlier = report;
         }
         self.outcomes.count = Some(reports.len());
+        self.outcomes.dropped = reports.iter().filter(|report| !self.is_ours(report.ids)).count();
         reports
     }
 
     /// Every status asks, and their texts can be megabytes.
     pub fn report_count(&mut self) -> usize {
         self.outcomes.count.unwrap_or_else(|| self.reports().len())
+    }
+
+    /// How many of the reports are of a revoked peer's edits.
+    pub fn dropped_count(&mut self) -> usize {
+        self.report_count();
+        self.outcomes.dropped
     }
 
     /// For changes that were stranded, and that `copy` holds again.
@@ -119,13 +128,12 @@ impl Library {
         for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
             let span = change.span();
             // One that was only given up may have lived on elsewhere, just as it was.
-            if !self.outcomes.is_claimed(span) {
-                continue;
-            }
-            self.counts.add("changed sides with other text", u64::from(reordered.touches(span)));
-            if reordered.touches(span) || self.stranded[&doc].past.moved.touches(span) {
+            let is_claimed = self.outcomes.is_claimed(span);
+            let is_news = (is_claimed || self.fleet_lacked(span)) && !self.may_issue.touches(span);
+            self.counts.add("changed sides with other text", u64::from(is_claimed && reordered.touches(span)));
+            if is_claimed && (reordered.touches(span) || self.stranded[&doc].past.moved.touches(span)) {
                 self.outcomes.note(span, text::Outcome::Moved);
-            } else if outcome != text::Outcome::Exact && !self.may_issue.touches(span) {
+            } else if is_news && outcome != text::Outcome::Exact {
                 self.outcomes.note(span, outcome);
             }
         }

@@ -21,6 +21,8 @@ pub struct Unreported {
     docs: BTreeSet<DocId>,
     /// This peer's first removal since the last admission that it has read of. The fleet had least of its edits then.
     removal: Option<Epoch>,
+    /// What the fleet had of this peer's edits at its newest removal.
+    last_held: Option<Version>,
     /// For a peer that can never return: its ids in a cut that it has reported since this start.
     handed_in: Version,
 }
@@ -47,10 +49,16 @@ impl Library {
         !self.unreported.docs.is_empty()
     }
 
+    /// When it last removed this peer.
+    pub(super) fn fleet_lacked(&self, ours: Span) -> bool {
+        self.unreported.last_held.as_ref().is_some_and(|held| !held.covers(ours))
+    }
+
     /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
     pub(super) fn read_return(&mut self, ledger: &Ledger, me: &Member) {
         let admitted = self.progress.admitted;
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
+        self.unreported.last_held = ours.clone().find(|epoch| epoch.event == Event::Removed).map(|it| it.held.clone());
         // A removal may share its entry with the admission before it.
         let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
         self.unreported.removal = since.filter(|epoch| epoch.event == Event::Removed && admitted.0 > 0).last().cloned();
@@ -78,20 +86,21 @@ impl Library {
     /// Keeps those of this peer's journalled changes that the fleet lacked at its removal, if it is removed or just back.
     pub(super) fn keep_for_reports(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool) {
         let Some(Epoch { peers: crew, held, .. }) = self.unreported.removal.clone() else { return };
-        let (cut, mut changes) = (self.progress.newest.cut.clone(), self.changes(doc, |span| !held.covers(span)));
+        let (cut, mut changes) = (self.progress.newest.cut.clone(), self.changes(doc, |_| true));
         changes.retain(|change| {
             crew.contains(&PeerId::author_of(change.span().start.stream)) || !cut.covers(change.span())
         });
         let stranded = self.stranded_changes(doc);
         let own_side = changes.iter().chain(&stranded).flat_map(|change| &change.edits).collect();
-        changes.retain(|change| wanted(change.span()));
+        changes.retain(|change| wanted(change.span()) && !held.covers(change.span()));
         self.report_later(doc, changes, own_side);
     }
 
     /// Keeps those of `changes` that are this peer's own. They must be alive.
     pub(super) fn report_later(&mut self, doc: DocId, mut changes: Vec<Change>, own_side: OwnSide) {
         changes.retain(|change| self.is_ours(change.span()));
-        if !changes.is_empty() {
+        // Its own side bears on earlier batches too.
+        if !changes.is_empty() || self.unreported.docs.contains(&doc) {
             self.store.push(Kind::Unreported.slot(doc.0), &Batch { changes, own_side });
             self.unreported.docs.insert(doc);
         }
@@ -114,17 +123,19 @@ impl Library {
         let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
         for doc in due {
             let Some(copy) = self.fleet_copy(doc) else { continue };
-            for Batch { mut changes, own_side } in self.store.load_all::<Batch>(Kind::Unreported.slot(doc.0)) {
+            let (mut changes, mut own_side) = (Vec::new(), OwnSide::default());
+            for batch in self.store.load_all::<Batch>(Kind::Unreported.slot(doc.0)) {
                 // Those that have died since are reported as stranded changes are.
-                changes.retain(|change| self.holds(doc, change.span()));
-                let outcomes = self.judge(doc, &changes, &own_side, &copy);
-                let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));
-                // A second look can only add to what is known, since the markers that the first one saw may have gone.
-                let is_known = |span| reported.touches(span) || self.outcomes.is_claimed(span);
-                judged.retain(|(change, outcome)| *outcome != api::Outcome::Exact || !is_known(change.span()));
-                self.counts.add("returned unharmed", judged.len() as u64);
-                self.write_reports(doc, judged, &copy);
+                changes.extend(batch.changes.into_iter().filter(|change| self.holds(doc, change.span())));
+                own_side.merge(&batch.own_side);
             }
+            let outcomes = self.judge(doc, &changes, &own_side, &copy);
+            let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));
+            // A second look can only add to what is known, since the markers that the first one saw may have gone.
+            let is_known = |span| reported.touches(span) || self.outcomes.is_claimed(span);
+            judged.retain(|(change, outcome)| *outcome != api::Outcome::Exact || !is_known(change.span()));
+            self.counts.add("returned unharmed", judged.len() as u64);
+            self.write_reports(doc, judged, &copy);
             self.store.delete(Kind::Unreported.slot(doc.0));
             self.unreported.docs.remove(&doc);
         }

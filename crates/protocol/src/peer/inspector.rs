@@ -189,6 +189,11 @@ impl Inspector<'_> {
         self.0.library.losses()
     }
 
+    /// How many of the reports are of a revoked peer's edits, which this one held.
+    pub fn dropped_count(&mut self) -> usize {
+        self.0.library.dropped_count()
+    }
+
     pub fn report_count(&mut self) -> usize {
         self.0.library.report_count()
     }

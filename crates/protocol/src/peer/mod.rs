@@ -270,16 +270,18 @@ impl Peer {
                 }
             }
             Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
-            Some(Ask::Stable(stable)) => {
-                if self.library.defer_only_from(stable) {
-                    self.read_ledger(None);
-                }
-            }
+            Some(Ask::Stable(stable)) => self.hear_stable(stable),
             Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
             None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}
         }
         Ok(())
+    }
+
+    fn hear_stable(&mut self, stable: Index) {
+        if self.library.defer_only_from(stable) {
+            self.read_ledger(None);
+        }
     }
 
     fn refuse(&mut self, key: Key, why: BadUpdate) -> Garbage {
@@ -350,9 +352,10 @@ impl Peer {
             }
             claim.into_iter().for_each(|claim| self.submit_claim(claim));
 
+            let read_in_full = self.library.read_in_full();
             let (store, have) = self.library.store_and_have();
             let (parent, contact, lag) = (self.network.parent(), self.network.contact(), self.network.lag());
-            self.council.advance(now, Context { store, wall, have, read, parent, contact, lag });
+            self.council.advance(now, Context { store, wall, have, read: read_in_full, parent, contact, lag });
             while let Some((to, bytes)) = self.council.next_message() {
                 self.network.route(to, bytes);
             }

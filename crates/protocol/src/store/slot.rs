@@ -27,8 +27,6 @@ pub enum Kind {
     Losses,
     /// A returned peer's own changes that never died, until it can say what became of them.
     Unreported,
-    /// The stable checkpoint by which a removed peer goes on.
-    Deferral,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -66,6 +66,8 @@ pub enum Cause {
     BacklogElsewhere,
     /// Documents are damaged here, and no neighbour has sent a good copy.
     Damaged,
+    /// What they send of a document cannot be applied, even when it comes whole.
+    Unfit,
     /// Nothing can be saved. Only the driver knows this, since it drops a peer whose disk fails.
     DiskFailed,
 
@@ -149,7 +151,7 @@ impl Cause {
             Cause::UnknownToNeighbour | Cause::UnknownNeighbour | Cause::TicketUnheard | Cause::LacksCut => {
                 Remedy::ConnectToFleet
             }
-            Cause::Sponsored | Cause::Behind | Cause::UnderWay { .. } => Remedy::AskThem,
+            Cause::Sponsored | Cause::Behind | Cause::Unfit | Cause::UnderWay { .. } => Remedy::AskThem,
             Cause::Damaged => Remedy::ConnectOrGiveUp,
             Cause::CopiedDisk => Remedy::RestoreCouncil,
             Cause::NobodyToAsk => Remedy::RestoreBackup,
@@ -172,7 +174,7 @@ impl Cause {
                 | Remedy::ConnectToFleet
                 | Remedy::AskThem
         );
-        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard | Cause::PolicyLimit)
+        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard | Cause::PolicyLimit | Cause::Unfit)
     }
 
     /// How long it may last in a healthy fleet, and is not worth a word.

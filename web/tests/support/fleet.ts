@@ -78,8 +78,8 @@ export class Peer {
     await expect.poll(async () => (await this.status()).state).not.toBe("joining");
   }
 
-  kill(): Promise<void> {
-    return stop(this.process, "SIGKILL");
+  kill(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
+    return stop(this.process, signal);
   }
 
   /** It takes requests, and answers none. */

@@ -107,6 +107,9 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::CatchingUp { documents } => format!("{} still to come from {them}", count(documents, "document")),
         Cause::BacklogElsewhere => format!("a backlog of edits from elsewhere is on its way, through {them}"),
         Cause::Damaged => "documents are damaged on this disk, and no good copy has come yet".into(),
+        Cause::Unfit => format!(
+            "a document from {them} cannot be applied even when it comes whole, so it is asked for less and less often"
+        ),
         Cause::DiskFailed => "this peer cannot write to its disk".into(),
         Cause::Sponsored => format!("this peer has asked the council through {them}, and has no answer yet"),
         Cause::TicketUnheard => "the member in contact has not heard of the ticket yet".into(),

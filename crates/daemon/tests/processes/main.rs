@@ -9,6 +9,7 @@ mod disks;
 mod files;
 mod fleet;
 mod hostile;
+mod losses;
 mod mistakes;
 mod privacy;
 mod search;

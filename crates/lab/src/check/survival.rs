@@ -23,7 +23,7 @@ pub struct Fates {
 
 impl Fates {
     pub fn new(evidence: &Evidence) -> Fates {
-        let [mut saved, mut held, mut on_some_disk, mut refused, mut outlawed] = Default::default();
+        let [mut saved, mut held, mut on_some_disk, mut refused, mut outlawed, mut superseded] = Default::default();
         for record in evidence.records {
             Version::merge(&mut saved, &record.saved);
             Version::merge(&mut on_some_disk, &record.answers_for());
@@ -31,18 +31,21 @@ impl Fates {
         let mut removed: Vec<&String> = Vec::new();
         let retirees = evidence.annals.chronicle().retired.clone();
         let retired = retirees.iter().flat_map(|&peer| evidence.records[peer].saved.spans()).collect();
-        for (_, look) in evidence.looks() {
+        for (peer, look) in evidence.looks() {
             on_some_disk.merge(&look.have);
             if look.island.is_some() {
                 Version::merge(&mut held, &look.have);
             }
             let refusals = look.reports.iter().filter(|report| report.outcome == Outcome::Refused);
+            Version::merge(&mut superseded, &evidence.records[peer].damage.unreportable);
             Version::extend(&mut refused, refusals.map(|report| report.ids));
             removed.extend(&look.removals);
         }
         for peer in evidence.annals.chronicle().revoked.iter() {
             Version::merge(&mut outlawed, &evidence.records[*peer].saved);
         }
+        // Damage may have taken the later report, which said that others had carried the edit after all.
+        let refused = refused.without(&superseded.intersection(&held));
         removed.sort_unstable();
         let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
         Fates { destroyed: saved.without(&on_some_disk), saved, held, refused, outlawed, retired, was_removed }

@@ -14,6 +14,8 @@ struct Survey {
     /// Whether something has vanished that cannot be pinned on a slot.
     has_loss: bool,
     damaged: Vec<Kind>,
+    /// How many documents have a name.
+    names: usize,
     named: Version,
     nameless: Version,
     /// The reports of earlier losses, which may have text that was handed back.
@@ -34,7 +36,9 @@ impl Survey {
             if doc.is_some() { named.insert(change.span()) } else { nameless.insert(change.span()) }
         }
         let losses = store.try_read(Kind::Losses.slot(0)).ok().flatten().map(Vec::from);
-        Survey { logs, has_loss, damaged, named, nameless, losses }
+        let entries = store.numbers(Kind::Entry).into_iter().map(|number| Kind::Entry.slot(number));
+        let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
+        Survey { logs, has_loss, damaged, names, named, nameless, losses }
     }
 
     fn may_lack_reports(&self) -> bool {
@@ -44,7 +48,8 @@ impl Survey {
 }
 
 impl Fleet {
-    /// Harms the disk in each of these places at once. If a log is hit, the peer crashes too, as only a start reads that.
+    /// Harms the disk in each of these places at once. If a log or a name is hit, the peer crashes too: only a start reads
+    /// those, and what it wrote until then would be spoilt unknown to the checker.
     ///
     /// Says whether it did. It leaves the last commit of a log alone, which nothing could tell from a write that was torn.
     pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Place]) -> bool {
@@ -60,10 +65,10 @@ impl Fleet {
             return false;
         }
         let after = Survey::of(&trial);
-        if after.logs != before.logs {
-            if !after.has_loss || before.has_loss {
-                return false;
-            }
+        if after.logs != before.logs && (!after.has_loss || before.has_loss) {
+            return false;
+        }
+        if after.logs != before.logs || after.names < before.names {
             self.crash(peer, Crash::PowerLoss);
         }
         self.say(format_args!(
@@ -94,6 +99,14 @@ impl Fleet {
     /// Whether damage may have taken some of the peer's reports, or an edit that it would have reported on.
     pub fn may_lack_reports(&self, peer: usize) -> bool {
         !self.machines[peer].host.record.has_every_report()
+    }
+
+    /// A newcomer whose neighbour has a damaged document does without it, as though it were damaged there too.
+    pub(super) fn note_missing_documents(&mut self, peer: usize) {
+        if !self.machines[peer].is_damaged && self.machines.iter().any(|machine| machine.is_damaged) {
+            let has_joined_without = self.machines[peer].host.counts().contains_key("joined without a document");
+            self.machines[peer].is_damaged = has_joined_without;
+        }
     }
 
     /// Only a base can wait for a neighbour. Any other damage that a start leaves would stop the peer again and again.

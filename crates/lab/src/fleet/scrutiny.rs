@@ -156,6 +156,7 @@ impl Fleet {
             }
         }
         self.machines[peer].host.note_epoch();
+        self.note_missing_documents(peer);
         self.note_returns(peer);
         self.check_reach(peer, outputs);
         self.check_assurances(peer);

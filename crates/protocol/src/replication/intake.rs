@@ -125,6 +125,10 @@ impl Intake {
         }
     }
 
+    pub fn keeps_refusing(&self) -> bool {
+        self.refusals >= PROMPT_REFUSALS && self.stage != Stage::Fed
+    }
+
     fn refuse_base(&mut self, library: &mut Library) {
         library.counts.bump("unfit base");
         self.refusals += 1;
@@ -166,5 +170,33 @@ impl Intake {
         bytes.extend_from_slice(piece);
         let complete = change.bytes.len() >= *len;
         Ok(arriving.take_if(|_| complete).map(|base| (base.doc, base.change)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+    use crate::identity::PeerId;
+    use crate::ledger::tests::{found, profile};
+    use crate::library::Form;
+    use crate::store::{MemoryDisk, Store};
+    use crate::time::Wall;
+
+    #[test]
+    fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
+        let (store, ledger) = (Store::open(Box::new(MemoryDisk::new())).unwrap(), found(3));
+        let mut library = Library::open(store, &Config::new(profile(1)), 0, Time::default(), Wall::default());
+        library.read_ledger(&ledger, Some(PeerId(1)));
+        let (doc, mut intake, mut asked) = (library.intern("log"), Intake::default(), 0);
+        while library.now - Time::default() < Duration::from_secs(3600) {
+            let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
+            let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
+            intake.install(doc, change, &mut library);
+            intake.next_message(&mut library);
+            assert!(library.lost_docs().eq([doc]));
+            (library.now, asked) = (intake.ask_at.max(library.now + Duration::from_secs(1)), asked + 1);
+        }
+        assert!(intake.keeps_refusing() && asked < 20, "it asked {asked} times in an hour");
     }
 }

@@ -164,11 +164,14 @@ impl Link {
         }
     }
 
-    /// Why no documents pass, if one end has not read of the other. This peer was `admitted` there, and has `read` so far.
+    /// Why no documents pass, if one end has not read of the other or they do not fit. This peer was `admitted` there, and has `read` so far.
     pub fn obstacle(&self, read: Index, admitted: Index) -> Option<Cause> {
         let first_read = self.first_read?;
         if !self.known {
             return (first_read > read).then_some(Cause::UnknownNeighbour);
+        }
+        if self.intake.keeps_refusing() {
+            return Some(Cause::Unfit);
         }
         let has_subscribed = self.feed.is_some();
         (self.is_between_members() && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)

@@ -55,7 +55,7 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: backup", 4.0, 1.0, Storm::backup),
     ("fuzz: old disk", 3.0, 0.5, Storm::old_disk),
     ("fuzz: empty disk", 1.0, 0.3, Storm::empty_disk),
-    ("fuzz: damage", 6.0, 0.0, Storm::damage),
+    ("fuzz: damage", 6.0, 0.4, Storm::damage),
     ("fuzz: wrong clock", 1.0, 0.2, Storm::wrong_clock),
     ("fuzz: removal in contact", 3.0, 0.4, Storm::remove),
     ("fuzz: retirement", 2.0, 0.25, Storm::retire),

@@ -1,0 +1,62 @@
+//! Damage that gets past the files' own protection: what a user is told, and what an operator can do.
+
+use crate::damage::flip;
+use crate::station::{Station, fleet, until};
+use std::fs;
+
+/// Stops the peer, and damages this text beyond repair.
+fn destroy(station: &mut Station, text: &str) {
+    station.stop();
+    fs::remove_file(station.folder.data().join("blobs.parity")).unwrap();
+    flip(station, "blobs.redb", text);
+}
+
+#[tokio::test]
+async fn a_loss_is_a_problem_until_it_is_dismissed_and_a_retry_takes_effect() {
+    let [mut ship, shore, _camp] = fleet(["ship", "shore", "camp"], "Day 1. ").await;
+    ship.stop();
+    ship.start_at_sea(["shore", "camp"]).await;
+    ship.append("reading-1", "Man overboard. ").await.unwrap();
+    ship.append("reading-2", "Recovered. ").await.unwrap();
+    destroy(&mut ship, "Man overboard");
+    ship.start().await;
+    shore.shows("Day 1. Recovered. ").await;
+    ship.stop();
+    ship.start().await;
+    assert!(ship.status().await.problem.unwrap().contains("`driftline losses`"));
+    assert!(!ship.says("status").contains("All are safe") && ship.says("reports").contains("reading-1"));
+
+    until("it takes a retry", async || ship.append("reading-1", "Man overboard. ").await.ok()).await;
+    shore.shows("Day 1. Recovered. Man overboard. ").await;
+    assert!(ship.says("losses --dismiss").contains("1 edit (reading-1)"));
+    assert_eq!(ship.status().await.problem, None);
+}
+
+/// A fleet of one, with an export in `backup`, that has lost the first of two edits after a checkpoint covered it.
+async fn alone_and_damaged() -> Station {
+    let [mut ada] = fleet(["ada"], "Day 1. ").await;
+    ada.append("2", "Man overboard. ").await.unwrap();
+    ada.says(&format!("export {}", ada.path("backup").display()));
+    destroy(&mut ada, "Man overboard");
+    ada.start().await;
+    // Its table is a copy now, and it is the only voter.
+    ada.says("restore-council --reason damage --yes");
+    ada
+}
+
+#[tokio::test]
+async fn an_export_replaces_a_document_that_nobody_can_supply() {
+    let ada = alone_and_damaged().await;
+    ada.says(&format!("import {} --replace", ada.path("backup").display()));
+    ada.shows("Day 1. Man overboard. ").await;
+    assert_eq!(ada.status().await.damaged, Vec::<String>::new());
+}
+
+#[tokio::test]
+async fn a_document_is_given_up_only_while_it_is_damaged() {
+    let ada = alone_and_damaged().await;
+    assert!(ada.says("give-up log").contains("begins anew"));
+    until("it takes edits", async || ada.append("3", "Anew.").await.ok()).await;
+    assert!(ada.read("log").await.unwrap().text.ends_with("Anew."));
+    ada.refuses("give-up log", "not damaged");
+}

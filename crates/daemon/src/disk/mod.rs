@@ -8,19 +8,21 @@ mod pages;
 mod parity;
 mod protected;
 mod remains;
+mod room;
 mod scratch;
 mod sectors;
 mod survey;
 mod table;
 
 pub(crate) use format::FORMAT_FILE;
+pub use room::{has_room, is_short_of_room};
 pub use scratch::ScratchDisk;
 
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};
 use log::Log;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 const LOGS: [&str; 2] = ["log", "other-log"];
@@ -64,14 +66,6 @@ fn create(data: &Path) -> Result<(), DiskError> {
     logs.try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
     format::write(&draft)?;
     rename(&draft, data).map_err(failure)
-}
-
-/// Whether there is enough space again for a peer to be worth starting.
-pub fn has_room(data: &Path) -> bool {
-    let path = data.with_extension("probe");
-    let written = File::create(&path).and_then(|mut file| file.write_all(&vec![1; 1 << 20]).and(file.sync_data()));
-    let _ = fs::remove_file(path);
-    written.is_ok()
 }
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.

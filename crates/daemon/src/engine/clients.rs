@@ -26,8 +26,19 @@ pub struct Clients {
 
 pub enum Waiter {
     Caller(Answer<Reply>),
-    Watcher { follower: FollowerId, doc: Arc<str>, manner: Manner, _done: Option<oneshot::Sender<()>> },
-    Editor { follower: FollowerId, doc: Arc<str>, id: String },
+    /// A caller who only reads this document, and so can be served by another peer if this one fails.
+    Reader(Arc<str>, Answer<Reply>),
+    Watcher {
+        follower: FollowerId,
+        doc: Arc<str>,
+        manner: Manner,
+        _done: Option<oneshot::Sender<()>>,
+    },
+    Editor {
+        follower: FollowerId,
+        doc: Arc<str>,
+        id: String,
+    },
     Nobody,
 }
 
@@ -94,7 +105,7 @@ impl Clients {
     pub fn reply(&mut self, host: &mut Host, now: Time, id: RequestId, result: Result<Reply, Problem>) {
         self.saved_edits += u64::from(matches!(result, Ok(Reply::Saved { .. })));
         let (follower, message) = match (self.waiting.remove(&id), result) {
-            (Some(Waiter::Caller(answer)), result) => return drop(answer.send(result)),
+            (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
                 Some(Waiter::Watcher { follower, doc, manner, .. }),
                 Ok(Reply::Text { text, revision, markers, confirmed, runs }),
@@ -141,7 +152,18 @@ impl Clients {
     pub fn abandon(&mut self, host: &mut Host, now: Time, problem: &Problem) {
         let mut waiting: Vec<_> = self.waiting.keys().copied().collect();
         waiting.sort();
-        waiting.into_iter().for_each(|id| self.reply(host, now, id, Err(problem.clone())));
+        for id in waiting {
+            match self.waiting.remove(&id) {
+                // Once only, or a stand-in that keeps failing would be asked without end.
+                Some(Waiter::Reader(doc, answer)) => {
+                    self.request(host, now, Request::Read { doc }, Waiter::Caller(answer))
+                }
+                waiter => {
+                    self.waiting.extend(waiter.map(|waiter| (id, waiter)));
+                    self.reply(host, now, id, Err(problem.clone()));
+                }
+            }
+        }
         self.motions.drain().for_each(|(_, answer)| drop(answer.send(Err(problem.clone()))));
         self.followers.clear();
     }

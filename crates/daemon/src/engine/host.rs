@@ -6,7 +6,7 @@
 use super::clock::Clock;
 use crate::disk::{self, FileDisk, ScratchDisk};
 use crate::folder::Folder;
-use crate::problem::Problem;
+use crate::problem::{Code, Problem};
 use crate::random;
 use crate::testimony::Writer;
 use anyhow::{Result, bail};
@@ -31,6 +31,8 @@ pub struct Host {
     pub failures: u64,
     /// The disk has been synced since this process began. From then on, a write that fails is taken back.
     has_synced: bool,
+    /// It takes no edits, and keeps the last of the disk for syncing and cleanup.
+    is_short_of_room: bool,
 }
 
 enum Mode {
@@ -48,7 +50,17 @@ impl Host {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
-        let mut host = Host { folder, config, witness, mode, backoff, opened, failures: 0, has_synced: false };
+        let mut host = Host {
+            folder,
+            config,
+            witness,
+            mode,
+            backoff,
+            opened,
+            failures: 0,
+            has_synced: false,
+            is_short_of_room: false,
+        };
         match host.open_for_real(clock) {
             Ok(peer) => host.mode = Mode::Working(peer),
             Err(error) => host.fail(error, clock)?,
@@ -64,6 +76,9 @@ impl Host {
     }
 
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request) -> Result<(), Problem> {
+        if matches!(request, Request::Edit { .. } | Request::Append { .. }) {
+            self.require_room()?;
+        }
         let only_reads = matches!(request, Request::Read { .. } | Request::Watch { .. } | Request::Unwatch { .. });
         match &mut self.mode {
             Mode::Troubled { stand_in: Some((peer, then)), .. } if only_reads => {
@@ -103,7 +118,7 @@ impl Host {
 
     /// What its user should know, in a sentence.
     pub fn trouble(&mut self) -> Option<String> {
-        self.working().err().map(|problem| problem.detail)
+        self.working().err().or(self.lack_of_room()).map(|problem| problem.detail)
     }
 
     /// Drops the peer. An error from here is one that no retry will cure.
@@ -138,8 +153,12 @@ impl Host {
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: now, stand_in: None };
     }
 
-    /// Tries the disk again if that is due, and says whether the peer was replaced.
+    /// Tries the disk again if that is due. Says whether clients must start afresh, so that no edit overtakes one that was refused.
     pub fn retry(&mut self, now: Instant, clock: &Clock) -> Result<bool> {
+        if self.is_short_of_room && !disk::is_short_of_room(&self.folder.data()) {
+            self.is_short_of_room = false;
+            return Ok(true);
+        }
         let Mode::Troubled { error, retry, stand_in } = &mut self.mode else { return Ok(false) };
         if now < *retry {
             return Ok(false);
@@ -168,6 +187,20 @@ impl Host {
             }),
             Mode::Troubled { .. } => Ok(Vec::new()),
         }
+    }
+
+    fn require_room(&mut self) -> Result<(), Problem> {
+        if !self.is_short_of_room && disk::is_short_of_room(&self.folder.data()) {
+            self.working()?.want_flush();
+            self.is_short_of_room = true;
+        }
+        self.working()?;
+        self.lack_of_room().map_or(Ok(()), Err)
+    }
+
+    fn lack_of_room(&self) -> Option<Problem> {
+        let why = "the disk is nearly full, so no edit is taken until space is freed; syncing and cleanup go on";
+        self.is_short_of_room.then(|| Code::DiskFull.because(why))
     }
 
     fn next_retry(&mut self) -> Instant {

@@ -29,7 +29,7 @@ use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
-use driftline_protocol::api::{Output, State};
+use driftline_protocol::api::{Output, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{PeerId, Profile};
@@ -190,7 +190,7 @@ impl Engine {
         let others =
             [self.wire.transport.deadline(), self.clients.followers.deadline(now), Some(self.history.deadline)];
         let deadline = others.into_iter().flatten().fold(self.host.deadline(&self.clock), Instant::min);
-        if self.clients.have_asked { now } else { deadline }
+        if self.clients.have_asked || !self.inspections.is_empty() { now } else { deadline }
     }
 
     fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
@@ -207,8 +207,13 @@ impl Engine {
         commands.drain(..).for_each(|command| self.take_command(command));
         self.clients.sweep(&mut self.host, self.clock.now());
         if let Err(error) = self.commit().and_then(|()| self.look(stirred)) {
-            self.host.fail(error.clone(), &self.clock)?;
-            self.abandon(&Problem::from(&error));
+            let (was_working, problem) = (self.host.working().is_ok(), Problem::from(&error));
+            self.host.fail(error, &self.clock)?;
+            self.abandon(&problem);
+            // Inspections wait for the stand-in, unless that is what has failed.
+            if !was_working {
+                self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
+            }
         }
         self.wire.flush();
         Ok(())
@@ -238,6 +243,9 @@ impl Engine {
     fn take_command(&mut self, command: Command) {
         let (host, now) = (&mut self.host, self.clock.now());
         match command {
+            Command::Request(Request::Read { doc }, answer) => {
+                self.clients.request(host, now, Request::Read { doc: doc.clone() }, Waiter::Reader(doc, answer));
+            }
             Command::Request(request, answer) => self.clients.request(host, now, request, Waiter::Caller(answer)),
             Command::Submit(motion, answer) => self.clients.submit(host, now, motion, answer),
             Command::Inspect(inspection) => self.inspections.push(inspection),
@@ -370,7 +378,6 @@ impl Engine {
 
     fn abandon(&mut self, problem: &Problem) {
         self.clients.abandon(&mut self.host, self.clock.now(), problem);
-        self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
     }
 
     fn close(mut self) -> Result<()> {

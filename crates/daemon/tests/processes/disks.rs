@@ -1,9 +1,16 @@
 use crate::station::{code, fleet, until};
+use driftline::http::documents::Saved;
 use driftline::problem::Code;
-use rustix::process::{Resource, Rlimit, prlimit};
+use futures_util::future::join_all;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{SeedableRng, rngs::SmallRng};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
+use serde_json::json;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
 
 #[tokio::test]
 async fn two_processes_cannot_share_a_folder() {
@@ -68,6 +75,67 @@ async fn a_full_disk_saves_nothing_serves_reads_and_recovers() {
     until("it saves again", async || ada.append(&refused.0, &piece).await.ok()).await;
     bo.shows(&(text + &piece)).await;
     assert_eq!(ada.status().await.problem, None);
+}
+
+#[tokio::test]
+async fn no_read_fails_while_the_disk_fills() {
+    let [ada] = fleet(["ada"], "one").await;
+    let limit = |current| prlimit(Some(ada.pid()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    for round in 0..3 {
+        limit(Some(1));
+        // They reach the peer together, and so share the commit that fails.
+        let (id, reads) = (round.to_string(), join_all((0..20).map(|_| ada.read("log"))));
+        kill_process(ada.pid(), Signal::STOP).unwrap();
+        let resume = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            kill_process(ada.pid(), Signal::CONT).unwrap();
+        };
+        let (edit, reads, ()) = tokio::join!(ada.append(&id, "!"), reads, resume);
+        assert_eq!(code(edit), Code::DiskFull);
+        reads.into_iter().for_each(|read| assert!(read.unwrap().text.starts_with("one")));
+        limit(None);
+        until("it saves again", async || ada.append(&id, "!").await.ok()).await;
+    }
+}
+
+/// It needs a small volume of its own, and is skipped where a process may not mount one.
+#[tokio::test]
+async fn a_peer_that_fills_its_volume_with_markers_recovers_by_itself() {
+    let in_a_namespace = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c"]);
+        unshare
+    };
+    let [mut ada, mut bo] = fleet(["ada", "bo"], "one").await;
+    let (folder, data) = (ada.folder.path().display(), ada.folder.data());
+    let mount = format!("cd {folder} && mv data first && mkdir data && mount -t tmpfs -o size=48m none data");
+    if !in_a_namespace().arg(format!("mount -t tmpfs none {}", data.display())).status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: cannot mount a file system");
+    }
+    ada.stop();
+    ada.start_with(|command| {
+        let mut confined = in_a_namespace();
+        confined.arg(format!(r#"{mount} && cp first/* data && exec "$0" "$@" 2>/dev/null"#));
+        confined.arg(command.get_program()).args(command.get_args());
+        *command = confined;
+    })
+    .await;
+    until("it takes edits", async || ada.append("2", "!").await.ok()).await;
+    bo.shows("one!").await;
+    bo.stop();
+    let (rng, client, mut len, mut refusals) = (&mut SmallRng::seed_from_u64(1), ada.client(), 0, 0);
+    while refusals < 10 {
+        let text = Alphanumeric.sample_string(rng, 100_000);
+        let edit = json!({"id": text[..20], "patches": [[0, len, text]]});
+        match client.post::<Saved>("/v1/docs/log/edits", &edit).await {
+            Ok(_) => (len, refusals) = (text.len(), 0),
+            Err(_) => refusals += 1,
+        }
+    }
+    assert!(ada.status().await.problem.unwrap().contains("full"));
+    bo.start().await;
+    until("it takes edits again", async || ada.append("last", "!").await.ok()).await;
+    ada.reaches("its markers are gone", |status| status.markers == 0).await;
 }
 
 #[tokio::test]

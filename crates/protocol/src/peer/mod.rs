@@ -165,6 +165,11 @@ impl Peer {
         others.into_iter().fold(self.links_deadline, Time::min).min(self.library.store.scrub_deadline())
     }
 
+    /// Has the next poll empty the logs, which gives back the space that they take.
+    pub fn want_flush(&mut self) {
+        self.library.store.want_flush();
+    }
+
     /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.
     pub fn close(mut self) -> Result<Vec<Output>, DiskError> {
         self.library.save_dates();

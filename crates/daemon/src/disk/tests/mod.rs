@@ -5,6 +5,7 @@ use driftline_protocol::store::{Kind, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::PathBuf;
 
 type Model = BTreeMap<u64, Blob>;

@@ -1,0 +1,33 @@
+//! Free space.
+//!
+//! To purge markers a peer must sync and write. One that had filled its volume with them could do neither, and would stay
+//! full for good. So it stops taking edits a little before that.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Enough for the largest flush.
+const MOST_KEPT_BYTES: u64 = 16 << 20;
+
+/// Whether a peer whose disk was full is worth starting again.
+pub fn has_room(data: &Path) -> bool {
+    let path = data.with_extension("probe");
+    let written = File::create(&path).and_then(|mut file| file.write_all(&vec![1; 1 << 20]).and(file.sync_data()));
+    let _ = fs::remove_file(path);
+    written.is_ok()
+}
+
+/// Whether what is free should be kept for cleanup. A small peer keeps little, so that it can live on a small volume.
+pub fn is_short_of_room(data: &Path) -> bool {
+    let Ok(volume) = rustix::fs::statvfs(data) else { return false };
+    let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+    // Some file systems give no size at all.
+    volume.f_blocks > 0 && free_bytes < MOST_KEPT_BYTES && free_bytes < used_bytes(data)
+}
+
+fn used_bytes(data: &Path) -> u64 {
+    let files = fs::read_dir(data).into_iter().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+}

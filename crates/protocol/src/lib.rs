@@ -19,5 +19,5 @@ pub mod time;
 pub mod wait;
 
 pub use chore::Chore;
-pub use library::{Transcript, readable_changes};
+pub use library::{Examination, Salvaged, Transcript, readable_changes};
 pub use peer::{Founding, Inspector, Peer, found};

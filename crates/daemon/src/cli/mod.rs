@@ -1,6 +1,7 @@
-//! The command line. `init`, `join` and `run` work on a peer's folder; the rest are clients of its API.
+//! The command line. `init`, `join`, `run` and `doctor` work on a peer's folder; the rest are clients of its API.
 
 mod append;
+mod doctor;
 mod documents;
 mod files;
 mod fleet;
@@ -91,6 +92,8 @@ enum Command {
     Policy(fleet::Policy),
     /// Begin a new council on this peer, when the majority of the old one is lost for good
     RestoreCouncil(fleet::Restore),
+    /// Check a stopped peer's folder for damage, and perhaps write out all the text that can be read
+    Doctor(doctor::Doctor),
     /// Run a small fleet on this machine, with satellite links that can be cut
     Demo(Demo),
 }
@@ -154,6 +157,7 @@ async fn execute(Line { dir, command }: Line) -> Result<()> {
         Command::Voters(voters) => fleet::voters(&peer.await?, voters).await,
         Command::Policy(policy) => fleet::policy(&peer.await?, policy).await,
         Command::RestoreCouncil(restore) => fleet::restore(&peer.await?, restore).await,
+        Command::Doctor(doctor) => doctor.run(&folder),
         Command::Demo(demo) => demo.run(run::stop_signal()?).await,
     }
 }

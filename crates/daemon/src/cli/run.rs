@@ -60,6 +60,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
     folder.withdraw_announcement();
     folder.ensure_token()?;
     folder.keep_secrets_private()?;
+    folder.restore_from_spares()?;
     let settings = folder.settings()?;
     let guard = Guard::new(folder.token()?, &settings)?;
     let listener = TcpListener::bind(settings.http).await;

@@ -2,6 +2,7 @@
 //! with its parity. So no one damaged sector loses anything, and no damage keeps the disk from opening.
 
 mod blobs;
+mod findings;
 mod format;
 mod log;
 mod pages;
@@ -14,9 +15,11 @@ mod sectors;
 mod survey;
 mod table;
 
+pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub(crate) use format::FORMAT_FILE;
 pub use room::{has_room, is_short_of_room};
 pub use scratch::ScratchDisk;
+pub use table::set_aside_beside;
 
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};

@@ -94,6 +94,19 @@ impl Pages {
         Ok(())
     }
 
+    /// Makes a page zeros that take no space.
+    #[cfg(target_os = "linux")]
+    pub fn punch_hole(&self, number: usize) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let (file, punch) = (self.written_file().ok_or(ErrorKind::Unsupported)?, FallocateFlags::PUNCH_HOLE);
+        Ok(fallocate(file, punch | FallocateFlags::KEEP_SIZE, (number * PAGE_BYTES) as u64, PAGE_BYTES as u64)?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn punch_hole(&self, _number: usize) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
     pub fn forget_cached(&self, first: usize, count: usize) {
         self.file.iter().for_each(|file| forget_cached(file, (first * PAGE_BYTES) as u64, count * PAGE_BYTES));
     }

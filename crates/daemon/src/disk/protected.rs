@@ -17,6 +17,8 @@ struct Files {
     pages: Pages,
     parity: Parity,
     parity_file: Pages,
+    /// The pages that were zeros at the last sync, and have been written since.
+    filled: Vec<usize>,
     /// The next page that the scrub reads.
     scrubbed: usize,
 }
@@ -47,6 +49,10 @@ impl Surveyed {
         self.survey.unmended_pages > 0 && self.survey.would_change(&self.pages)
     }
 
+    pub fn is_parity_as_it_should_be(&self) -> bool {
+        self.survey.parity.bytes() == read_all(&self.parity_file)
+    }
+
     pub fn mend(self) -> io::Result<ProtectedFile> {
         let Surveyed { survey, mut pages, parity_file } = self;
         let parity = survey.mend(&mut pages)?;
@@ -61,7 +67,8 @@ impl Surveyed {
 
 impl ProtectedFile {
     fn new(pages: Pages, parity: Parity, parity_file: Pages) -> io::Result<ProtectedFile> {
-        let file = ProtectedFile(Arc::new(Mutex::new(Files { pages, parity, parity_file, scrubbed: 0 })));
+        let file =
+            ProtectedFile(Arc::new(Mutex::new(Files { pages, parity, parity_file, filled: Vec::new(), scrubbed: 0 })));
         file.renew_parity().map(|()| file)
     }
 
@@ -101,7 +108,8 @@ impl ProtectedFile {
     /// Nothing is locked during a sync, so reads go on.
     fn sync(&self) -> io::Result<()> {
         let (file, parity_file) = {
-            let files = self.files();
+            let mut files = self.files();
+            files.filled = Vec::new();
             (files.pages.written_file().cloned(), files.parity_file.written_file().cloned())
         };
         let Some((file, parity_file)) = file.zip(parity_file) else { return Ok(()) };
@@ -139,10 +147,21 @@ impl Files {
 
     fn write(&mut self, first: usize, pages: &[Page]) -> io::Result<()> {
         let old = self.read(first, pages.len())?;
-        self.pages.write(first, pages.as_flattened())?;
+        self.filled.extend((first..).zip(&old).filter(|(_, old)| **old == ZEROS).map(|(number, _)| number));
+        self.pages.write(first, pages.as_flattened()).inspect_err(|_| self.give_back_filled())?;
         self.parity.resize(self.pages.count());
         (first..).zip(old.iter().zip(pages)).for_each(|(number, (old, new))| self.parity.replace(number, old, new));
         Ok(())
+    }
+
+    /// A commit that has run out of room must not keep what it took, or there would be none to try again with.
+    fn give_back_filled(&mut self) {
+        for number in std::mem::take(&mut self.filled) {
+            let written = self.pages.page(number);
+            if self.pages.punch_hole(number).is_ok() && self.parity.sum(number) != 0 {
+                self.parity.replace(number, &written, &ZEROS);
+            }
+        }
     }
 
     fn set_len(&mut self, len: u64) -> io::Result<()> {

@@ -36,11 +36,6 @@ impl ScratchDisk {
         let [first, second] = LOGS.map(|name| log::read_with_copy(&data.join(name)));
         Ok(ScratchDisk { logs: [first?, second?], chosen: 0, table, written: BTreeMap::new() })
     }
-
-    /// Whether redb finds damage that parity cannot mend.
-    pub fn is_table_damaged(&self) -> bool {
-        matches!(self.table, Table::Damaged(_))
-    }
 }
 
 impl Disk for ScratchDisk {

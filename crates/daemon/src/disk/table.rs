@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const BLOBS_PER_COPY: usize = 64;
+const SET_ASIDE: &str = "damaged-";
 
 pub fn create(path: &Path) -> Result<Blobs, DiskError> {
     let _ = [path, &parity_of(path)].map(fs::remove_file);
@@ -72,7 +73,7 @@ fn copy(remains: &Remains, draft: &Path) -> Result<(), DiskError> {
 /// Gives a damaged table a folder of its own beside `data`. It may hold the only copy of an edit, so it is never deleted.
 fn keep(data: &Path, path: &Path) -> io::Result<PathBuf> {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let mut names = (seconds..).map(|number| data.with_extension(format!("damaged-{number}")));
+    let mut names = (seconds..).map(|number| data.with_extension(format!("{SET_ASIDE}{number}")));
     let folder = names.find(|name| !name.exists()).expect("there are always more numbers");
     fs::create_dir(&folder)?;
     let kept = folder.join(BLOBS);
@@ -80,4 +81,13 @@ fn keep(data: &Path, path: &Path) -> io::Result<PathBuf> {
         .or_else(|_| fs::copy(path, &kept).map(drop))
         .inspect_err(|_| drop(fs::remove_dir_all(&folder)))?;
     Ok(folder)
+}
+
+/// The folders in which damaged tables were kept, oldest first.
+pub fn set_aside_beside(data: &Path) -> Vec<PathBuf> {
+    let siblings = fs::read_dir(data.parent().unwrap_or(data)).into_iter().flatten().flatten().map(|it| it.path());
+    let start = data.with_extension(SET_ASIDE).to_string_lossy().into_owned();
+    let mut folders: Vec<_> = siblings.filter(|path| path.to_string_lossy().starts_with(&start)).collect();
+    folders.sort();
+    folders
 }

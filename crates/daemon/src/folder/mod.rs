@@ -6,6 +6,7 @@ mod birthmark;
 mod contacts;
 mod founding;
 mod settings;
+mod spares;
 
 pub use address::guess_address;
 pub use contacts::{Contact, Contacts};
@@ -27,6 +28,7 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 const RUNNING: &str = "running.json";
+const LOCK: &str = "lock";
 const LINK: &str = "open.html";
 const PRIVATE: u32 = 0o600;
 const PRIVATE_FOLDER: u32 = 0o700;
@@ -80,6 +82,7 @@ impl Folder {
         let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(&self.path);
         made.with_context(|| format!("cannot create {shown}"))?;
         self.write(KEY, &format!("{}\n", hex(&secret.0)))?;
+        self.renew_spare(KEY)?;
         self.ensure_token()?;
         self.save_settings(settings)?;
         Ok(secret)
@@ -87,8 +90,17 @@ impl Folder {
 
     pub fn lock(&self) -> Result<Lock> {
         self.require_peer()?;
-        let file = File::create(self.path.join("lock"));
+        let file = File::create(self.path.join(LOCK));
         let file = file.with_context(|| format!("cannot write in {}", self.path.display()))?;
+        self.take_lock(file)
+    }
+
+    /// The same without writing, for a folder that may be on a failing disk, or be no peer's at all.
+    pub fn lock_for_reading(&self) -> Result<Option<Lock>> {
+        File::open(self.path.join(LOCK)).ok().map(|file| self.take_lock(file)).transpose()
+    }
+
+    fn take_lock(&self, file: File) -> Result<Lock> {
         match file.try_lock() {
             Ok(()) => Ok(Lock { _file: file }),
             Err(TryLockError::WouldBlock) => {
@@ -111,8 +123,8 @@ impl Folder {
 
     pub fn secret(&self) -> Result<Secret> {
         let bytes = data_encoding::HEXLOWER.decode(self.read(KEY)?.trim().as_bytes()).unwrap_or_default();
-        let damaged =
-            || format!("{} is damaged; restore it from a backup, or join anew", self.path.join(KEY).display());
+        let advice = "restore it from a backup, or take the text out with `driftline doctor --salvage` and join anew";
+        let damaged = || format!("{} is damaged; {advice}", self.path.join(KEY).display());
         Ok(Secret(bytes.try_into().ok().with_context(damaged)?))
     }
 
@@ -129,8 +141,8 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     pub fn keep_secrets_private(&self) -> Result<()> {
-        let files = [KEY, TOKEN, CONTACTS].map(|file| (self.path.join(file), PRIVATE));
-        for (path, mode) in files.into_iter().chain([(self.data(), PRIVATE_FOLDER)]) {
+        let files = [KEY, TOKEN, CONTACTS].map(String::from).into_iter().chain(spares::spares());
+        for (path, mode) in files.map(|file| (self.path.join(file), PRIVATE)).chain([(self.data(), PRIVATE_FOLDER)]) {
             if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
                 tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");
                 let private = fs::Permissions::from_mode(mode);

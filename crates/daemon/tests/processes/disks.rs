@@ -115,7 +115,7 @@ async fn a_peer_that_fills_its_volume_with_markers_recovers_by_itself() {
     ada.stop();
     ada.start_with(|command| {
         let mut confined = in_a_namespace();
-        confined.arg(format!(r#"{mount} && cp first/* data && exec "$0" "$@" 2>/dev/null"#));
+        confined.arg(format!(r#"{mount} && cp first/* data && exec "$0" "$@" 2>>../stderr"#));
         confined.arg(command.get_program()).args(command.get_args());
         *command = confined;
     })

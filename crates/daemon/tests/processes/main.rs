@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod demo;
 mod disks;
+mod doctor;
 mod files;
 mod fleet;
 mod hostile;

@@ -9,6 +9,7 @@ mod claiming;
 mod deferral;
 mod edited;
 mod entry;
+mod examination;
 mod give_up;
 mod inspect;
 mod install;
@@ -38,6 +39,7 @@ mod view;
 mod withdraw;
 
 pub use entry::is_valid_name;
+pub use examination::{Examination, Salvaged};
 pub use install::Installing;
 pub use journal::{Arrival, Replay};
 pub use net_change::{Form, NetChange};

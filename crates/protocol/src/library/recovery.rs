@@ -17,7 +17,7 @@ use driftline_text::Version;
 use std::collections::BTreeSet;
 
 /// The kinds of slot that are numbered by document.
-const OF_A_DOCUMENT: [Kind; 7] =
+pub const OF_A_DOCUMENT: [Kind; 7] =
     [Kind::Entry, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
 
 impl Library {

@@ -167,7 +167,7 @@ impl Peer {
 
     /// Has the next poll empty the logs, which gives back the space that they take.
     pub fn want_flush(&mut self) {
-        self.library.store.want_flush();
+        self.library.store.want_thorough_flush();
     }
 
     /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.

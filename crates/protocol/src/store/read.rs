@@ -118,6 +118,11 @@ impl Store {
         Result::from_iter(self.load_each(slot)).unwrap_or_else(|_| self.fail(damaged(slot)))
     }
 
+    /// What the blobs have of a slot, with headers and damage, for a person to pick through.
+    pub fn read_unchecked(&mut self, slot: Slot) -> Result<Vec<u8>, DiskError> {
+        self.read_blocks(slot.key())
+    }
+
     /// The slots of one kind that exist, in order.
     pub fn numbers(&mut self, kind: Kind) -> Vec<u32> {
         let mut keys: Vec<_> =

@@ -13,6 +13,7 @@ mod names;
 
 pub use export::Export;
 pub use import::Import;
+pub use names::Paths;
 
 use super::say;
 use super::words::{count, harmless, progress};

@@ -1,0 +1,201 @@
+//! `doctor`. It reads a stopped peer's folder and changes nothing in it, so it needs no key and no free space there.
+
+use super::Format;
+use super::files::Paths;
+use super::words::{count, harmless};
+use crate::Folder;
+use crate::disk::{self, Finding, ScratchDisk};
+use anyhow::{Context, Result, ensure};
+use cap_std::fs::{Dir, OpenOptions};
+use clap::Args;
+use driftline_protocol::store::{Kind, Loss};
+use driftline_protocol::{Examination, Salvaged};
+use serde::Serialize;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+/// Where salvaged text goes that is not simply a document.
+const ODDMENTS: &str = "lost+found";
+/// Fewer readable characters in a row are taken for chance.
+const LEAST_FRAGMENT_CHARS: usize = 8;
+
+#[derive(Args)]
+pub struct Doctor {
+    /// Write all the text that can be read to this folder. No file there is overwritten
+    #[arg(long, value_name = "FOLDER")]
+    salvage: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Default, Serialize)]
+struct Diagnosis {
+    documents: usize,
+    damage: Vec<Damage>,
+    /// Damaged tables that earlier starts have kept.
+    set_aside: Vec<PathBuf>,
+    salvaged_files: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct Damage {
+    what: String,
+    /// The next start makes it good from this disk alone.
+    is_mendable: bool,
+}
+
+impl Doctor {
+    pub fn run(&self, folder: &Folder) -> Result<()> {
+        let _lock = folder.lock_for_reading()?;
+        let is_peers_folder = !disk::is_data_folder(folder.path());
+        let data = if is_peers_folder { folder.data() } else { folder.path().into() };
+        let set_aside = disk::set_aside_beside(&folder.data());
+        let mut diagnosis = Diagnosis { set_aside, ..Diagnosis::default() };
+        let has_data = disk::is_data_folder(&data);
+        ensure!(has_data || !diagnosis.set_aside.is_empty(), "there is no peer's data in {}", folder.path().display());
+
+        let mut out = self.salvage.as_deref().map(open_folder).transpose()?;
+        if is_peers_folder {
+            let damaged = folder.damaged_files().into_iter();
+            diagnosis.damage.extend(damaged.map(|file| Damage {
+                what: format!("The file `{}` is damaged or missing.", file.name),
+                is_mendable: file.spare.is_some(),
+            }));
+        }
+        if has_data {
+            diagnosis.damage.extend(disk::findings(&data)?.into_iter().map(Damage::from));
+            let mut examination = examine(&data)?;
+            diagnosis.documents = examination.documents();
+            diagnosis.damage.extend(lost(&examination).map(|what| Damage { what, is_mendable: false }));
+            out.as_mut().map_or(Ok(()), |out| out.salvage(&data, &mut examination, ""))?;
+        }
+        if let Some(out) = &mut out {
+            for old in &diagnosis.set_aside {
+                let prefix = format!("{ODDMENTS}/{}/", old.file_name().unwrap_or_default().display());
+                match examine(old) {
+                    Ok(mut examination) => out.salvage(old, &mut examination, &prefix)?,
+                    Err(_of_another_format) => out.write_fragments_of(old, &prefix)?,
+                }
+            }
+            diagnosis.salvaged_files = Some(out.files);
+        }
+        self.format.print(&diagnosis, |diagnosis| self.in_words(diagnosis))?;
+        ensure!(diagnosis.damage.is_empty() || out.is_some(), "the folder is damaged");
+        Ok(())
+    }
+
+    fn in_words(&self, diagnosis: &Diagnosis) -> String {
+        let mut lines: Vec<_> = diagnosis.damage.iter().map(|damage| harmless(&damage.what)).collect();
+        let documents = count(diagnosis.documents, "document");
+        lines.push(if lines.is_empty() {
+            format!("All is sound: {documents}.")
+        } else if diagnosis.damage.iter().all(|damage| damage.is_mendable) {
+            format!("Nothing is lost of the {documents}. The next start mends this. The disk may be wearing out.")
+        } else {
+            "A start keeps all that is sound, fetches the rest from other peers, and reports what nobody has. \
+             Without its key the peer cannot start. --salvage FOLDER writes out all the text that can be read."
+                .into()
+        });
+        lines.extend(diagnosis.set_aside.iter().map(|old| format!("An earlier start set {} aside.", old.display())));
+        if let Some((files, folder)) = diagnosis.salvaged_files.zip(self.salvage.as_ref()) {
+            lines.push(format!("Wrote {} to {}.", count(files, "file"), folder.display()));
+        }
+        lines.join("\n")
+    }
+}
+
+fn examine(data: &Path) -> Result<Examination> {
+    Ok(Examination::of(Box::new(ScratchDisk::open(data)?))?)
+}
+
+impl From<Finding> for Damage {
+    fn from(finding: Finding) -> Damage {
+        let what = match &finding {
+            Finding::Format => "The file `format` is damaged or missing.".into(),
+            Finding::LogDiffersFromCopy(name) => format!("`{name}` or its copy is damaged."),
+            Finding::MendablePages(pages) => format!("`blobs.redb` is damaged in {}.", count(*pages, "page")),
+            Finding::Parity => "`blobs.parity` is damaged, or a crash left it out of date.".into(),
+            Finding::Table => "`blobs.redb` is damaged beyond what its parity can mend.".into(),
+        };
+        Damage { what, is_mendable: finding != Finding::Table }
+    }
+}
+
+/// A sentence for each thing that this disk no longer has.
+fn lost(examination: &Examination) -> impl Iterator<Item = String> {
+    let loss = examination.loss.map(|loss| match loss {
+        Loss::Commit => "A commit is damaged both in the log and in its copy.".into(),
+        Loss::Blobs => "Part of the table is gone, and nothing says which.".into(),
+    });
+    loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {
+        let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));
+        match slot.kind {
+            Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),
+            Kind::Journal | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
+            Kind::Entry => format!("The name of {doc} is damaged."),
+            kind => format!("Part of this peer's own records is damaged ({}).", format!("{kind:?}").to_lowercase()),
+        }
+    }))
+}
+
+/// The folder that salvaged text goes to.
+struct Out {
+    root: Dir,
+    files: usize,
+}
+
+fn open_folder(path: &Path) -> Result<Out> {
+    let root = std::fs::create_dir_all(path).and_then(|()| Dir::open_ambient_dir(path, cap_std::ambient_authority()));
+    Ok(Out { root: root.with_context(|| format!("cannot write in {}", path.display()))?, files: 0 })
+}
+
+impl Out {
+    fn salvage(&mut self, data: &Path, examination: &mut Examination, prefix: &str) -> Result<()> {
+        let (root, oddments) = (self.root.try_clone()?, if prefix.is_empty() { ODDMENTS } else { prefix });
+        let (mut paths, oddments) = (Paths::new(&root), oddments.trim_end_matches('/'));
+        for salvaged in examination.salvage() {
+            let (name, text) = match salvaged {
+                Salvaged::Document { name, text } => (format!("{prefix}{name}"), text),
+                Salvaged::Loose { name, text } => (format!("{oddments}/{name}"), text),
+                Salvaged::Raw { name, bytes } => (format!("{oddments}/{name}.fragments"), fragments(&bytes)),
+            };
+            self.write(&mut paths, &name, &text)?;
+        }
+        if examination.loss.is_some() { self.write_fragments_of(data, &format!("{oddments}/")) } else { Ok(()) }
+    }
+
+    fn write_fragments_of(&mut self, data: &Path, prefix: &str) -> Result<()> {
+        let root = self.root.try_clone()?;
+        let mut texts = disk::raw_contents(data).map(|(name, bytes)| (name, fragments(&bytes)));
+        texts.try_for_each(|(name, text)| match text.is_empty() {
+            true => Ok(()),
+            false => self.write(&mut Paths::new(&root), &format!("{prefix}{name}.fragments"), &text),
+        })
+    }
+
+    /// Under another name, if a file of this one says something else.
+    fn write(&mut self, paths: &mut Paths, name: &str, text: &str) -> Result<()> {
+        let mut write = |name: &str| {
+            let path = paths.of(name)?;
+            self.root.create_dir_all(Path::new(".").join(path.parent().unwrap_or(&path)))?;
+            match self.root.open_with(&path, OpenOptions::new().write(true).create_new(true)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(self.root.read(&path)? == text.as_bytes()),
+                file => file.and_then(|mut file| file.write_all(text.as_bytes()).and(file.sync_all())).map(|()| true),
+            }
+        };
+        for spelling in std::iter::once(name.into()).chain((2..).map(|number| format!("{name} ({number})"))) {
+            if write(&spelling).with_context(|| format!("cannot write {}", harmless(name)))? {
+                break;
+            }
+        }
+        self.files += 1;
+        Ok(())
+    }
+}
+
+/// Every stretch of these bytes that reads as text, each on a line of its own.
+fn fragments(bytes: &[u8]) -> String {
+    let stretches =
+        bytes.utf8_chunks().flat_map(|it| it.valid().split(|c: char| c.is_control() && !"\n\r\t".contains(c)));
+    stretches.filter(|text| text.chars().count() >= LEAST_FRAGMENT_CHARS).flat_map(|text| [text, "\n"]).collect()
+}

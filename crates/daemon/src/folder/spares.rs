@@ -1,0 +1,146 @@
+//! A checksummed spare beside each of the small files that a peer cannot start without.
+//!
+//! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is no longer text, or has
+//! changed although nobody has written to it.
+
+use super::{CONTACTS, Folder, KEY, SETTINGS, TOKEN};
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+
+const FILES: [&str; 4] = [KEY, SETTINGS, TOKEN, CONTACTS];
+/// Another key differs in about 60 of its 64 digits.
+const MOST_DAMAGED_DIGITS: usize = 16;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Spare {
+    text: String,
+    /// When the original's inode last changed, which no tool can set.
+    changed: (i64, i64),
+}
+
+/// A small file that is damaged, or a key that is missing.
+pub struct DamagedFile {
+    pub name: &'static str,
+    /// What it should say, if that is known.
+    pub spare: Option<String>,
+}
+
+impl Folder {
+    pub fn damaged_files(&self) -> Vec<DamagedFile> {
+        let damaged = FILES.into_iter().filter(|name| self.is_damaged(name));
+        damaged.map(|name| DamagedFile { name, spare: self.spare(name).map(|spare| spare.text) }).collect()
+    }
+
+    /// Puts back the files that are damaged, and renews the spares of the others.
+    pub fn restore_from_spares(&self) -> Result<()> {
+        for DamagedFile { name, spare } in self.damaged_files() {
+            let Some(text) = spare else { continue };
+            tracing::warn!(file = name, "this file is damaged, and is put back from its spare");
+            self.write(name, &text)?;
+        }
+        for name in FILES.into_iter().filter(|name| !self.is_damaged(name)) {
+            // A full disk must not keep the peer from starting.
+            self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn renew_spare(&self, name: &str) -> Result<()> {
+        let Some(now) = self.as_spare(name).filter(|now| self.spare(name).as_ref() != Some(now)) else { return Ok(()) };
+        let json = serde_json::to_string(&now)?;
+        self.write(&spare_of(name), &format!("{} {json}", checksum(&json)))
+    }
+
+    fn is_damaged(&self, name: &str) -> bool {
+        match fs::read(self.path.join(name)) {
+            // Deleting any of the others is a way to start it afresh.
+            Err(error) if error.kind() == ErrorKind::NotFound => return name == KEY,
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return false,
+            _ => {}
+        }
+        let Some(now) = self.as_spare(name) else { return true };
+        let is_garbled_key = |text: &str| {
+            let wrong_digits = text.bytes().zip(now.text.bytes()).filter(|(ours, found)| ours != found).count();
+            name == KEY && wrong_digits <= MOST_DAMAGED_DIGITS
+        };
+        let has_rotted = |it: Spare| it.text != now.text && (it.changed == now.changed || is_garbled_key(&it.text));
+        name == KEY && self.secret().is_err() || self.spare(name).is_some_and(has_rotted)
+    }
+
+    /// The original as it is now. None if that is not text.
+    fn as_spare(&self, name: &str) -> Option<Spare> {
+        let path = self.path.join(name);
+        let (text, metadata) = (fs::read_to_string(&path).ok()?, path.metadata().ok()?);
+        (!text.contains('\0')).then_some(Spare { text, changed: (metadata.ctime(), metadata.ctime_nsec()) })
+    }
+
+    fn spare(&self, name: &str) -> Option<Spare> {
+        let line = fs::read_to_string(self.path.join(spare_of(name))).ok()?;
+        let (_, json) = line.split_once(' ').filter(|(sum, json)| *sum == checksum(json))?;
+        serde_json::from_str(json).ok()
+    }
+}
+
+/// They hold secrets too.
+pub fn spares() -> [String; 4] {
+    FILES.map(spare_of)
+}
+
+fn spare_of(name: &str) -> String {
+    format!("{name}.spare")
+}
+
+fn checksum(json: &str) -> String {
+    format!("{:08x}", crc32fast::hash(json.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::folder::Settings;
+
+    fn started() -> (tempfile::TempDir, Folder) {
+        let home = tempfile::tempdir().unwrap();
+        let folder = Folder::new(&home.path().join("peer"));
+        folder.create(&Settings::new("ada", "base")).unwrap();
+        folder.restore_from_spares().unwrap();
+        (home, folder)
+    }
+
+    #[test]
+    fn a_key_outlives_any_flipped_bit_in_itself_or_its_spare_and_its_own_deletion() {
+        let (_home, folder) = started();
+        let key = folder.secret().unwrap().key();
+        for (name, at) in [KEY, "key.spare"].into_iter().flat_map(|name| (0..65).map(move |at| (name, at))) {
+            let mut bytes = fs::read(folder.path.join(name)).unwrap();
+            bytes[at] ^= 1 << (at % 8);
+            fs::write(folder.path.join(name), bytes).unwrap();
+            folder.restore_from_spares().unwrap();
+            assert_eq!(folder.secret().unwrap().key(), key, "{name} at {at}");
+        }
+        fs::remove_file(folder.path.join(KEY)).unwrap();
+        folder.restore_from_spares().unwrap();
+        assert_eq!(folder.secret().unwrap().key(), key);
+    }
+
+    #[test]
+    fn settings_are_put_back_if_they_are_damaged_and_kept_if_they_were_edited() {
+        let (_home, folder) = started();
+        let (path, edited) = (folder.path.join(SETTINGS), Settings::new("ada", "basd"));
+        fs::write(&path, edited.commented()).unwrap();
+        folder.restore_from_spares().unwrap();
+        fs::write(&path, [0; 512]).unwrap();
+        folder.restore_from_spares().unwrap();
+        assert_eq!(folder.settings().unwrap(), edited);
+
+        // No test can change a file behind its inode's back, so the spare is changed instead.
+        let spare = Spare { text: Settings::new("ada", "base").commented(), ..folder.as_spare(SETTINGS).unwrap() };
+        let json = serde_json::to_string(&spare).unwrap();
+        folder.write(&spare_of(SETTINGS), &format!("{} {json}", checksum(&json))).unwrap();
+        folder.restore_from_spares().unwrap();
+        assert_eq!(folder.settings().unwrap().site, "base");
+    }
+}

@@ -75,6 +75,19 @@ async fn tickets_run_out_and_expire_and_only_operators_change_the_roster() {
 }
 
 #[tokio::test]
+async fn a_retired_laptops_name_goes_to_its_successor() {
+    let [ada, _bo, cy] = fleet(["ada", "bo", "cy"], "one").await;
+    assert!(ada.says("retire cy --reason sold").contains("has retired cy"));
+    cy.reaches("it knows", |status| status.state == State::Retired).await;
+    assert!(cy.says("status").contains("was retired by ada"));
+    assert_eq!(code(cy.append("2", "!").await), Code::Revoked);
+
+    let successor = join("cy", &ada.says("invite"), "").await;
+    successor.shows("one").await;
+    assert_eq!(successor.status().await.member_count, 3);
+}
+
+#[tokio::test]
 async fn a_revoked_key_is_told_why_and_gets_nothing_more() {
     let [ada, bo, cy] = fleet(["ada", "bo", "cy"], "one").await;
     ada.says("revoke cy --reason stolen");

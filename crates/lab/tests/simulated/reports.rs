@@ -101,6 +101,29 @@ fn a_claim_that_was_never_acted_on_moves_nothing() {
 }
 
 #[test]
+fn an_anchor_that_goes_between_a_shipmates_claim_and_its_reissue_is_reported() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    fleet.isolate(&[mate]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_later() {
     let mut plan = Plan::new(&[0, 1, 2, 3], "wind 40 kn");
     // This takes a while to follow the document that is asked for.

@@ -100,3 +100,19 @@ fn a_lost_carriers_claim_holds_up_nobody_while_a_member_is_silent() {
     fleet.settle();
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn the_only_voter_needs_no_neighbour_to_issue_again_what_it_built_on_a_thiefs_text() {
+    let (mut fleet, [base, stolen, camp]) = Fleet::with_text([0, 1, 2], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.keep_away(Some(camp));
+    fleet.settle();
+    fleet.append(stolen, " thief");
+    fleet.run_to_the_moment(|fleet| fleet.text(base).ends_with("thief"));
+    fleet.append(base, " Day 2.");
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.settle();
+    assert_eq!((fleet.state(base), fleet.text(base)), (Some(State::Member), "Day 1. Day 2.".into()));
+    fleet.assert_promises_kept();
+}

@@ -17,7 +17,7 @@ mod table;
 
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub(crate) use format::FORMAT_FILE;
-pub use room::{has_room, is_short_of_room};
+pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
 pub use table::set_aside_beside;
 

@@ -108,13 +108,15 @@ impl ProtectedFile {
     /// Nothing is locked during a sync, so reads go on.
     fn sync(&self) -> io::Result<()> {
         let (file, parity_file) = {
-            let mut files = self.files();
-            files.filled = Vec::new();
+            let files = self.files();
             (files.pages.written_file().cloned(), files.parity_file.written_file().cloned())
         };
         let Some((file, parity_file)) = file.zip(parity_file) else { return Ok(()) };
         file.sync_data()?;
-        let has_written = self.files().write_parity()?;
+        let mut files = self.files();
+        let has_written = files.write_parity().inspect_err(|_| files.give_back_filled())?;
+        files.filled = Vec::new();
+        drop(files);
         if has_written { parity_file.sync_data() } else { Ok(()) }
     }
 

@@ -3,6 +3,8 @@
 //! To purge markers a peer must sync and write. One that had filled its volume with them could do neither, and would stay
 //! full for good. So it stops taking edits a little before that.
 
+use super::FileDisk;
+use driftline_protocol::store::DiskError;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
@@ -17,6 +19,11 @@ pub fn has_room(data: &Path) -> bool {
     let written = File::create(&path).and_then(|mut file| file.write_all(&vec![1; 1 << 20]).and(file.sync_data()));
     let _ = fs::remove_file(path);
     written.is_ok()
+}
+
+/// Gives the volume back the pages that the table no longer uses, since only the table itself could use them again.
+pub fn make_room(data: &Path) -> Result<(), DiskError> {
+    if is_short_of_room(data) { FileDisk::open(data)?.compact() } else { Ok(()) }
 }
 
 /// Whether what is free should be kept for cleanup. A small peer keeps little, so that it can live on a small volume.

@@ -137,6 +137,7 @@ impl Host {
             DiskError::Damaged(_) => tracing::error!(%error, "opening the disk again, to mend it"),
             DiskError::Full | DiskError::Failed(_) => {
                 tracing::error!(%error, "cannot save anything for now");
+                disk::make_room(&data).unwrap_or_else(|error| tracing::warn!(%error, "cannot compact the table"));
                 self.has_synced = self.has_synced || disk::can_sync(&data);
                 let disk = if self.has_synced { ScratchDisk::open(&data) } else { Err(error.clone()) };
                 let stand_in = disk.and_then(|disk| self.open_on(disk, clock));

@@ -19,6 +19,11 @@ fn block(glyph: char, width: usize) -> String {
     format!("{glyph}{}", &word.repeat(width.div_ceil(word.len()))[..width - 1])
 }
 
+/// Whether these bytes begin with a whole word's length of filler.
+pub fn is_filler(bytes: &[u8]) -> bool {
+    bytes.get(..8).is_some_and(|word| word.iter().all(|byte| byte.is_ascii_digit() || *byte == b' '))
+}
+
 pub fn pad(doc: DocNo, text: &str) -> String {
     text.chars().map(|glyph| block(glyph, width(doc))).collect()
 }

@@ -65,6 +65,8 @@ pub struct Status {
     pub refused: bool,
     #[serde(default)]
     pub damaged: Vec<String>,
+    #[serde(default)]
+    pub losses: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +81,34 @@ pub struct Epoch {
 impl Epoch {
     pub fn is_by_policy(&self) -> bool {
         self.event == "removed" && self.by.is_none()
+    }
+}
+
+/// The ways in which an operator takes a peer out of the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Exit {
+    Remove,
+    Retire,
+    Revoke,
+}
+
+impl Exit {
+    pub fn path(self) -> &'static str {
+        match self {
+            Exit::Remove => "/v1/fleet/remove",
+            Exit::Retire => "/v1/fleet/retire",
+            Exit::Revoke => "/v1/fleet/revoke",
+        }
+    }
+
+    pub fn of(epoch: &Epoch) -> Option<Exit> {
+        match epoch.event.as_str() {
+            "removed" => Some(Exit::Remove),
+            "retired" => Some(Exit::Retire),
+            "revoked" => Some(Exit::Revoke),
+            _ => None,
+        }
     }
 }
 
@@ -194,7 +224,7 @@ pub enum Event {
         by: PeerNo,
         peers: Vec<PeerNo>,
         reason: String,
-        revokes: bool,
+        exit: Exit,
     },
     RemovalAgreed {
         reason: String,
@@ -216,11 +246,13 @@ pub enum Event {
         peer: PeerNo,
         back_to: Moment,
     },
-    /// Bits flipped after a clean stop. That counts as a lost disk only if the peer owns up to it.
+    /// `hit` has the characters that stood in the damaged bytes, or in a commit that reached into them.
     DiskDamaged {
         peer: PeerNo,
+        #[serde(default)]
+        hit: String,
     },
-    /// By the end, it has moved damaged data aside.
+    /// Its status has a report of a loss.
     OwnedUp {
         peer: PeerNo,
     },
@@ -236,6 +268,15 @@ pub enum Event {
     },
     /// From `since` until now, it was the only voter by a copied ledger, and nothing had released it.
     WasLoneCopy {
+        peer: PeerNo,
+        since: Moment,
+    },
+    /// It is cut off from now until the others have been judged, and nobody removes it.
+    StaysAway {
+        peer: PeerNo,
+    },
+    /// All other faults are healed. From `since` until now the others were at rest, and were looked at.
+    RestedWithout {
         peer: PeerNo,
         since: Moment,
     },

@@ -2,11 +2,11 @@
 
 use crate::afterwards;
 use crate::clients::{self, Clients, Watcher};
-use crate::faults::{MISHAPS, Nemesis, STORIES, in_mid_flush};
+use crate::faults::{Absence, MISHAPS, Nemesis, STORIES, in_mid_flush};
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, Program, wait_until};
 use crate::judge::{self, Verdict};
 use crate::layout::{DOCS, INVITED, LIGHT_DOCS, doc_path};
-use crate::record::{self, Event, Record};
+use crate::record::{self, Event, PeerNo, Record};
 use anyhow::{Result, anyhow};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -20,6 +20,8 @@ use std::{fs, thread};
 
 /// A document at rest may take this multiple of its text, and this much more, as `scenarios/README.md` says.
 const MEMORY_BOUND: (u64, u64) = (4, 256 << 10);
+
+const CHECKPOINT_SECONDS: f64 = 30.0;
 
 pub struct Plan {
     pub program: Program,
@@ -71,7 +73,14 @@ fn play(plan: &Plan, fleet: &Fleet, seed: u64) -> Result<()> {
         }
         let outcome = cause_faults(plan, fleet, &clients, seed, &mut rng);
         clients.are_finishing.store(true, Relaxed);
-        let outcome = outcome.map(|()| settle(fleet));
+        let outcome = outcome.map(|absence| {
+            absence.into_iter().for_each(|absence| look_without(fleet, absence.peer));
+            let has_settled = settle(fleet);
+            if has_settled {
+                fleet.record.note(Event::Settled);
+            }
+            has_settled
+        });
         clients.are_done.store(true, Relaxed);
         outcome
     })?;
@@ -84,8 +93,19 @@ fn is_heavy(seed: u64) -> bool {
     !seed.is_multiple_of(2)
 }
 
-/// The seed chooses the first story, so that any 25 seeds in a row tell them all. One run in four has no mishaps.
-fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &mut SmallRng) -> Result<()> {
+/// Such a run is judged twice, and first while a member is still away.
+fn has_an_absentee(seed: u64) -> bool {
+    matches!(seed % 4, 0 | 3)
+}
+
+/// The seed chooses the first story, so that any 29 seeds in a row tell them all. One run in four has no mishaps.
+fn cause_faults<'a>(
+    plan: &Plan,
+    fleet: &'a Fleet,
+    clients: &Clients,
+    seed: u64,
+    rng: &mut SmallRng,
+) -> Result<Option<Absence<'a>>> {
     let [mut teller, mut meddler] =
         [(); 2].map(|()| Nemesis { fleet, rng: SmallRng::from_rng(rng), is_heavy: is_heavy(seed) });
     let began = Instant::now();
@@ -102,7 +122,7 @@ fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &
                 teller.linger(0.0..60.0);
                 story = STORIES[teller.rng.random_range(0..STORIES.len())];
             }
-            Ok(())
+            if has_an_absentee(seed) { teller.tell_with_a_member_away(seed as usize / 2) } else { Ok(None) }
         });
         while !seed.is_multiple_of(4) && !stories.is_finished() {
             meddler.linger(0.0..30.0);
@@ -115,33 +135,41 @@ fn cause_faults(plan: &Plan, fleet: &Fleet, clients: &Clients, seed: u64, rng: &
     })
 }
 
-/// Waits until all are at rest for a second on end, since a retried edit may still be on its way. Returns whether they
-/// came to rest.
+/// All but cleanup must come to rest without the absentee.
+fn look_without(fleet: &Fleet, away: PeerNo) {
+    if settle(fleet) {
+        let since = fleet.record.now();
+        take_last_look(fleet);
+        fleet.record.note(Event::RestedWithout { peer: away, since });
+    }
+}
+
+/// Waits until all are at rest for a second on end, since a retried edit may still be on its way. With a member away no
+/// cleanup shows that the last checkpoint has come round, so it waits for two more. Returns whether they came to rest.
 fn settle(fleet: &Fleet) -> bool {
     let mut unrest = None;
     let mut last_unrest = Instant::now();
-    let limit = fleet.seconds(PROGRESS_LIMIT_SECONDS);
+    let (limit, away) = (fleet.seconds(PROGRESS_LIMIT_SECONDS), *fleet.away.lock().unwrap());
+    let calm = Duration::from_secs(1).max(fleet.seconds(if away.is_some() { 2.0 * CHECKPOINT_SECONDS } else { 0.0 }));
     wait_until(limit, || {
-        unrest = find_unrest(fleet);
+        unrest = find_unrest(fleet, away);
         if unrest.is_some() {
             last_unrest = Instant::now();
         }
-        last_unrest.elapsed() > Duration::from_secs(1)
+        last_unrest.elapsed() > calm
     });
-    match &unrest {
-        Some((promise, evidence)) => {
-            let statuses = fleet.members().into_iter().map(|peer| (peer, fleet.peers[peer].status()));
-            let council = fleet.peers[0].api.get::<Value>("/v1/fleet").unwrap_or_default()["council"].take();
-            let statuses: Vec<_> = statuses.collect();
-            fleet.record.broke(promise, format!("after {limit:?} of peace, {evidence}; {council}; {statuses:?}"));
-        }
-        None => fleet.record.note(Event::Settled),
+    if let Some((promise, evidence)) = &unrest {
+        let promise = if away.is_some() { "waits-for-nobody" } else { promise };
+        let statuses = fleet.members().into_iter().map(|peer| (peer, fleet.peers[peer].status()));
+        let council = fleet.peers[0].api.get::<Value>("/v1/fleet").unwrap_or_default()["council"].take();
+        let statuses: Vec<_> = statuses.collect();
+        fleet.record.broke(promise, format!("after {limit:?} of peace, {evidence}; {council}; {statuses:?}"));
     }
     unrest.is_none()
 }
 
 /// The first promise of progress that is not kept yet.
-fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
+fn find_unrest(fleet: &Fleet, away: Option<PeerNo>) -> Option<(&'static str, String)> {
     let mut members: Vec<_> = fleet.members().into_iter().map(|peer| &fleet.peers[peer]).collect();
     let ask = |peer: &Peer, path: &str| peer.api.get::<Value>(path).unwrap_or_default();
     for peer in fleet.revoked.lock().unwrap().iter().map(|&peer| &fleet.peers[peer]).filter(|peer| peer.is_set_up()) {
@@ -160,6 +188,9 @@ fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
     if let Some(peer) = members.iter().find(|peer| ask(peer, "/v1/holdings")["ids"] != holdings) {
         return Some(("reaches-all", format!("{} and {} hold different edits", members[0].name(), peer.name())));
     }
+    if away.is_some() {
+        return None;
+    }
     members.iter().find_map(|peer| {
         let (status, memory) = (ask(peer, "/v1/status?members=false"), ask(peer, "/v1/memory"));
         let is_bloated = |doc: &&Value| {
@@ -172,6 +203,9 @@ fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
         if status["reach"] != "everyone" {
             return Some(("reach-true", format!("{}'s edits reach only {}", peer.name(), status["reach"])));
         }
+        if let Some(wait) = status["waits"].get(0) {
+            return Some(("waits-show", format!("{} is at rest, and has the wait {wait}", peer.name())));
+        }
         let bloated = memory["documents"].as_array()?.iter().find(is_bloated)?;
         Some(("cleans-up", format!("{} has {bloated}", peer.name())))
     })
@@ -179,9 +213,6 @@ fn find_unrest(fleet: &Fleet) -> Option<(&'static str, String)> {
 
 fn take_last_look(fleet: &Fleet) {
     for peer in fleet.peers[INVITED].iter().filter(|peer| peer.is_set_up()) {
-        if peer.has_set_data_aside() {
-            fleet.record.note(Event::OwnedUp { peer: peer.number });
-        }
         if look_at(peer, &fleet.record).is_none() && fleet.members().contains(&peer.number) {
             fleet.record.broke("comes-back", format!("{} did not answer the last look", peer.name()));
         }

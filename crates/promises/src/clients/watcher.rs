@@ -26,6 +26,9 @@ impl<'a> Watcher<'a> {
         if last.as_ref() != Some(&got) {
             self.record.note(Event::Status { peer, got: got.clone() });
         }
+        if got.losses > last.as_ref().map_or(0, |last| last.losses) {
+            self.record.note(Event::OwnedUp { peer });
+        }
         if got.state != "joining" {
             if last.as_ref().is_none_or(|last| last.epoch != got.epoch) {
                 self.record.note(Event::History { peer, epochs: self.peer.history()? });

@@ -29,6 +29,9 @@ pub struct Trials {
     /// How many unsent keystrokes each ship has
     #[arg(long, default_value_t = 5000)]
     keystrokes: usize,
+    /// Delete these files of `data` before each harm, to see what is left without copies or parity
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<PathBuf>,
     /// How many ships at a time
     #[arg(long, default_value_t = 1)]
     jobs: usize,
@@ -54,7 +57,7 @@ pub fn run(plan: &Trials) -> Result<bool> {
             let (mut rng, ending) = (SmallRng::seed_from_u64(seed), Ending::ALL[seed as usize % Ending::ALL.len()]);
             let ship = Ship::prepare(&program, &plan.scratch, plan.keystrokes, ending, &mut rng)?;
             for harm in (number..plan.trials).step_by(plan.ships).flat_map(|_| Harm::ALL) {
-                let trial = ship.try_out(harm, &mut rng)?;
+                let trial = ship.try_out(harm, &plan.without, &mut rng)?;
                 if let Some(flaw) = trial.flaw() {
                     println!("ship {seed} | {trial} | BROKEN: {flaw}");
                 }

@@ -14,6 +14,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+/// Each keystroke is a commit of its own.
+const COMMIT_BYTES: usize = 128;
 const PREPARING_LIMIT: Duration = Duration::from_secs(120);
 /// On the peers' clocks.
 const RECOVERY_LIMIT_SECONDS: f64 = 900.0;
@@ -39,7 +41,8 @@ impl Snapshot {
         Ok(Snapshot([read_files(&peer.folder)?, read_files(&peer.folder.join("data"))?].concat()))
     }
 
-    /// Files are written in place, and only if they differ, so that the peer does not take them for a copy.
+    /// Files are written in place, and only if they differ, and the birthmark is left alone, so that the peer does not
+    /// take them for a copy.
     fn put_back(&self, peer: &Peer) -> Result<()> {
         peer.cut_power()?;
         fs::write(peer.log(), "")?;
@@ -52,7 +55,8 @@ impl Snapshot {
                 path => fs::remove_file(path)?,
             }
         }
-        let mut changed = self.0.iter().filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes));
+        let files = self.0.iter().filter(|(path, _)| !path.ends_with("birthmark"));
+        let mut changed = files.filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes));
         Ok(changed.try_for_each(|(path, bytes)| fs::write(path, bytes))?)
     }
 }
@@ -130,10 +134,11 @@ impl Ship {
     }
 
     /// Harms the ship, starts both peers, and sees what reaches the shore.
-    pub fn try_out(&self, harm: Harm, rng: &mut SmallRng) -> Result<Trial> {
+    pub fn try_out(&self, harm: Harm, without: &[PathBuf], rng: &mut SmallRng) -> Result<Trial> {
         let Ship { shore, ship, typing, .. } = self;
         self.snapshots.iter().zip([shore, ship]).try_for_each(|(snapshot, peer)| snapshot.put_back(peer))?;
-        let (damage, began) = (harm.strike(&ship.folder, rng)?, Instant::now());
+        without.iter().try_for_each(|file| fs::remove_file(ship.folder.join("data").join(file)))?;
+        let (damage, began) = (harm.strike(&ship.folder, COMMIT_BYTES, rng)?, Instant::now());
         shore.start()?;
         ship.start()?;
 

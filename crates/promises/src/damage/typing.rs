@@ -16,6 +16,8 @@ pub struct Keystroke {
     pub doc: usize,
     pub patch: Patch,
     glyph: char,
+    /// What stood on its left.
+    anchor: Option<char>,
     is_taken_back: bool,
 }
 
@@ -37,6 +39,7 @@ impl Typing {
                 doc = rng.random_range(0..TYPED_DOCUMENTS);
                 cursor = rng.random_range(0..=texts[doc].len());
             }
+            let anchor = texts[doc][..cursor].last().copied();
             let last = keystrokes.last_mut().filter(|last| !begins_a_run && last.patch.1 == 0);
             let (patch, glyph) = match last.filter(|_| rng.random_ratio(1, 8)) {
                 Some(last) => {
@@ -50,7 +53,7 @@ impl Typing {
                     ((cursor - 1, 0, glyph.into()), glyph)
                 }
             };
-            keystrokes.push(Keystroke { doc, patch, glyph, is_taken_back: false });
+            keystrokes.push(Keystroke { doc, patch, glyph, anchor, is_taken_back: false });
         }
         Typing { first_texts, keystrokes, last_texts: texts.iter().map(String::from_iter).collect() }
     }
@@ -70,9 +73,16 @@ impl Typing {
         runs.collect()
     }
 
-    /// Whether `texts` are the right ones, apart from the `lost` characters.
+    /// Whether `texts` are the right ones, apart from the `lost` characters and what was typed on from those, whose
+    /// place is lost with them.
     pub fn is_in_order(&self, texts: &[String], lost: &[char]) -> bool {
-        let lost: HashSet<_> = lost.iter().collect();
+        let mut lost: HashSet<char> = lost.iter().copied().collect();
+        for run in self.keystrokes.chunks(KEYSTROKES_IN_A_RUN) {
+            // A keystroke and its backspace may be lost together, and leave no trace but in their run.
+            if run.iter().any(|key| lost.contains(&key.glyph) || key.anchor.is_some_and(|it| lost.contains(&it))) {
+                lost.extend(run.iter().map(|key| key.glyph));
+            }
+        }
         let rest = |text: &String| String::from_iter(text.chars().filter(|glyph| !lost.contains(glyph)));
         texts.iter().map(rest).eq(self.last_texts.iter().map(rest))
     }

@@ -1,14 +1,10 @@
 //! Disks that come back old, empty or damaged.
 
 use super::Nemesis;
-use crate::fleet::Peer;
-use crate::record::Event;
+use crate::fleet::{Damage, Harm, Peer};
 use anyhow::Result;
 use rand::Rng;
-use rand::rngs::SmallRng;
 use serde_json::{Value, json};
-use std::fs;
-use std::path::Path;
 
 impl<'a> Nemesis<'a> {
     /// Often a voter, and often their leader.
@@ -18,6 +14,16 @@ impl<'a> Nemesis<'a> {
             ((voters, _), 1) if !voters.is_empty() => self.choose(&voters),
             _ => self.anyone(),
         }
+    }
+
+    /// Stops the peer or cuts its power, harms its files, and starts it. The caller holds its machine.
+    fn damage(&mut self, peer: &Peer, harms: &[Harm]) -> Result<Vec<Damage>> {
+        if self.rng.random() {
+            peer.stop();
+        }
+        let damage = peer.damage_disk(harms, &mut self.rng)?;
+        peer.start()?;
+        Ok(damage)
     }
 
     fn count_disk(&mut self, name: &str, peer: &Peer) {
@@ -94,6 +100,7 @@ pub fn empty(nemesis: &mut Nemesis) -> Result<()> {
     if nemesis.rng.random() { nemesis.kill_donor(peer) } else { Ok(()) }
 }
 
+/// Up to eight bits at once, while all are in contact.
 pub fn flipped_bits(nemesis: &mut Nemesis) -> Result<()> {
     if !nemesis.await_whole_fleet() {
         return Ok(());
@@ -101,30 +108,28 @@ pub fn flipped_bits(nemesis: &mut Nemesis) -> Result<()> {
     let peer = nemesis.disk_victim();
     let _machine = peer.machine.lock();
     nemesis.count_disk("flipped-bits", peer);
-    // After a power cut, a flip near the end of the log may look like a write that never finished.
-    let what = if nemesis.rng.random() && peer.stop() {
-        Event::DiskDamaged { peer: peer.number }
-    } else {
-        Event::DiskLost { peer: peer.number, back_to: 0 }
-    };
-    peer.spoil_disk(what, |data| flip_bits(data, &mut nemesis.rng))?;
-    peer.start()
+    let flips = vec![Harm::FlippedBit; nemesis.rng.random_range(1..=8)];
+    nemesis.damage(peer, &flips).map(drop)
 }
 
-/// Only in bytes that are not zero, since most of the others are unused space.
-fn flip_bits(folder: &Path, rng: &mut SmallRng) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        if path.is_dir() {
-            flip_bits(&path, rng)?;
-        } else if rng.random_bool(0.7) {
-            let mut bytes = fs::read(&path)?;
-            let used: Vec<usize> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
-            for _ in 0..rng.random_range(1..4).min(used.len()) {
-                bytes[used[rng.random_range(0..used.len())]] ^= 1 << rng.random_range(0..8);
-            }
-            fs::write(&path, bytes)?;
-        }
+/// One harm strikes a peer that is cut off, alone or with its crew, and has edits that the fleet lacks.
+pub fn damaged_at_sea(nemesis: &mut Nemesis) -> Result<()> {
+    if !nemesis.await_whole_fleet() {
+        return Ok(());
     }
+    let (fleet, group) = (nemesis.fleet, nemesis.absentees());
+    let (peer, harm) = (nemesis.choose(&group), Harm::ALL[nemesis.rng.random_range(0..Harm::ALL.len())]);
+    let apart = fleet.set_apart(&group);
+    nemesis.linger(20.0..80.0);
+    let _machine = peer.machine.lock();
+    let _damage = nemesis.damage(peer, &[harm])?;
+    nemesis.count(&format!("damaged-at-sea/{}", harm.name()), &[peer.number]);
+    nemesis.linger(20.0..50.0);
+    if nemesis.rng.random() {
+        nemesis.remove_and_reconnect(&group, apart);
+    } else {
+        drop(apart);
+    }
+    nemesis.demand("comes-back", "the damaged peer did not come back", || peer.is_in_good_standing());
     Ok(())
 }

@@ -2,7 +2,8 @@
 
 use super::{Nemesis, removals};
 use crate::fleet::api::Api;
-use crate::layout::{CREW, DOCS, LATECOMER, NEWCOMER, STRANGER, doc_path};
+use crate::layout::{DOCS, LATECOMER, NEWCOMER, STRANGER, doc_path};
+use crate::record::Exit;
 use anyhow::Result;
 use rand::Rng;
 use serde_json::Value;
@@ -52,22 +53,25 @@ pub fn knock(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// The peer runs on afterwards, and knocks for the rest of the run. Its shipmates may hold edits that nobody may carry.
+/// The peer runs on afterwards, and knocks for the rest of the run. Until it hears, it writes through its shipmates.
 pub fn revoked(nemesis: &mut Nemesis) -> Result<()> {
     let fleet = nemesis.fleet;
     if !fleet.revoked.lock().unwrap().is_empty() {
         return Ok(());
     }
-    let victim = if nemesis.rng.random() { nemesis.choose(&CREW) } else { nemesis.anyone() }.number;
-    let group = if CREW.contains(&victim) { CREW.to_vec() } else { vec![victim] };
-    let _apart = fleet.set_apart(&group);
+    let crew = nemesis.crew();
+    let victim = if nemesis.rng.random() { nemesis.choose(&crew) } else { nemesis.anyone() }.number;
+    let group = if crew.contains(&victim) { crew } else { vec![victim] };
+    let apart = fleet.set_apart(&group);
     nemesis.linger(20.0..60.0);
     fleet.revoked.lock().unwrap().push(victim);
-    let Some(operator) = nemesis.insist(&[victim], &group, true) else { return Ok(()) };
+    let Some(operator) = nemesis.insist(&[victim], &group, Exit::Revoke) else { return Ok(()) };
     nemesis.count("knock/revoked-key", &[victim]);
     let mates: Vec<_> = group.iter().copied().filter(|&peer| peer != victim).collect();
-    if mates.is_empty() || nemesis.rng.random_bool(0.7) && removals::ask(fleet, operator, &mates, false) {
+    nemesis.linger(10.0..40.0);
+    if mates.is_empty() || nemesis.rng.random_bool(0.6) && removals::ask(fleet, operator, &mates, Exit::Remove) {
         nemesis.outlast_cleanup(operator);
+        apart.end_owing_reports(&mates);
     }
     Ok(())
 }
@@ -85,7 +89,7 @@ pub fn newcomer(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.count("newcomer", &[NEWCOMER]);
     nemesis.kill_donor(peer)?;
     // It is no operator, so the judge will not accept this in the history.
-    removals::ask(nemesis.fleet, peer, &[operator.number], false);
+    removals::ask(nemesis.fleet, peer, &[operator.number], Exit::Remove);
     Ok(())
 }
 
@@ -108,6 +112,7 @@ pub fn early_joiner(nemesis: &mut Nemesis) -> Result<()> {
     peer.start()?;
     nemesis.count("newcomer/early", &[NEWCOMER]);
     nemesis.linger(20.0..60.0);
+    nemesis.demand_wait(peer, "join", &[]);
     drop(apart);
     nemesis.demand("comes-back", "the early joiner did not get in", || peer.is_in_good_standing());
     Ok(())

@@ -3,7 +3,7 @@
 use super::{Nemesis, removals};
 use crate::fleet::{Backup, Peer};
 use crate::layout::{DOCS, doc_path};
-use crate::record::Event;
+use crate::record::{Event, Exit};
 use anyhow::Result;
 use rand::Rng;
 use serde_json::json;
@@ -90,7 +90,7 @@ pub fn outgrown(nemesis: &mut Nemesis) -> Result<()> {
     let mut others = fleet.members();
     others.retain(|&other| other != peer.number);
     let apart = (is_alone && nemesis.rng.random_bool(0.6)).then(|| fleet.set_apart(&others));
-    let is_last = apart.is_some() && removals::ask(fleet, peer, &others, false);
+    let is_last = apart.is_some() && removals::ask(fleet, peer, &others, Exit::Remove);
     nemesis.linger(10.0..40.0);
     let backup = peer.back_up()?;
     if let Some(apart) = apart.filter(|_| is_last) {

@@ -3,7 +3,7 @@
 use super::{Nemesis, removals};
 use crate::fleet::Peer;
 use crate::layout::{FOUNDERS, NEWCOMER};
-use crate::record::PeerNo;
+use crate::record::{Exit, PeerNo};
 use anyhow::Result;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
@@ -37,6 +37,7 @@ pub fn restored(nemesis: &mut Nemesis) -> Result<()> {
 
     left.retain(|peer| FOUNDERS.contains(peer));
     let operator = nemesis.choose(&left);
+    nemesis.demand_wait(operator, "cleanup", lost);
     let is_restored = || {
         let voters = fleet.council(operator.number).0;
         voters.contains(&operator.number) && lost.iter().filter(|peer| voters.contains(peer)).count() < majority
@@ -48,7 +49,7 @@ pub fn restored(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.linger(100.0..160.0);
     nemesis.demand("comes-back", "the lost voters were not revoked", || {
         let history = operator.history().unwrap_or_default();
-        history.iter().any(|epoch| epoch.event == "revoked") || removals::ask(fleet, operator, lost, true)
+        history.iter().any(|epoch| epoch.event == "revoked") || removals::ask(fleet, operator, lost, Exit::Revoke)
     });
     nemesis.grow_council(operator);
     Ok(())

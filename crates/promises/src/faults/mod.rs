@@ -1,6 +1,8 @@
 //! The faults. One thread tells *stories*, which take minutes on the peers' clocks. In most runs another causes short
 //! *mishaps* all the while, so that they combine. Each fault heals what it broke before it returns.
 
+mod absence;
+mod crews;
 mod disks;
 mod intruders;
 mod lone_voter;
@@ -9,10 +11,11 @@ mod mishaps;
 mod removals;
 mod silence;
 
+pub use absence::Absence;
 pub use mishaps::in_mid_flush;
 
 use crate::fleet::{Fleet, PROGRESS_LIMIT_SECONDS, Peer, wait_until};
-use crate::layout::{FOUNDERS, doc_path};
+use crate::layout::{FOUNDERS, doc_path, name};
 use crate::record::{Event, PeerNo};
 use anyhow::Result;
 use rand::Rng;
@@ -24,7 +27,7 @@ use std::thread::sleep;
 
 pub type Fault = fn(&mut Nemesis) -> Result<()>;
 
-pub const STORIES: [Fault; 25] = [
+pub const STORIES: [Fault; 29] = [
     removals::plain,
     disks::old,
     removals::crash_at_each_step,
@@ -50,6 +53,10 @@ pub const STORIES: [Fault; 25] = [
     silence::by_policy,
     lost_council::restored,
     removals::council_gone_during_rejoin,
+    disks::damaged_at_sea,
+    crews::retired,
+    crews::told_and_cut_off,
+    disks::damaged_at_sea,
 ];
 
 pub const MISHAPS: [Fault; 7] = [
@@ -64,6 +71,9 @@ pub const MISHAPS: [Fault; 7] = [
 
 /// On the peers' clocks. A story that has waited this long for its next step goes on without it.
 const STEP_LIMIT_SECONDS: f64 = 300.0;
+
+/// About what cleanup takes when nobody holds it up.
+const CLEANUP_SECONDS: f64 = 100.0;
 
 pub struct Nemesis<'a> {
     pub fleet: &'a Fleet,
@@ -96,6 +106,24 @@ impl<'a> Nemesis<'a> {
         is_kept
     }
 
+    /// The peer's status must come to say that this work waits, why, what to do, and that it is for all of `whom`.
+    fn demand_wait(&self, peer: &Peer, work: &str, whom: &[PeerNo]) {
+        let has = |list: &Value, word: &str| list.as_array().is_some_and(|list| list.iter().any(|it| it == word));
+        let is_said = |sentence: &Value| sentence.as_str().is_some_and(|sentence| !sentence.is_empty());
+        let otherwise = format!("{} does not say that {work} waits, for {whom:?}", peer.name());
+        let is_kept = self.demand("waits-show", &otherwise, || {
+            let status: Value = peer.api.get("/v1/status?members=false").unwrap_or_default();
+            let mut waits = status["waits"].as_array().into_iter().flatten();
+            waits.any(|wait| {
+                let names_them = whom.iter().all(|&peer| has(&wait["whom"], name(peer)));
+                has(&wait["what"], work) && names_them && is_said(&wait["reason"]) && is_said(&wait["advice"])
+            })
+        });
+        if is_kept {
+            self.count(&format!("wait-shown/{work}"), &[peer.number]);
+        }
+    }
+
     fn choose(&mut self, among: &[PeerNo]) -> &'a Peer {
         &self.fleet.peers[*among.choose(&mut self.rng).expect("there is someone to choose")]
     }
@@ -119,8 +147,13 @@ impl<'a> Nemesis<'a> {
         (voters, leader)
     }
 
-    /// Waits until cleanup has gone past all that `witness` has read by now. Returns whether it did.
+    /// Waits until cleanup has gone past all that `witness` has read by now. Returns whether it did, which it
+    /// cannot while a member stays away.
     fn outlast_cleanup(&self, witness: &Peer) -> bool {
+        if self.fleet.away.lock().unwrap().is_some() {
+            sleep(self.fleet.seconds(CLEANUP_SECONDS));
+            return false;
+        }
         let mut goal = None;
         self.wait_for(|| witness.status().is_some_and(|now| now.stable > *goal.get_or_insert(now.checkpoint)))
     }
@@ -129,8 +162,9 @@ impl<'a> Nemesis<'a> {
     /// disks at once is lost, and the manual leaves that to an operator.
     fn await_whole_fleet(&mut self) -> bool {
         let (members, witness) = (self.fleet.members(), self.anyone());
+        let is_anyone_away = self.fleet.away.lock().unwrap().is_some();
         self.wait_for(|| members.iter().all(|&peer| self.fleet.peers[peer].is_in_good_standing()))
-            && self.outlast_cleanup(witness)
+            && (is_anyone_away || self.outlast_cleanup(witness))
     }
 
     /// Members that reach each other must go on saving and delivering, with or without a council or a fast site.

@@ -3,7 +3,7 @@
 use super::Nemesis;
 use crate::fleet::{Apart, Fleet, Peer, number_of};
 use crate::layout::{CREW, name};
-use crate::record::{Event, PeerNo};
+use crate::record::{Event, Exit, PeerNo};
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -11,17 +11,12 @@ use serde_json::{Value, json};
 use std::thread;
 
 /// Asks once, and returns whether the council agreed.
-pub fn ask(fleet: &Fleet, operator: &Peer, peers: &[PeerNo], revokes: bool) -> bool {
+pub fn ask(fleet: &Fleet, operator: &Peer, peers: &[PeerNo], exit: Exit) -> bool {
     let reason = format!("{} at {}", operator.name(), fleet.record.now());
     let names: Vec<_> = peers.iter().map(|&peer| name(peer)).collect();
-    let path = format!("/v1/fleet/{}?wait=60", if revokes { "revoke" } else { "remove" });
+    let path = format!("{}?wait=60", exit.path());
     let body = json!({"names": names, "reason": reason});
-    fleet.record.note(Event::RemovalAsked {
-        by: operator.number,
-        peers: peers.into(),
-        reason: reason.clone(),
-        revokes,
-    });
+    fleet.record.note(Event::RemovalAsked { by: operator.number, peers: peers.into(), reason: reason.clone(), exit });
     let is_agreed = operator.api.post(&path, &body).is_ok();
     if is_agreed {
         fleet.record.note(Event::RemovalAgreed { reason });
@@ -43,17 +38,17 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Asks operators until the council agrees, and returns the one that it answered.
-    pub(super) fn insist(&mut self, peers: &[PeerNo], absent: &[PeerNo], revokes: bool) -> Option<&'a Peer> {
+    pub(super) fn insist(&mut self, peers: &[PeerNo], absent: &[PeerNo], exit: Exit) -> Option<&'a Peer> {
         (0..4).find_map(|_| {
             self.linger(0.0..10.0);
             let operator = self.operator_outside(absent);
-            ask(self.fleet, operator, peers, revokes).then_some(operator)
+            ask(self.fleet, operator, peers, exit).then_some(operator)
         })
     }
 
     /// Removes a group that is apart, mostly lets cleanup go past it, and brings it back into contact.
-    fn remove_and_reconnect(&mut self, group: &[PeerNo], apart: Apart) -> bool {
-        let Some(operator) = self.insist(group, group, false) else { return false };
+    pub(super) fn remove_and_reconnect(&mut self, group: &[PeerNo], apart: Apart) -> bool {
+        let Some(operator) = self.insist(group, group, Exit::Remove) else { return false };
         let is_overtaken = self.rng.random_bool(0.85) && self.outlast_cleanup(operator);
         self.count(if is_overtaken { "removal/cleanup-went-past" } else { "removal" }, group);
         apart.end_owing_reports(group);
@@ -115,7 +110,7 @@ fn step_of(peer: &Peer) -> Option<&'static str> {
 pub fn plain(nemesis: &mut Nemesis) -> Result<()> {
     if nemesis.rng.random_ratio(1, 4) {
         let peer = [nemesis.anyone().number];
-        if nemesis.insist(&peer, &peer, false).is_some() {
+        if nemesis.insist(&peer, &peer, Exit::Remove).is_some() {
             nemesis.count("removal/while-in-contact", &peer);
         }
     }
@@ -206,8 +201,8 @@ pub fn each_other(nemesis: &mut Nemesis) -> Result<()> {
     let (we, they) = (nemesis.operator_outside(theirs), nemesis.operator_outside(ours));
     nemesis.count("both-sides-remove-each-other", ours);
     let verdicts = thread::scope(|scope| {
-        let theirs_agreed = scope.spawn(|| ask(fleet, they, ours, false));
-        (ask(fleet, we, theirs, false), theirs_agreed.join().expect("asking does not panic"))
+        let theirs_agreed = scope.spawn(|| ask(fleet, they, ours, Exit::Remove));
+        (ask(fleet, we, theirs, Exit::Remove), theirs_agreed.join().expect("asking does not panic"))
     });
     let (winner, losers) = match verdicts {
         (true, false) => (we, theirs),
@@ -247,7 +242,7 @@ fn lose_in_mid_removal(nemesis: &mut Nemesis, lost: &[PeerNo], fault: &str) -> R
     let victims = || lost.iter().map(|&peer| &fleet.peers[peer]);
     let machines: Vec<_> = victims().map(|peer| peer.machine.lock()).collect();
     thread::scope(|scope| {
-        scope.spawn(|| ask(fleet, operator, &group, false));
+        scope.spawn(|| ask(fleet, operator, &group, Exit::Remove));
         nemesis.linger(0.0..1.5);
         victims().for_each(Peer::freeze);
         victims().try_for_each(|peer| nemesis.strike(peer))?;
@@ -262,9 +257,7 @@ fn lose_in_mid_removal(nemesis: &mut Nemesis, lost: &[PeerNo], fault: &str) -> R
 
 /// A peer's last edits reach only one other, which goes offline. Then the author is removed, and may lose its disk.
 pub fn sole_holder(nemesis: &mut Nemesis) -> Result<()> {
-    let (fleet, mut crew) = (nemesis.fleet, nemesis.fleet.members());
-    crew.retain(|peer| CREW.contains(peer));
-    crew.shuffle(&mut nemesis.rng);
+    let (fleet, crew) = (nemesis.fleet, nemesis.crew());
     let [author, holder, ..] = crew[..] else { return Ok(()) };
     let loses_disk = nemesis.rng.random() && nemesis.await_whole_fleet();
     let both_apart = fleet.set_apart(&[author, holder]);
@@ -273,7 +266,7 @@ pub fn sole_holder(nemesis: &mut Nemesis) -> Result<()> {
     let machine = fleet.peers[holder].machine.lock();
     nemesis.strike(&fleet.peers[holder])?;
     let removed = if nemesis.rng.random() { &crew[..2] } else { &crew[..1] };
-    if let Some(operator) = nemesis.insist(removed, &crew[..2], false) {
+    if let Some(operator) = nemesis.insist(removed, &crew[..2], Exit::Remove) {
         nemesis.count("sole-holder-offline", &[author, holder]);
         // Unless the holder is removed as well, cleanup must wait for it.
         if removed.contains(&holder) {

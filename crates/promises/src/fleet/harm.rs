@@ -1,5 +1,6 @@
 //! Damage to the files of a stopped peer.
 
+use crate::padding::is_filler;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -10,8 +11,6 @@ use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 const SECTOR: usize = 4096;
-/// A commit of one keystroke reaches no further than this from its character, either way.
-const COMMIT_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -44,8 +43,9 @@ impl Harm {
     }
 
     /// Strikes a byte that is not zero, since most of the others are unused space. Three times in four any such byte in
-    /// `folder/data` is as likely as another. Otherwise any file is, so that small ones are struck too.
-    pub fn strike(self, folder: &Path, rng: &mut SmallRng) -> Result<Damage> {
+    /// `folder/data` is as likely as another. Otherwise any file is, so that small ones are struck too. A commit is taken to
+    /// reach `commit_bytes` either way, not counting the heavy document's filler.
+    pub fn strike(self, folder: &Path, commit_bytes: usize, rng: &mut SmallRng) -> Result<Damage> {
         let used = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
         let mut files = read_files(&folder.join("data"))?;
         files.retain(|(_, bytes)| used(bytes) > 0);
@@ -66,7 +66,9 @@ impl Harm {
                 bad_sector = Some((note, file));
             }
         }
-        let around = &bytes[struck.start.saturating_sub(COMMIT_BYTES)..(struck.end + COMMIT_BYTES).min(bytes.len())];
+        let counts = |&at: &usize| !is_filler(&bytes[at..]);
+        let start = (0..struck.start).rev().filter(counts).nth(commit_bytes).unwrap_or(0);
+        let around = &bytes[start..(struck.end..bytes.len()).filter(counts).nth(commit_bytes).unwrap_or(bytes.len())];
         let hit = around.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|it| it.len_utf8() > 2).collect();
         Ok(Damage { file: path.file_name().unwrap_or_default().to_string_lossy().into(), offset, hit, bad_sector })
     }

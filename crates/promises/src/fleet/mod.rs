@@ -5,7 +5,7 @@ mod harm;
 mod peer;
 mod torn;
 
-pub use harm::{Harm, read_files};
+pub use harm::{Damage, Harm, read_files};
 pub use peer::{Backup, Peer, Program};
 
 use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};
@@ -33,8 +33,10 @@ pub struct Fleet {
     pub ticket: String,
     /// Of the first peer, from before it invited anyone.
     pub first_backup: Mutex<Option<Backup>>,
-    /// Those whom an operator has asked to revoke.
+    /// Those whom an operator has asked to revoke or retire.
     pub revoked: Mutex<Vec<PeerNo>>,
+    /// The member that stays away while the others are judged.
+    pub away: Mutex<Option<PeerNo>>,
 }
 
 /// Some peers, cut off from all others until this is dropped.
@@ -60,8 +62,8 @@ impl Fleet {
             Peer::new(number, root, [listen, links.attach(number, listen)?], program.clone(), record.clone())
         });
         let peers = peers.collect::<Result<_>>()?;
-        let (ticket, first_backup, revoked) = Default::default();
-        Ok(Fleet { peers, links, record, clock_scale: program.clock_scale, ticket, first_backup, revoked })
+        let (ticket, first_backup, revoked, away) = Default::default();
+        Ok(Fleet { peers, links, record, clock_scale: program.clock_scale, ticket, first_backup, revoked, away })
     }
 
     pub fn found(&mut self) -> Result<()> {
@@ -81,10 +83,12 @@ impl Fleet {
         Ok(())
     }
 
-    /// Those who were invited and have not been revoked, whether or not they are removed just now.
+    /// Those who were invited and have not been revoked, whether or not they are removed just now. It leaves out
+    /// the one that stays away.
     pub fn members(&self) -> Vec<PeerNo> {
+        let away = *self.away.lock().unwrap();
         let revoked = self.revoked.lock().unwrap();
-        INVITED.filter(|peer| self.peers[*peer].is_set_up() && !revoked.contains(peer)).collect()
+        INVITED.filter(|peer| self.peers[*peer].is_set_up() && !revoked.contains(peer) && away != Some(*peer)).collect()
     }
 
     /// The voters and the leader, as that peer knows them.

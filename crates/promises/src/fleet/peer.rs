@@ -1,6 +1,7 @@
 //! One `driftline run`, its folder, and the things that can be done to its machine.
 
 use super::api::Api;
+use super::harm::{Damage, Harm};
 use super::torn::Written;
 use crate::layout::{self, PEERS, SITES};
 use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
@@ -16,6 +17,9 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, SystemTime};
 
 const BAD_DISK: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/bad_disk.so"));
+
+/// Under load, one commit holds several edits.
+const COMMIT_BYTES: usize = 1024;
 
 /// What else in a peer's folder changes over time.
 const LOOSE_FILES: [&str; 2] = ["birthmark", "contacts.json"];
@@ -268,10 +272,21 @@ impl Peer {
     /// Kills the peer, and gives it that disk or an empty one.
     pub fn replace_disk(&self, backup: Option<Backup>) -> Result<()> {
         let back_to = backup.as_ref().map_or(0, |backup| backup.taken);
-        self.spoil_disk(Event::DiskLost { peer: self.number, back_to }, |data| {
+        self.spoil_disk(|data| {
             fs::remove_dir_all(data)?;
-            Ok(backup.map_or(Ok(()), |backup| fs::rename(backup.data.keep(), data))?)
+            backup.map_or(Ok(()), |backup| fs::rename(backup.data.keep(), data))?;
+            Ok(Event::DiskLost { peer: self.number, back_to })
         })
+    }
+
+    /// Kills the peer, and harms its files.
+    pub fn damage_disk(&self, harms: &[Harm], rng: &mut SmallRng) -> Result<Vec<Damage>> {
+        let mut damage = Vec::new();
+        self.spoil_disk(|_| {
+            damage = harms.iter().map(|harm| harm.strike(&self.folder, COMMIT_BYTES, rng)).collect::<Result<_>>()?;
+            Ok(Event::DiskDamaged { peer: self.number, hit: damage.iter().map(|it| it.hit.as_str()).collect() })
+        })?;
+        Ok(damage)
     }
 
     /// It never runs again.
@@ -280,18 +295,13 @@ impl Peer {
         Ok(fs::remove_file(self.folder.join("config.toml"))?)
     }
 
-    /// Kills the peer, and does that to `data`.
-    pub fn spoil_disk(&self, what: Event, spoil: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    /// Kills the peer, and does that to `data`, and records what it was.
+    fn spoil_disk(&self, spoil: impl FnOnce(&Path) -> Result<Event>) -> Result<()> {
         self.cut_power()?;
         let mut disk = self.disk.write().unwrap();
         *disk += 1;
-        self.record.note(what);
-        spoil(&self.folder.join("data"))
-    }
-
-    pub fn has_set_data_aside(&self) -> bool {
-        let mut entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        entries.any(|entry| entry.file_name().to_string_lossy().starts_with("data.damaged-"))
+        self.record.note(spoil(&self.folder.join("data"))?);
+        Ok(())
     }
 
     pub fn reports_a_loss(&self) -> bool {

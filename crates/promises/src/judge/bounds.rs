@@ -29,9 +29,10 @@ pub fn check(facts: &Facts, is_untold: &[bool], is_steady: &[bool], verdict: &mu
     let mut places = vec![(Moment::MAX, 0); bounds.len()];
     let mut seen = FxHashMap::default();
     for view in &facts.views {
-        view.text.iter().zip(0..).for_each(|(&character, place)| places[character] = (view.at, place));
+        let text = Vec::from_iter(facts.placed(view));
+        text.iter().zip(0..).for_each(|(&character, place)| places[character] = (view.at, place));
         let place_of = |character: CharNo| (places[character].0 == view.at).then(|| places[character].1);
-        for (&character, place) in view.text.iter().zip(0..) {
+        for (&character, place) in text.iter().zip(0..) {
             let Bounds { own, after, before, leader, passable, anchors } = &bounds[character];
             let mut is_amiss = |other: CharNo, side: Ordering| {
                 let Some(there) = place_of(other).filter(|there| there.cmp(&place) == side) else { return false };
@@ -43,7 +44,7 @@ pub fn check(facts: &Facts, is_untold: &[bool], is_steady: &[bool], verdict: &mu
                 // Only what was put behind the same anchor can come between them, and nothing that was there before it.
                 let is_close_behind = |anchor: CharNo| {
                     let is_older = |&it: &CharNo| is_steady[it] && known_to_all[it] < facts.origin(anchor).sent;
-                    let between = place_of(anchor).map_or(&[][..], |it| &view.text[it + 1..place]);
+                    let between = place_of(anchor).map_or(&[][..], |it| &text[it + 1..place]);
                     !between.iter().any(|it| after.contains(it) || is_older(it))
                 };
                 own.contains(&other)

@@ -5,6 +5,7 @@ use crate::layout::{DOCS, name};
 use crate::record::{self, DocNo, Edit, Event, Moment, PeerNo, Text};
 use rustc_hash::FxHashMap;
 use std::mem::replace;
+use std::ops::Range;
 
 /// An index into [`Facts::edits`].
 pub type EditNo = usize;
@@ -24,6 +25,8 @@ pub struct Fate<'r> {
     /// Every outcome that was ever reported.
     pub outcomes: Vec<&'r str>,
     pub first_reported: Option<Moment>,
+    /// Damage on its author's disk struck the commit that held it, and that peer reports a loss.
+    pub was_hit: bool,
 }
 
 pub struct Character {
@@ -66,6 +69,10 @@ pub struct Facts<'r> {
     pub revoked: Vec<PeerNo>,
     /// When a peer lost what, as `(peer, back_to, at)`.
     losses: Vec<(PeerNo, Moment, Moment)>,
+    /// Who was apart when, and is owed reports for that time.
+    absences: Vec<(&'r [PeerNo], Range<Moment>)>,
+    /// From each damage for which a peer reports a loss, until that peer says that it has caught up.
+    recoveries: Vec<(PeerNo, Range<Moment>)>,
     pub settled: Option<Moment>,
 }
 
@@ -82,8 +89,20 @@ impl Fate<'_> {
 
 impl<'r> Facts<'r> {
     pub fn gather(events: &'r [&'r Event], verdict: &mut Verdict) -> Facts<'r> {
-        let (edits, characters, views, edit_by_id, by_glyph, revoked, losses, settled) = Default::default();
-        let mut facts = Facts { events, edits, characters, views, edit_by_id, by_glyph, revoked, losses, settled };
+        let (edits, characters, views, edit_by_id, by_glyph, revoked, losses, absences, settled) = Default::default();
+        let mut facts = Facts {
+            events,
+            edits,
+            characters,
+            views,
+            edit_by_id,
+            by_glyph,
+            revoked,
+            losses,
+            absences,
+            recoveries: Vec::new(),
+            settled,
+        };
         let mut sockets = FxHashMap::<(PeerNo, DocNo), (Vec<char>, usize, Moment)>::default();
         for (at, &event) in events.iter().enumerate() {
             match *event {
@@ -157,9 +176,30 @@ impl<'r> Facts<'r> {
                 self.revoked.extend(names.filter_map(|name| crate::fleet::number_of(&name.as_str().into())));
                 self.revoked.dedup();
             }
+            Event::AreOwedReports { peers, since } => self.absences.push((peers, *since..at)),
             Event::DiskLost { peer, back_to } => self.losses.push((*peer, *back_to, at)),
+            Event::DiskDamaged { peer, hit } => self.note_damage(at, *peer, hit, verdict),
             Event::Settled => self.settled = Some(at),
             _ => {}
+        }
+    }
+
+    /// A delete has no characters to be found by, so it counts as hit if it lies between inserts that are.
+    fn note_damage(&mut self, at: Moment, author: PeerNo, hit: &str, verdict: &mut Verdict) {
+        let later = &self.events[at..];
+        if !later.iter().any(|event| matches!(event, Event::OwnedUp { peer } if *peer == author)) {
+            return;
+        }
+        verdict.tally("damaged disks that report a loss", 1);
+        let confirms =
+            |event: &&Event| matches!(event, Event::Status { peer, got } if *peer == author && got.confirmed);
+        self.recoveries.push((author, at..at + later.iter().position(confirms).unwrap_or(later.len())));
+
+        let mut edits = Vec::from_iter(self.numbers(hit).into_iter().map(|it| self.characters[it].edit));
+        edits.retain(|&edit| self.edits[edit].edit.peer == author);
+        let (Some(&first), Some(&last)) = (edits.iter().min(), edits.iter().max()) else { return };
+        for (edit, fate) in self.edits.iter_mut().enumerate().take(last + 1).skip(first) {
+            fate.was_hit |= fate.edit.peer == author && (fate.inserted.is_empty() || edits.contains(&edit));
         }
     }
 
@@ -183,6 +223,7 @@ impl<'r> Facts<'r> {
             made,
             outcomes,
             first_reported,
+            was_hit: false,
         });
     }
 
@@ -219,7 +260,7 @@ impl<'r> Facts<'r> {
     /// Whether that peer may have been fetching the document again by then. Bits had flipped, it lists the document as
     /// damaged before the next flip, and it had neither shown it again nor taken it off that list.
     pub fn is_being_repaired(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
-        let is_flip = |event: &&Event| matches!(event, Event::DiskDamaged { peer } if *peer == who);
+        let is_flip = |event: &&Event| matches!(event, Event::DiskDamaged { peer, .. } if *peer == who);
         let Some(flip) = self.events[..moment].iter().rposition(is_flip) else { return false };
         let doc_of = |id: &str| self.edits[self.edit_by_id[id]].edit.doc;
         let has_it = |damaged: &[String]| damaged.iter().any(|name| name == DOCS[which].0);
@@ -252,9 +293,43 @@ impl<'r> Facts<'r> {
     }
 
     /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.
+    /// Damage may take an edit too, but only one that it hit.
     pub fn may_be_void(&self, fate: &Fate) -> bool {
         let cannot_be_told = fate.saved.is_none() || self.lost_its_disk(fate) || self.settled.is_none();
-        self.revoked.contains(&fate.edit.peer) && (fate.was("refused") || cannot_be_told)
+        fate.was_hit || self.revoked.contains(&fate.edit.peer) && (fate.was("refused") || cannot_be_told)
+    }
+
+    /// A damaged peer that reports a loss may lack others' edits until it has caught up, as an old disk may. It must show
+    /// its own, though it may have lost their places.
+    pub fn is_recovering(&self, who: PeerNo, moment: Moment) -> bool {
+        self.recoveries.iter().any(|(peer, during)| *peer == who && during.contains(&moment))
+    }
+
+    pub fn is_of_a_recovery(&self, view: &View) -> bool {
+        match view.source {
+            Source::Read { asked, got } => {
+                !got.confirmed && [asked, view.at].iter().any(|&at| self.is_recovering(view.peer, at))
+            }
+            Source::Change { opened, .. } => self.is_recovering(view.peer, opened),
+        }
+    }
+
+    /// Whether only that peer asked to delete the character.
+    pub fn deleted_there(&self, character: CharNo, peer: PeerNo) -> bool {
+        self.characters[character].deleters.iter().all(|&edit| self.edits[edit].edit.peer == peer)
+    }
+
+    /// The text without the characters whose places a recovering peer may have lost.
+    pub fn placed<'v>(&'v self, view: &'v View) -> impl Iterator<Item = CharNo> + 'v {
+        let is_recovering = self.is_of_a_recovery(view);
+        view.text.iter().copied().filter(move |&it| !is_recovering || self.origin(it).edit.peer != view.peer)
+    }
+
+    /// Whether it was saved while its author was apart, and the fleet went on without that one.
+    pub fn is_owed_a_report(&self, fate: &Fate) -> bool {
+        self.absences.iter().any(|(peers, during)| {
+            peers.contains(&fate.edit.peer) && fate.sent >= during.start && fate.saved.is_some_and(|at| at < during.end)
+        })
     }
 
     /// An edit that is issued again is first taken back out, wherever it had got to. But its author goes on seeing it,

@@ -63,7 +63,9 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
             Event::Reached { peer, ref id, asked, ref got } => {
                 let edit = facts.edit_by_id[id.as_str()];
                 let fate = &facts.edits[edit];
-                let may_be_out = facts.may_be_void(fate) || facts.may_be_withdrawn(fate, peer, at);
+                let may_be_out = facts.may_be_void(fate)
+                    || facts.may_be_withdrawn(fate, peer, at)
+                    || fate.edit.peer != peer && facts.is_recovering(peer, asked);
                 verdict.tally("answers on whether an edit is shown", 1);
                 if got.shown {
                     replay.vouch(peer, edit, at);
@@ -81,7 +83,6 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) -> Vec<bool> {
             replay.look_at(view, verdict);
         }
     }
-    replay.check_the_revoked(verdict);
     orphans
 }
 
@@ -118,7 +119,11 @@ impl Replay<'_, '_> {
             self.shown_at[character] = view.at;
             self.vouch(view.peer, facts.characters[character].edit, view.at);
         }
-        let may_be_out = |character: CharNo| facts.may_be_withdrawn(facts.origin(character), view.peer, view.at);
+        let is_recovering = facts.is_of_a_recovery(view);
+        let may_be_out = |character: CharNo| {
+            let origin = facts.origin(character);
+            facts.may_be_withdrawn(origin, view.peer, view.at) || is_recovering && origin.edit.peer != view.peer
+        };
         let (mut missing, mut back) = (Vec::new(), Vec::<CharNo>::new());
         match view.source {
             Source::Read { asked, got } => {
@@ -158,7 +163,7 @@ impl Replay<'_, '_> {
                 verdict.breach("nothing-lost", format!("{} has lost {}", view.place(), facts.describe(character)));
             }
         }
-        for character in back {
+        for character in back.into_iter().filter(|&it| !is_recovering || facts.deleted_there(it, view.peer)) {
             if let Some(deleter) = facts.lasting_deleter(character, view.peer, view.at) {
                 let evidence = format!("{} has {} again, after {deleter}", view.place(), facts.describe(character));
                 verdict.breach("deleted-stays", evidence);
@@ -171,11 +176,14 @@ impl Replay<'_, '_> {
         let facts = self.facts;
         let Event::Searched { peer, query, asked, found, damaged } = facts.events[at] else { return };
         let memory = &self.peers[*peer];
+        let is_recovering = facts.is_recovering(*peer, *asked);
         let mut flaws = Vec::new();
         for (found, hit) in found.iter().flat_map(|found| found.hits.iter().map(move |hit| (found, hit))) {
             for character in facts.numbers(&[&*hit.before, &hit.text, &hit.after].concat()) {
                 let origin = facts.origin(character);
-                let is_gone = memory.gone[character] < *asked && facts.lasting_deleter(character, *peer, at).is_some();
+                let is_gone = memory.gone[character] < *asked
+                    && facts.lasting_deleter(character, *peer, at).is_some()
+                    && (!is_recovering || facts.deleted_there(character, *peer));
                 if is_gone || origin.is_rejected || DOCS[origin.edit.doc].0 != found.name {
                     flaws.push(("shows", character));
                 }
@@ -188,6 +196,7 @@ impl Replay<'_, '_> {
             if memory.typed[character] < *asked
                 && !facts.may_be_gone(character, at)
                 && !facts.may_be_withdrawn(origin, *peer, at)
+                && (!is_recovering || origin.edit.peer == *peer)
                 && !damaged.iter().any(|name| name == doc)
             {
                 verdict.tally("searches that had to find", 1);
@@ -202,22 +211,6 @@ impl Replay<'_, '_> {
                 "search-as-read",
                 format!("@{at}: {}'s search {flaw} {}", name(*peer), facts.describe(character)),
             );
-        }
-    }
-
-    /// What a revoked peer saved is either in the members' text, or was refused.
-    fn check_the_revoked(&self, verdict: &mut Verdict) {
-        let facts = self.facts;
-        let last: FxHashSet<CharNo> = facts.last_views().flat_map(|view| view.text.iter().copied()).collect();
-        for fate in facts.edits.iter().filter(|fate| facts.revoked.contains(&fate.edit.peer)) {
-            let is_in = fate.inserted.iter().all(|new| last.contains(new) || facts.may_be_gone(*new, NEVER))
-                && !fate.deleted.iter().any(|old| last.contains(old));
-            if !is_in && !facts.may_be_void(fate) && !fate.changed_nothing() {
-                verdict.breach("reported", format!("{fate} is neither in the last text nor refused"));
-            }
-            if fate.was("refused") && fate.inserted.iter().any(|new| last.contains(new)) {
-                verdict.breach("reports-true", format!("{fate} is in the last text"));
-            }
         }
     }
 }

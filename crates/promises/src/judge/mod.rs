@@ -2,21 +2,24 @@
 //!
 //! Each breach is named as in `docs/promises.md`. Its evidence gives lines of the record, counted from 0, as `@line`.
 
+mod absence;
 mod bounds;
+mod exact;
 mod facts;
 mod markers;
 mod memory;
 mod order;
 mod reach;
 mod reports;
+mod revocation;
 mod roster;
 mod search;
 #[cfg(test)]
 mod tests;
 mod views;
 
-use crate::layout::{INVITED, name};
-use crate::record::{Entry, Event, PeerNo};
+use crate::layout::name;
+use crate::record::{Entry, Event};
 use facts::Facts;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -59,31 +62,18 @@ impl fmt::Display for Verdict {
     }
 }
 
-fn flips_bits(event: &Event, peer: PeerNo) -> bool {
-    matches!(event, Event::Fault { name, peers } if name.starts_with("flipped-bits") && *peers == [peer])
-}
-
 pub fn judge(entries: &[Entry]) -> Verdict {
-    let owned_up = |who| entries.iter().any(|entry| matches!(entry.event, Event::OwnedUp { peer } if peer == who));
-    let losses: Vec<_> = INVITED.map(|peer| Event::DiskLost { peer, back_to: 0 }).collect();
-    let events = entries.iter().map(|entry| match entry.event {
-        Event::DiskDamaged { peer } if owned_up(peer) => &losses[peer],
-        ref event => event,
-    });
-    let events: Vec<&Event> = events.collect();
+    let events: Vec<&Event> = entries.iter().map(|entry| &entry.event).collect();
+    let was_damaged = |who| events.iter().any(|event| matches!(event, Event::DiskDamaged { peer, .. } if *peer == who));
     let mut verdict = Verdict::default();
     for event in &events {
         match event {
             Event::Fault { name, .. } => *verdict.faults.entry(name.clone()).or_default() += 1,
             Event::Broke { promise, evidence } => verdict.breach(promise, evidence.clone()),
-            Event::OwnedUp { peer } if !events.iter().any(|event| flips_bits(event, *peer)) => {
-                verdict.breach(
-                    "crash-is-no-damage",
-                    format!("{} set its data aside, and no bit had flipped", name(*peer)),
-                );
+            Event::OwnedUp { peer } if !was_damaged(*peer) => {
+                verdict.breach("crash-is-no-damage", format!("{} reports a loss, and was not damaged", name(*peer)));
             }
-            Event::OwnedUp { .. } => verdict.tally("damaged disks set aside", 1),
-            Event::DiskDamaged { .. } => verdict.tally("damaged disks that had to keep everything", 1),
+            Event::DiskDamaged { .. } => verdict.tally("damaged disks", 1),
             _ => {}
         }
     }
@@ -94,6 +84,9 @@ pub fn judge(entries: &[Entry]) -> Verdict {
     markers::check(&facts, &mut verdict);
     reach::check(&facts, &mut verdict);
     reports::check(&facts, &mut verdict);
+    exact::check(&facts, &mut verdict);
+    absence::check(&facts, &mut verdict);
+    revocation::check(&facts, &mut verdict);
     roster::check(&facts, &mut verdict);
     search::check(&facts, &mut verdict);
     verdict

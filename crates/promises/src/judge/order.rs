@@ -22,7 +22,7 @@ pub fn check(facts: &Facts, orphans: &[bool], verdict: &mut Verdict) {
 
     let mut precedence = Precedence(vec![Vec::new(); facts.characters.len()]);
     for view in &facts.views {
-        precedence.add(view.text.iter().copied().filter(|&character| is_steady[character]), view.at);
+        precedence.add(facts.placed(view).filter(|&character| is_steady[character]), view.at);
     }
     for fate in facts.edits.iter().filter(|fate| !fate.is_rejected) {
         for insert in &fate.edit.inserts {

@@ -44,7 +44,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         let Event::AreOwedReports { peers, since } = event else { continue };
         let told = FxHashMap::from_iter(peers.iter().map(|&peer| (peer, told_all(facts, peer, until))));
         for fate in facts.edits.iter().filter(|fate| peers.contains(&fate.edit.peer) && fate.sent >= *since) {
-            let is_owed = fate.saved.is_some_and(|saved| saved < until) && !fate.changed_nothing();
+            let is_owed = fate.saved.is_some_and(|saved| saved < until) && !fate.changed_nothing() && !fate.was_hit;
             // A lost disk takes its reports along, but they were due before that if the peer was back by then.
             let is_reported = match facts.next_loss(fate.edit.peer, fate.sent) {
                 None => kept.contains(&fate.edit.id),

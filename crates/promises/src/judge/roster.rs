@@ -3,16 +3,16 @@
 use super::Verdict;
 use super::facts::Facts;
 use crate::layout::{FOUNDERS, INVITED, name};
-use crate::record::{Epoch, Event, Moment, PeerNo};
+use crate::record::{Epoch, Event, Exit, Moment, PeerNo};
 use std::collections::BTreeMap;
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
     let mut history = BTreeMap::<u64, &Epoch>::new();
-    let mut asked = BTreeMap::<&str, (PeerNo, &[PeerNo], bool)>::new();
+    let mut asked = BTreeMap::<&str, (PeerNo, &[PeerNo], Exit)>::new();
     let (mut agreed, mut left_to_policy) = (Vec::new(), Vec::new());
     for (at, &event) in facts.events.iter().enumerate() {
         match event {
-            Event::RemovalAsked { by, peers, reason, revokes } => drop(asked.insert(reason, (*by, peers, *revokes))),
+            Event::RemovalAsked { by, peers, reason, exit } => drop(asked.insert(reason, (*by, peers, *exit))),
             Event::RemovalAgreed { reason } => agreed.push((at, reason.as_str())),
             Event::LeftToPolicy { peers } => left_to_policy.extend(peers),
             Event::History { peer, epochs } => {
@@ -36,17 +36,17 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
 
     let mut revoked = Vec::new();
     for epoch in history.values().filter(|epoch| !epoch.is_by_policy()) {
-        if epoch.event == "removed" || epoch.event == "revoked" {
+        if let Some(recorded) = Exit::of(epoch) {
             let request = epoch.reason.as_deref().and_then(|reason| asked.get(reason));
-            let is_as_asked = request.is_some_and(|&(by, peers, revokes)| {
+            let is_as_asked = request.is_some_and(|&(by, peers, exit)| {
                 let is_operator = FOUNDERS.contains(&by) && !revoked.iter().any(|it: &&String| *it == name(by));
                 let is_signed = epoch.by.as_deref() == Some(name(by));
-                is_operator && is_signed && names_only(epoch, peers) && revokes == (epoch.event == "revoked")
+                is_operator && is_signed && names_only(epoch, peers) && exit == recorded
             });
             if !is_as_asked {
                 verdict.breach("removal-explicit", format!("no operator asked for {epoch:?}"));
             }
-            revoked.extend(epoch.names.iter().filter(|_| epoch.event == "revoked"));
+            revoked.extend(epoch.names.iter().filter(|_| recorded != Exit::Remove));
         } else if !names_only(epoch, &Vec::from_iter(INVITED))
             || epoch.names.iter().any(|named| revoked.contains(&named))
         {
@@ -55,18 +55,15 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     }
 
     for (at, reason) in agreed {
-        let (by, peers, revokes) = asked[reason];
+        let (_, peers, _) = asked[reason];
         // It may have been agreed on an earlier request, which had gone unanswered.
         let is_recorded = |peer: &PeerNo| {
-            let mut removals = history.values().filter(|epoch| ["removed", "revoked"].contains(&epoch.event.as_str()));
+            let mut removals = history.values().filter(|epoch| Exit::of(epoch).is_some());
             removals.any(|epoch| epoch.names.iter().any(|named| named == name(*peer)))
         };
         if facts.settled.is_some() && !peers.iter().all(is_recorded) {
             verdict
                 .breach("one-history", format!("@{at}: the removal {reason:?} was agreed, and is not in the history"));
-        }
-        if revokes {
-            check_shut_out(facts, peers[0], by, at, verdict);
         }
     }
 }
@@ -104,18 +101,4 @@ fn check_undecided(facts: &Facts, voter: PeerNo, during: std::ops::Range<Moment>
         }
     }
     verdict.tally("lone voters on a copy", first.is_some().into());
-}
-
-/// The ledger goes before edits, so whoever has the operator's later edits has heard of the revocation.
-fn check_shut_out(facts: &Facts, revoked: PeerNo, operator: PeerNo, agreed: Moment, verdict: &mut Verdict) {
-    if facts.lost_a_disk_after(operator, agreed) {
-        return;
-    }
-    for view in facts.views.iter().filter(|view| view.peer == revoked && view.at > agreed) {
-        verdict.tally("texts on a revoked peer", 1);
-        let mut origins = view.text.iter().map(|&character| facts.origin(character));
-        if let Some(secret) = origins.find(|fate| fate.edit.peer == operator && fate.sent > agreed) {
-            verdict.breach("strangers-out", format!("{} has {secret}, after its revocation", view.place()));
-        }
-    }
 }

@@ -1,5 +1,7 @@
 //! Small records, each with one thing wrong. `planted/catch` does the same with real bugs.
 
+mod absences;
+
 use super::judge;
 use crate::layout::FOUNDERS;
 use crate::record::Entry;
@@ -73,6 +75,15 @@ impl Story {
         self.then(json!({"is": "started", "peer": peer}))
     }
 
+    fn reports(self, peer: usize, id: &str, outcome: &str, text: &str) -> Story {
+        let report = json!({"id": id, "doc": "log.md", "outcome": outcome, "text": text, "stretches": []});
+        self.then(json!({"is": "reports", "peer": peer, "reports": [report]}))
+    }
+
+    fn now(&self) -> usize {
+        self.0.len()
+    }
+
     fn settles(self) -> Story {
         self.then(json!({"is": "settled"}))
     }
@@ -134,12 +145,17 @@ fn a_lost_disk_excuses_only_what_nobody_else_had() {
 }
 
 #[test]
-fn damage_excuses_nothing_unless_the_peer_owns_up() {
-    let damaged = || Story::new().then(json!({"is": "disk-damaged", "peer": 0})).shows(0, "");
-    damaged().breaks(&["nothing-lost"]);
-    let flips = json!({"is": "fault", "name": "flipped-bits", "peers": [0]});
-    damaged().then(flips).then(json!({"is": "owned-up", "peer": 0})).breaks(&[]);
-    Story::new().then(json!({"is": "owned-up", "peer": 0})).breaks(&["crash-is-no-damage"]);
+fn damage_excuses_only_the_edits_that_it_hit_and_only_if_a_loss_is_reported() {
+    let damaged = |hit: &str, text| {
+        let story = Story::new().saves(0, "e1", "c[x]", "");
+        story.then(json!({"is": "disk-damaged", "peer": 0, "hit": hit})).shows(0, text)
+    };
+    let owns_up = || json!({"is": "owned-up", "peer": 0});
+    damaged("x", "abc").then(owns_up()).breaks(&[]);
+    damaged("x", "abc").breaks(&["nothing-lost"]);
+    damaged("", "abc").then(owns_up()).breaks(&["nothing-lost"]);
+    damaged("x", "").then(owns_up()).breaks(&["nothing-lost"]);
+    Story::new().then(owns_up()).breaks(&["crash-is-no-damage"]);
 }
 
 #[test]
@@ -232,6 +248,21 @@ fn a_search_at_rest_is_exact() {
 }
 
 #[test]
+fn a_damaged_peer_may_lack_others_edits_until_it_is_confirmed_and_never_misplaces_them() {
+    let reads = |text: &str, confirmed: bool| {
+        let story = Story::new().saves(1, "e1", "c[x]", "").shows(1, "abcx");
+        let story = story.then(json!({"is": "disk-damaged", "peer": 1})).then(json!({"is": "owned-up", "peer": 1}));
+        let (asked, got) = (story.now(), json!({"text": text, "version": "v", "confirmed": confirmed, "markers": 0}));
+        story.then(json!({"is": "read", "peer": 1, "doc": 0, "asked": asked, "is_live": false, "got": got}))
+    };
+    reads("x", false).breaks(&[]);
+    reads("xabc", false).breaks(&[]);
+    reads("x", true).breaks(&["nothing-lost"]);
+    reads("abc", false).breaks(&["nothing-lost"]);
+    reads("bacx", false).breaks(&["between-neighbours", "one-order"]);
+}
+
+#[test]
 fn a_lone_voter_on_a_copy_records_no_checkpoint() {
     let reads = |checkpoint| {
         Story::new().has_read(0, 4).has_read(0, checkpoint).then(json!({"is": "was-lone-copy", "peer": 0, "since": 0}))
@@ -268,7 +299,7 @@ fn what_is_typed_on_from_a_moved_insert_may_pass_a_character_whose_delete_was_re
     let story = || {
         let story = FOUNDERS.fold(Story::new(), |story, peer| story.shows(peer, "abc"));
         story
-            .then(json!({"is": "removal-asked", "by": 0, "peers": [2], "reason": "lost", "revokes": true}))
+            .then(json!({"is": "removal-asked", "by": 0, "peers": [2], "reason": "lost", "exit": "revoke"}))
             .then(json!({"is": "history", "peer": 0, "epochs": [revoked]}))
             .saves(1, "e1", "a[x]b", "")
     };

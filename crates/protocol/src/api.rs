@@ -142,6 +142,12 @@ pub enum Witness {
         checkpoint: Index,
         cut: Arc<Version>,
     },
+    /// It holds the checkpoint of a write-off that it proposed, with only this much of each document.
+    WrittenOff {
+        checkpoint: Index,
+        cut: Arc<Version>,
+        docs: Vec<(Arc<str>, Kept)>,
+    },
     /// From now on it discards the markers whose deletes lie in `cut`. `epoch` is the newest that it has read.
     MayDiscard {
         checkpoint: Index,
@@ -153,6 +159,17 @@ pub enum Witness {
         doc: Arc<str>,
         checkpoint: Index,
     },
+}
+
+/// How much of a document a write-off kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    /// The newest that its copy showed in full.
+    pub checkpoint: Index,
+    /// The edits in that copy, among those of other documents.
+    pub ids: Version,
+    /// Then its markers are lost too.
+    pub was_preview: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,6 +95,8 @@ pub enum Cause {
     /// Most voters' disks are copies or empty, so the council waits for every member. They have not answered.
     CopiedDisks,
 
+    /// Nobody in contact seems to hold all of the newest cut. They may, and it is written off if none does.
+    CutLost,
     /// They are out of contact, and have not acknowledged the newest edits.
     Silent,
     /// They are in contact, and have not acknowledged the newest edits.
@@ -147,7 +149,7 @@ impl Cause {
             Cause::OutOfContact | Cause::NoMemberInReach => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
-            Cause::NoQuorum | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
+            Cause::NoQuorum | Cause::CutLost | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
             Cause::UnknownToNeighbour | Cause::UnknownNeighbour | Cause::TicketUnheard | Cause::LacksCut => {
                 Remedy::ConnectToFleet
             }
@@ -174,14 +176,18 @@ impl Cause {
                 | Remedy::ConnectToFleet
                 | Remedy::AskThem
         );
-        !is_routine || matches!(self, Cause::OldRoster | Cause::TicketUnheard | Cause::PolicyLimit | Cause::Unfit)
+        !is_routine
+            || matches!(
+                self,
+                Cause::OldRoster | Cause::TicketUnheard | Cause::PolicyLimit | Cause::Unfit | Cause::CutLost
+            )
     }
 
     /// How long it may last in a healthy fleet, and is not worth a word.
     fn grace(self) -> Duration {
         Duration::from_secs(match self {
             Cause::UnderWay { .. } => 120,
-            Cause::OldRoster => 60,
+            Cause::OldRoster | Cause::CutLost => 60,
             Cause::CopiedDisks => 30,
             Cause::UnknownToNeighbour | Cause::UnknownNeighbour => 10,
             _ => 0,

@@ -85,6 +85,13 @@ impl Document {
         }
     }
 
+    /// A thin copy as an ordinary document, for when the whole one is lost. The markers whose deletes it forgot go, as
+    /// in a purge, so no later edit may name them.
+    pub fn into_whole(mut self) -> Document {
+        self.purge(&Version::from_iter([NOBODY.into(), GAP.into()]));
+        Outline { thin: false, ..self.outline() }.into_document().expect("a document's own outline is sound")
+    }
+
     /// Whether it came from [`Document::thinned`].
     pub fn is_thin(&self) -> bool {
         self.thinned_at.is_some()

@@ -111,7 +111,7 @@ pub struct Cost {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Epoch {
     pub epoch: u64,
-    /// `founded`, `joined`, `returned`, `removed`, `retired`, `revoked` or `restored`.
+    /// `founded`, `joined`, `returned`, `removed`, `retired`, `revoked`, `restored` or `lost`.
     #[schema(value_type = String)]
     pub event: Event,
     pub names: Vec<String>,

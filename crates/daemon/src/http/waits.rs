@@ -134,6 +134,11 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::PolicyLimit => {
             format!("the policy will not remove {them}, since it never removes more than a quarter of the members")
         }
+        Cause::CutLost => {
+            format!(
+                "edits that the council confirmed are on no disk in contact, and are given up unless {them} can bring them"
+            )
+        }
         Cause::Silent => format!("the newest edits have not been acknowledged by {them}, out of contact"),
         Cause::Behind => format!("the newest edits have not been acknowledged by {them}, though in contact"),
         Cause::UnderWay { .. } => "nothing has moved for minutes, and this peer cannot see why".into(),

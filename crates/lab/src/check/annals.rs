@@ -1,5 +1,6 @@
 //! What is recorded once for the whole fleet. Any thread may add to it, and the result is the same in any order.
 
+use super::write_off::{WriteOff, void_in};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
@@ -29,6 +30,7 @@ pub(super) struct Chronicle {
     pub licences: BTreeMap<(Index, u64), (Time, usize)>,
     pub retired: BTreeSet<usize>,
     pub revoked: BTreeSet<usize>,
+    pub write_offs: BTreeMap<Index, WriteOff>,
     disagreements: BTreeSet<String>,
 }
 
@@ -86,6 +88,18 @@ impl Annals {
         let first = self.chronicle().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
         if *first != *cut {
             self.chronicle().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
+        }
+    }
+
+    /// Whether a write-off up to this checkpoint gave up that change.
+    pub fn is_void(&self, doc: &str, ids: Span, checkpoint: Index) -> bool {
+        void_in(doc, checkpoint, &self.chronicle().write_offs).covers(ids)
+    }
+
+    pub(super) fn write_off(&self, checkpoint: Index, write_off: WriteOff) {
+        let chronicle = &mut *self.chronicle();
+        if chronicle.write_offs.insert(checkpoint, write_off).is_some() {
+            chronicle.disagreements.insert(format!("checkpoint {} was written off twice", checkpoint.0));
         }
     }
 

@@ -4,9 +4,11 @@ use super::cleanup::Cleanup;
 use super::history::{History, Origin, Original};
 use super::replica::Replica;
 use super::survival::Fates;
+use super::write_off::{lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
 use driftline_text::{Edit, Span, Version};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 const MAX_FAILURES: usize = 3;
@@ -70,11 +72,14 @@ impl Case<'_> {
         };
         let (mut case, mut due) = (None, Err(String::new()));
         for (at, peer, holds, read, shown, is_preview) in seen {
+            let void = void_in(doc, read, &evidence.annals.chronicle().write_offs);
+            let is_preview = is_preview || lost_its_markers(doc, read, &evidence.annals.chronicle().write_offs);
+            let holds = if void.is_empty() { Cow::Borrowed(holds) } else { Cow::Owned(holds.without(&void)) };
             // Peers that agree share one replica.
             let discardable = cleanup.discardable_at(at);
-            let this = Some((holds, history.newest_claim(read), discardable, at == evidence.ends));
+            let this = Some((holds.clone(), history.newest_claim(read), discardable, at == evidence.ends));
             if case != this {
-                let replica = Replica::new(history, holds, read, discardable, &postponed(at));
+                let replica = Replica::new(history, &holds, read, discardable, &postponed(at));
                 (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
             let what = match (&due, shown) {

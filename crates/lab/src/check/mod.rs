@@ -18,6 +18,7 @@ mod renames;
 mod replica;
 mod reports;
 mod survival;
+mod write_off;
 
 pub use annals::Annals;
 pub use destruction::GRACE;

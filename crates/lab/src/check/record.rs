@@ -5,6 +5,7 @@ use super::history::{Entry, Origin};
 use super::reach::{Arrivals, Assurance};
 use super::renames::Renames;
 use super::reports::Return;
+use super::write_off::WriteOff;
 use super::{Annals, Audit, seconds, show};
 use driftline_protocol::api::{Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
@@ -220,6 +221,9 @@ impl Record {
             Witness::Acknowledged { checkpoint, cut } => {
                 annals.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
+            }
+            Witness::WrittenOff { checkpoint, cut, docs } => {
+                annals.write_off(*checkpoint, WriteOff { cut: cut.clone(), docs: docs.iter().cloned().collect() });
             }
             Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
                 annals.cut(*checkpoint, &self.renames.first_ids(cut));

@@ -73,6 +73,7 @@ impl Case<'_> {
                 back.held.covers(original.ids) && (was_removed || self.history.was_reissued(original))
             };
             let unseen = others().filter(|original| back.cut.covers(original.ids) && !may_be_aboard(original));
+            let unseen = unseen.filter(|original| !self.fates.void.covers(original.ids));
             unseen.flat_map(|original| targets(self.history.version(original, back.at))).collect()
         };
         Deletions {

@@ -1,6 +1,6 @@
 //! Promises 1, 3 and 4 for the fleet as a whole: nothing saved is lost, and no removal is silent.
 
-use super::{Evidence, show};
+use super::{Evidence, show, write_off};
 use driftline_protocol::api::{Outcome, State};
 use driftline_text::Version;
 use std::collections::BTreeMap;
@@ -12,6 +12,8 @@ pub struct Fates {
     pub held: Version,
     /// Saved, but every disk that had them was lost.
     pub destroyed: Version,
+    /// Given up by a write-off. They count as held, and did nothing.
+    pub void: Version,
     pub refused: Version,
     /// Of authors who have been revoked. These alone may die on a member's disk.
     outlawed: Version,
@@ -48,7 +50,9 @@ impl Fates {
         let refused = refused.without(&superseded.intersection(&held));
         removed.sort_unstable();
         let was_removed = evidence.records.iter().map(|record| removed.binary_search(&&record.name).is_ok()).collect();
-        Fates { destroyed: saved.without(&on_some_disk), saved, held, refused, outlawed, retired, was_removed }
+        let void = write_off::void(evidence);
+        let destroyed = saved.without(&on_some_disk.without(&void));
+        Fates { destroyed, void, saved, held, refused, outlawed, retired, was_removed }
     }
 
     pub fn excused(mut self) -> Version {
@@ -70,6 +74,11 @@ impl Fates {
         failures.extend(in_contact.filter_map(|(peer, look)| unsettled(evidence, peer, look)).take(5));
         for (peer, look) in evidence.looks() {
             let (name, record) = (evidence.name(peer), &evidence.records[peer]);
+            if let Some(ids) =
+                record.remembered.intersection(&self.void).spans().next().filter(|_| look.losses.is_empty())
+            {
+                failures.push(format!("{} was written off though {name} had it, and that reports no loss", show(ids)));
+            }
             let mut own = record.remembered.without(&self.refused);
             if record.damage.is_any {
                 // What it had folded would come back, if it could be in contact.

@@ -69,7 +69,9 @@ impl Fleet {
             client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
             let had = earlier.filter(|_| !*is_damaged)?.2;
             let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
-            docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| had.covers(ids) && !inspector.shows(doc, ids)))
+            let is_void = |doc, ids| self.charter.annals.is_void(doc, ids, ledger.index());
+            let is_hidden = |doc, ids| had.covers(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids);
+            docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| is_hidden(doc, ids)))
         });
         if let Some(Some(ids)) = hidden {
             host.record.fail(self.now, format!("has held {ids:?} for minutes, and does not show it"));
@@ -152,7 +154,10 @@ impl Fleet {
                     self.vanished.merge(&self.machines[peer].host.inspect(gone).unwrap_or_default());
                 }
                 Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Witness::Reissued { .. } | Witness::Renamed(_) | Witness::MayDiscard { .. } => {}
+                Witness::Reissued { .. }
+                | Witness::Renamed(_)
+                | Witness::WrittenOff { .. }
+                | Witness::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();
@@ -175,7 +180,9 @@ impl Fleet {
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {
                 let mut all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
-                let unseen = all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids));
+                let is_void = |doc, ids| self.charter.annals.is_void(doc, ids, *checkpoint);
+                let unseen =
+                    all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);
                 unseen
                     .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc))

@@ -8,7 +8,9 @@ use driftline_protocol::time::Time;
 fn has_landed(witness: &Witness, inspector: &Inspector) -> bool {
     let Some(ledger) = inspector.ledger() else { return false };
     match witness {
-        Witness::Acknowledged { checkpoint, .. } => inspector.health().held >= *checkpoint,
+        Witness::Acknowledged { checkpoint, .. } | Witness::WrittenOff { checkpoint, .. } => {
+            inspector.health().held >= *checkpoint
+        }
         Witness::MayDiscard { checkpoint, epoch, .. } => {
             ledger.stable().index >= *checkpoint && ledger.epoch() >= *epoch
         }

@@ -47,7 +47,7 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
             match epoch.event {
                 Event::Founded | Event::Joined | Event::Returned => _ = members.insert(peer, epoch.index),
                 Event::Removed | Event::Retired | Event::Revoked => _ = members.remove(&peer),
-                Event::Restored => {}
+                Event::Restored | Event::Lost => {}
             }
         }
     }

@@ -10,6 +10,7 @@ mod figures;
 mod fuzzer;
 mod limits;
 mod lost_council;
+mod lost_cut;
 mod promises;
 mod reach;
 mod reports;

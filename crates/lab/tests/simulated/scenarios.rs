@@ -63,3 +63,52 @@ fn a_link_that_loses_everything_fails_the_run() {
     assert!(report.failures.iter().any(|failure| failure.contains("pairs are infinite")), "{report}");
     assert_eq!(report.figures.all_p99, Some(f64::INFINITY));
 }
+
+#[test]
+fn a_vessel_comes_home_while_all_the_fast_sites_are_dark() {
+    let scenario = r#"
+        duration = "40m"
+        events = [
+          { at = "1m", do = "outage", who = ["vessel"], for = "19m" },
+          { at = "5m", do = "remove", who = ["vessel"], via = "hub.0.0" },
+          { at = "15m", do = "power_loss", who = ["hub"], for = "20m" },
+        ]
+        sites = [
+          { name = "hub", count = 4, peers = 4, up_kbit = 20000, down_kbit = 20000 },
+          { name = "station", count = 5, peers = 1 },
+          { name = "vessel", count = 1, peers = 2 },
+        ]
+        documents = { count = 4 }
+        load = { rate = 1 }
+        expect = { delay_p99 = { max = 60 } }
+    "#;
+    let report = run(scenario, 2);
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn laptops_that_keep_restarting_do_not_take_the_council_from_the_bases() {
+    let scenario = r#"
+        duration = "10m"
+        events = [
+          { at = "10s", do = "restart", who = ["laptop"], for = "10ms", every = "4s" },
+        ]
+        sites = [
+          { name = "base", count = 4, peers = 1, up_kbit = 20000, down_kbit = 20000 },
+          { name = "laptop", count = 6, peers = 1 },
+        ]
+        documents = { count = 2 }
+        load = { rate = 1 }
+    "#;
+    let report = run(scenario, 2);
+    assert!(report.passed, "{report}");
+    assert!(report.notes["counts"]["checkpoint"].as_u64() >= Some(10), "at least one a minute: {report}");
+}
+
+#[test]
+fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
+    let report = run(include_str!("../../../../scenarios/two-lost-disks.toml"), 1);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.notes["counts"]["cut written off"].as_u64(), Some(1));
+    assert!(report.figures.rejected < 3000, "{report}");
+}

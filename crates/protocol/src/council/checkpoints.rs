@@ -93,6 +93,7 @@ pub(super) struct Checkpoints {
     /// Since when someone has held edits that no cut covers.
     uncut_since: Option<Time>,
     round: Option<Round>,
+    has_polled: bool,
 }
 
 impl Checkpoints {
@@ -113,6 +114,10 @@ impl Checkpoints {
 
     pub fn is_polling(&self) -> bool {
         self.round.is_some()
+    }
+
+    pub fn awaits_first_poll(&self) -> bool {
+        self.uncut_since.is_some() && !self.has_polled
     }
 
     pub fn count(&mut self, turn: &Turn, from: PeerId, vote: Vote) {
@@ -160,7 +165,7 @@ impl Checkpoints {
             self.last = Some(turn.now);
         }
         let (cut, read) = self.poll(turn)?;
-        (self.round, self.uncut_since) = (None, None);
+        (self.round, self.uncut_since, self.has_polled) = (None, None, true);
         self.record(turn, waiting, &cut, Some(read))
     }
 

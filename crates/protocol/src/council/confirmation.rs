@@ -11,6 +11,7 @@
 
 use super::log::Log;
 use super::message::Message;
+use super::shortfall::Shortfall;
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -88,13 +89,17 @@ impl Confirmation {
     }
 
     /// The fence and the floor, once both rounds are done.
-    pub fn advance(&mut self, turn: &mut Turn, log: &Log) -> Result<(u64, Position), Reason> {
+    pub fn advance(&mut self, turn: &mut Turn, log: &Log, shortfall: &Shortfall) -> Result<(u64, Position), Reason> {
         if self.voters != turn.ledger.voters_index() {
             *self = Confirmation::begin(turn);
         }
         loop {
             let witnesses = self.witnesses(turn, log);
-            self.has_enough(turn, log, &witnesses).inspect_err(|_| self.repeat(turn, &witnesses))?;
+            let has_enough = match turn.other_voters().is_empty() {
+                true => self.has_enough_alone(turn, log, &witnesses, shortfall),
+                false => self.has_enough(turn, &witnesses),
+            };
+            has_enough.inspect_err(|_| self.repeat(turn, &witnesses))?;
             let answers = std::mem::take(&mut self.answers).into_values();
             if let Some(fence) = self.ask.fence {
                 return Ok((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
@@ -120,11 +125,8 @@ impl Confirmation {
         turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
     }
 
-    fn has_enough(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> Result<(), Reason> {
+    fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> Result<(), Reason> {
         let others = turn.other_voters();
-        if others.is_empty() {
-            return self.has_enough_alone(turn, log, witnesses);
-        }
         if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
             return Ok(());
         }
@@ -141,9 +143,17 @@ impl Confirmation {
     /// answer, unless an operator has just given them up. Removed peers cannot, and only get time to bring a newer
     /// ledger. That will do for the disk that it last decided on. An empty one needs every answer, and for a copy even
     /// that is too little: the configuration may be a copy too, and lack those who joined later.
-    fn has_enough_alone(&mut self, turn: &mut Turn, log: &Log, witnesses: &[PeerId]) -> Result<(), Reason> {
+    fn has_enough_alone(
+        &mut self,
+        turn: &mut Turn,
+        log: &Log,
+        witnesses: &[PeerId],
+        shortfall: &Shortfall,
+    ) -> Result<(), Reason> {
         // It could otherwise agree to remove the last member that has the documents.
-        let lacks_the_cut = log.birthmark.is_none() && !turn.cx.have.includes(&turn.ledger.newest().cut);
+        let lacks_the_cut = log.birthmark.is_none()
+            && !turn.cx.have.includes(&turn.ledger.newest().cut)
+            && !shortfall.is_lost_everywhere(turn);
         if lacks_the_cut {
             turn.wake(turn.now + FIRST_REPEAT);
         }

@@ -5,6 +5,7 @@ use super::consensus::Consensus;
 use super::election::LOOK;
 use super::presence::Presence;
 use super::seating::Seating;
+use super::shortfall::Shortfall;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
@@ -23,7 +24,7 @@ const HOLD: Duration = Duration::from_secs(30);
 /// The last leader may have changed the voters for a petition. A new one undoes nothing until it can have heard that.
 const SETTLE: Duration = Duration::from_secs(5);
 
-/// How long members have to tell a new leader that they stay on.
+/// How long members have to tell a new leader their uptimes.
 const TIME_TO_INTRODUCE: Duration = Duration::from_secs(30);
 
 /// After a time without a quorum, and under a new leader, which has none of their rows, members have this long to be
@@ -36,7 +37,7 @@ const TICK: Duration = Duration::from_secs(3600);
 /// What an undecided entry is for. There is at most one of each.
 #[derive(Clone, Copy, PartialEq)]
 enum Business {
-    /// Nothing is proposed behind this one: a term's first entries, and a change of voters.
+    /// Nothing is proposed behind this one: a term's first entries, a change of voters, and a write-off.
     Exclusive,
     Petition(PeerId),
     Review,
@@ -76,7 +77,14 @@ impl Leader {
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn, consensus: &mut Consensus, presence: &Presence, waiting: &Waiting) {
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        consensus: &mut Consensus,
+        presence: &Presence,
+        waiting: &Waiting,
+        shortfall: &Shortfall,
+    ) {
         self.undecided.retain(|&(index, _)| index > turn.ledger.index());
         self.petitions.retain(|&from, (held, until)| turn.now < *until && turn.ledger.would_hear(from, held.read));
         let Some(quorum_since) = presence.quorum_since() else { return };
@@ -89,8 +97,15 @@ impl Leader {
             return;
         }
 
+        let operator_insists = || self.petitions.values().any(|(petition, _)| turn.ledger.asks_to_restore(petition));
+        if shortfall.is_lost_everywhere(turn) || (shortfall.is_lost_here(turn) && operator_insists()) {
+            return self.write_off(turn, consensus);
+        }
+
         let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
+        // Nobody can acknowledge a cut that is lost, and no row counts before this leader's first poll.
+        let judges = judges && !self.checkpoints.awaits_first_poll() && !shortfall.is_lost_here(turn);
         let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
         // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
         overdue.retain(|&peer| peer != turn.me);
@@ -118,6 +133,15 @@ impl Leader {
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
         if is_held_up && self.undecided.is_empty() && turn.age.since(turn.ledger.age()) >= TICK {
             self.propose(turn, consensus, Business::Review, Record::Tick);
+        }
+    }
+
+    fn write_off(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
+        // What this peer holds says nothing until it has withdrawn what is dead.
+        if self.undecided.is_empty() && turn.write_off.is_none() && turn.cx.read == turn.ledger.index() {
+            let (after, ids) = (turn.ledger.newest().index, turn.ledger.newest().cut.without(turn.cx.have));
+            *turn.write_off = Some(Index(consensus.log().last().index.0 + 1));
+            self.propose(turn, consensus, Business::Exclusive, Record::WriteOff { after, ids });
         }
     }
 
@@ -153,7 +177,7 @@ impl Leader {
         let leaving = named.chain(overdue.iter().copied()).collect();
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
-        let knows_attendance = turn.now - established >= TIME_TO_INTRODUCE;
+        let knows_attendance = turn.now - established >= turn.patience(TIME_TO_INTRODUCE);
         Seating { turn, presence, leaving, able, is_settled, knows_attendance }.next()
     }
 

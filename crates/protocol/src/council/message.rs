@@ -6,7 +6,7 @@ use super::consensus::Packet;
 use super::waiting::Kept;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Petition, Row};
+use crate::ledger::{Petition, Row, Uptime};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -38,8 +38,10 @@ pub(super) enum Message {
         above: Index,
         kept: Option<Kept>,
     },
-    /// To the leader: its sender is not shut at night.
-    StaysOn,
+    /// To the leader: how long its sender has been running.
+    Uptime(Uptime),
+    /// To the voters: its sender lacks part of the cut, and no more is coming.
+    Starved,
 }
 
 /// Each message says where its sender's council was last restored, and means nothing to any other council.

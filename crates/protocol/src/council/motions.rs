@@ -31,6 +31,8 @@ struct Pending {
     on_behalf_of: PeerId,
     motion: Motion,
     submitted: Time,
+    /// How far this peer had read then.
+    read: Index,
 }
 
 /// The last petition.
@@ -55,7 +57,7 @@ impl Motions {
     }
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
-        self.pending.push(Pending { id, token, on_behalf_of, motion, submitted: now });
+        self.pending.push(Pending { id, token, on_behalf_of, motion, submitted: now, read: self.still.0 });
     }
 
     pub fn retract(&mut self, id: MotionId) {
@@ -68,7 +70,11 @@ impl Motions {
         self.pending.retain(|pending| {
             let may_ask = is_member || matches!(pending.motion, Motion::Restore { .. });
             let decision = ledger.decision(me, pending.token).or((!may_ask).then_some(Err(Denial::NotMember)));
-            decisions.extend(decision.map(|decision| (pending.id, decision)));
+            let has_written_off = || ledger.write_offs_after(pending.read).next().is_some();
+            decisions.extend(decision.map(|decision| match decision {
+                Err(Denial::CouncilAlive) if has_written_off() => (pending.id, Ok(())),
+                decision => (pending.id, decision),
+            }));
             decision.is_none()
         });
         if self.pending.is_empty() || !is_member || !turn.has_quorum() {

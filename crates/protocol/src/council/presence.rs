@@ -3,7 +3,7 @@
 use super::message::Message;
 use super::turn::Turn;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::Attendance;
+use crate::ledger::{Attendance, Uptime};
 use crate::time::{Time, Wall};
 use std::time::Duration;
 
@@ -13,11 +13,16 @@ const ABSENT: Duration = Duration::from_secs(90);
 /// How long an absence counts against a peer.
 const LAPSE_REMEMBERED: Duration = Duration::from_secs(36 * 3600);
 
-/// No laptop that is shut at night runs for this long.
-const LONGER_THAN_A_DAYS_WORK: Duration = Duration::from_secs(18 * 3600);
+/// When a peer reaches each uptime. No laptop that is shut at night gets to the last.
+const UPTIMES: [(Uptime, Duration); 2] =
+    [(Uptime::Minutes, Duration::from_secs(300)), (Uptime::Overnight, Duration::from_secs(18 * 3600))];
 
-/// How often a peer that stays on says so. Its word holds until it has missed two turns.
+/// How often a peer tells the leader its uptime. Its word holds until it has missed two turns.
 const REPEAT: Duration = Duration::from_secs(3600);
+
+/// A voter counts this much ahead, and soon repeats itself, so that it loses no seat to a peer that started with it.
+const HEAD_START: Duration = Duration::from_secs(180);
+const FIRST_REPEAT: Duration = Duration::from_secs(10);
 
 /// The wall clock gains this much on the steady one only while the machine is suspended, or if it is set.
 const SLEEP: Duration = Duration::from_secs(600);
@@ -27,7 +32,8 @@ struct Seen {
     /// Since when it has been in contact, or out of it.
     since: Time,
     lapsed_until: Time,
-    stays_on_until: Time,
+    /// What it last said, and until when that holds.
+    uptime: (Uptime, Time),
 }
 
 /// Every voter keeps this, so a new leader need not start over.
@@ -59,9 +65,9 @@ impl Presence {
         self.quorum_since = turn.has_quorum().then(|| self.quorum_since.unwrap_or(turn.now));
     }
 
-    pub fn note_stays_on(&mut self, now: Time, peer: PeerId) {
+    pub fn note_uptime(&mut self, now: Time, peer: PeerId, uptime: Uptime) {
         if let Some(seen) = self.seen.get_mut(usize::from(peer.0)) {
-            seen.stays_on_until = now + 3 * REPEAT;
+            seen.uptime = (uptime, now + 3 * REPEAT);
         }
     }
 
@@ -81,26 +87,27 @@ impl Presence {
     }
 
     pub fn attendance(&self, now: Time, peer: PeerId) -> Attendance {
-        match self.seen.get(usize::from(peer.0)) {
-            Some(seen) if now < seen.lapsed_until => Attendance::Lapsed,
-            Some(seen) if now < seen.stays_on_until => Attendance::StaysOn,
-            _ => Attendance::Unknown,
-        }
+        let Seen { lapsed_until, uptime: (uptime, until), .. } =
+            self.seen.get(usize::from(peer.0)).copied().unwrap_or_default();
+        Attendance { uptime: if now < until { uptime } else { Uptime::Moments }, has_lapsed: now < lapsed_until }
     }
 }
 
-/// Tells the leader when this peer stays on. A leader that is itself shut at night cannot see who else is.
-pub(super) struct Uptime {
+/// Tells the leader how long this peer has been running. A leader that is itself shut at night cannot see who else is,
+/// and none sees a quick restart.
+pub(super) struct UptimeClock {
     since: Time,
     /// Both clocks at the last turn.
     clocks: Option<(Time, Wall)>,
-    /// In which term it last said so, and when it does again.
-    told: (u64, Time),
+    /// What it last said, in which term, since when, and when it says so again.
+    told: Option<(Uptime, u64)>,
+    told_since: Time,
+    repeat_at: Time,
 }
 
-impl Uptime {
-    pub fn new(now: Time) -> Uptime {
-        Uptime { since: now, clocks: None, told: (0, now) }
+impl UptimeClock {
+    pub fn new(now: Time) -> UptimeClock {
+        UptimeClock { since: now, clocks: None, told: None, told_since: now, repeat_at: now }
     }
 
     pub fn advance(&mut self, turn: &mut Turn) {
@@ -110,14 +117,22 @@ impl Uptime {
         {
             self.since = turn.now;
         }
-        let term = turn.ledger.position().term;
-        if let Some(leader) = turn.ledger.leader().filter(|&leader| turn.reaches(leader))
-            && turn.is_due(self.since + LONGER_THAN_A_DAYS_WORK)
-            && (self.told.0 != term || turn.is_due(self.told.1))
-        {
-            self.told = (term, turn.now + REPEAT);
-            turn.wake(self.told.1);
-            turn.send(leader, Message::StaysOn);
+        let is_voter = turn.ledger.voters().contains(&turn.me);
+        let head_start = if is_voter { HEAD_START } else { Duration::ZERO };
+        let reached =
+            UPTIMES.into_iter().take_while(|&(_, after)| turn.is_due(self.since + (after - head_start))).last();
+        let news = (reached.map_or(Uptime::Moments, |(uptime, _)| uptime), turn.ledger.position().term);
+        // A leader takes a short uptime for granted, and needs correcting only where that costs a seat.
+        let matters = news.0 > Uptime::Moments || is_voter;
+        let Some(leader) = turn.ledger.leader().filter(|&leader| matters && turn.reaches(leader)) else { return };
+        if self.told.replace(news) != Some(news) {
+            (self.told_since, self.repeat_at) = (turn.now, turn.now);
+        }
+        if turn.is_due(self.repeat_at) {
+            let pause = if is_voter { (turn.now - self.told_since).clamp(FIRST_REPEAT, REPEAT) } else { REPEAT };
+            self.repeat_at = turn.now + pause;
+            turn.wake(self.repeat_at);
+            turn.send(leader, Message::Uptime(news.0));
         }
     }
 }

@@ -9,6 +9,7 @@ use super::leader::Leader;
 use super::log::Log;
 use super::message::Message;
 use super::presence::Presence;
+use super::shortfall::Shortfall;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::identity::PeerId;
@@ -114,7 +115,7 @@ impl Seat {
         let term = self.consensus.log().term;
         match (message, &mut self.confirmation, &mut self.leader) {
             (Message::Ask(ask), ..) => self.bear_witness(turn, from, ask),
-            (Message::StaysOn, ..) => self.presence.note_stays_on(turn.now, from),
+            (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),
             (Message::Recall { above }, ..) => self.waiting.answer(turn, from, above),
             (Message::Kept { above, kept }, ..) => self.waiting.receive(turn, above, kept),
             (Message::Answer(answer), Some(confirmation), _) => confirmation.receive(from, answer),
@@ -133,15 +134,15 @@ impl Seat {
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn) {
+    pub fn advance(&mut self, turn: &mut Turn, shortfall: &Shortfall) {
         self.presence.update(turn);
-        self.obstacle = self.confirm(turn).err();
+        self.obstacle = self.confirm(turn, shortfall).err();
         if self.is_confirmed() {
             if !self.consensus.is_leader() && self.election.advance(turn, self.consensus.log().term) {
                 self.campaign(turn);
             }
             if let Some(leader) = &mut self.leader {
-                leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting);
+                leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting, shortfall);
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
             if self.consensus.log().last() >= self.floor {
@@ -170,12 +171,12 @@ impl Seat {
         }
     }
 
-    fn confirm(&mut self, turn: &mut Turn) -> Result<(), Reason> {
+    fn confirm(&mut self, turn: &mut Turn, shortfall: &Shortfall) -> Result<(), Reason> {
         let Some(confirmation) = &mut self.confirmation else { return Ok(()) };
         if self.has_sat_before && turn.ledger.voters().len() > 1 {
             turn.knows_every_contact()?;
         }
-        let (fence, floor) = confirmation.advance(turn, self.consensus.log())?;
+        let (fence, floor) = confirmation.advance(turn, self.consensus.log(), shortfall)?;
         (self.confirmation, self.floor) = (None, floor);
         self.consensus.rewrite(|log| log.enter(fence));
         turn.counts.bump(if floor > self.consensus.log().last() { "voter-below-floor" } else { "voter-confirmed" });

@@ -6,7 +6,7 @@ use super::majority;
 use super::presence::Presence;
 use super::turn::Turn;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Attendance, COUNCIL_SIZE};
+use crate::ledger::{Attendance, COUNCIL_SIZE, Uptime};
 use std::time::Duration;
 
 /// Longer than a weekend.
@@ -27,7 +27,7 @@ pub(super) struct Seating<'a> {
     pub able: Vec<PeerId>,
     /// Until then, only what is urgent is done.
     pub is_settled: bool,
-    /// Those that stay on have had time to tell this leader so. Until then, the voters are taken to.
+    /// Members have had time to tell this leader their uptimes. Until then, no voter loses its seat for that.
     pub knows_attendance: bool,
 }
 
@@ -77,8 +77,10 @@ impl Seating<'_> {
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;
         let choose = |may_stand: &dyn Fn(PeerId) -> bool| {
             ledger.choose_voters(stays, |peer| match sits(peer) {
-                true if !self.knows_attendance => Some(Attendance::StaysOn),
-                sits => (sits || may_stand(peer)).then(|| self.presence.attendance(self.turn.now, peer)),
+                sits if !sits && !may_stand(peer) => None,
+                _ if self.knows_attendance => Some(self.presence.attendance(self.turn.now, peer)),
+                true => Some(Attendance { uptime: Uptime::Minutes, has_lapsed: false }),
+                false => Some(Attendance::default()),
             })
         };
         let mut wanted = choose(&|peer| candidates.contains(peer) && steady(peer));

@@ -2,6 +2,7 @@
 
 use super::message::{Mail, Message};
 use super::{Context, majority};
+use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Age, Ledger};
@@ -22,6 +23,7 @@ pub(super) struct Turn<'a, 'cx> {
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
     pub birthmark: u64,
+    pub write_off: &'a mut Option<Index>,
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mail,
     pub rng: &'a mut SmallRng,

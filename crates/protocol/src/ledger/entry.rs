@@ -32,6 +32,12 @@ pub(crate) enum Record {
     Voters(Vec<PeerId>),
     /// Applies the policy for silence.
     Review,
+    /// The leader lacks these `ids` of the cut of checkpoint `after`, and nobody has them to give.
+    WriteOff {
+        after: Index,
+        #[serde(with = "super::packed")]
+        ids: Version,
+    },
 }
 
 /// A checkpoint, as the leader proposes it.
@@ -82,6 +88,8 @@ impl Ledger {
             Record::Petition(petition) => self.decide(petition, follows),
             Record::Voters(voters) => self.seat(voters),
             Record::Review => self.review(follows),
+            Record::WriteOff { after, ids } if after == self.newest.index => self.write_off(leader, ids, follows),
+            Record::WriteOff { .. } => {}
         }
         self.lift_warnings();
         self.derive();

@@ -19,6 +19,8 @@ pub enum Event {
     Revoked,
     /// An operator gave up on the council, and began a new one. Nobody's standing changed.
     Restored,
+    /// A [write-off](super::WriteOff). Nor did this change anybody's standing.
+    Lost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +33,8 @@ pub struct Epoch {
     /// The operator behind it. None for the founding, a return, and a removal by policy.
     pub by: Option<PeerId>,
     pub reason: String,
-    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest.
+    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest. For a write-off,
+    /// the ids that it may have given up.
     pub held: Version,
     /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
     pub(super) follows: Index,
@@ -56,13 +59,27 @@ impl Ledger {
         reason: String,
         follows: Index,
     ) {
+        let is_theirs = |span: &Span| event == Event::Removed && peers.contains(&PeerId::author_of(span.start.stream));
+        let held = self.newest.cut.spans().filter(is_theirs).collect();
+        self.begin_epoch_with(event, peers, by, reason, held, follows);
+    }
+
+    pub(super) fn begin_epoch_with(
+        &mut self,
+        event: Event,
+        peers: Vec<PeerId>,
+        by: Option<PeerId>,
+        reason: String,
+        held: Version,
+        follows: Index,
+    ) {
         let (number, index, age) = (self.epoch() + 1, self.index(), self.age());
         let standing = match event {
             Event::Founded | Event::Joined | Event::Returned => Some(Standing::Member),
             Event::Removed => Some(Standing::Removed),
             Event::Retired => Some(Standing::Retired),
             Event::Revoked => Some(Standing::Revoked),
-            Event::Restored => None,
+            Event::Restored | Event::Lost => None,
         };
         if let Some(standing) = standing {
             for &id in &peers {
@@ -73,8 +90,6 @@ impl Ledger {
                 }
             }
         }
-        let is_theirs = |span: &Span| event == Event::Removed && peers.contains(&PeerId::author_of(span.start.stream));
-        let held = self.newest.cut.spans().filter(is_theirs).collect();
         let seal = self.history.last().map_or(self.fleet, |last| last.seal);
         let mut epoch = Epoch { number, index, wall: self.wall(), event, peers, by, reason, held, follows, seal };
         let keys: Vec<_> = epoch.peers.iter().filter_map(|&id| Some(self.roster.get(id)?.profile.key)).collect();

@@ -58,7 +58,8 @@ pub enum Motion {
         doc: String,
     },
     /// Operators only: gives up on a council whose majority is lost for good, and begins a new one on this peer. A
-    /// council that still works refuses it.
+    /// council that still works refuses it, unless it is waiting for peers that may hold a lost cut. It then gives
+    /// up on those instead.
     Restore {
         reason: String,
     },
@@ -167,6 +168,13 @@ impl Ledger {
         let mut expelled = petition.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
         // One motion at a time, since together they might leave nobody.
         expelled.find(|peers| !peers.is_empty()).unwrap_or_default().iter().copied()
+    }
+
+    /// Whether an operator asks in this petition to restore the council.
+    pub(crate) fn asks_to_restore(&self, petition: &Petition) -> bool {
+        petition.motions.iter().any(|(_, on_behalf_of, motion)| {
+            matches!(motion, Motion::Restore { .. }) && self.check(petition.from, *on_behalf_of, motion).is_ok()
+        })
     }
 
     /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.

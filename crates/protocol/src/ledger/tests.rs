@@ -63,6 +63,12 @@ pub(crate) fn expel(peer: u16, for_good: bool) -> Motion {
 }
 
 #[test]
+fn the_first_council_sits_at_the_fast_sites_one_seat_each() {
+    assert_eq!(found(600).voters(), [0, 5, 10, 15, 20].map(PeerId));
+    assert_eq!(found(7).voters(), [0, 5, 1, 6, 2].map(PeerId));
+}
+
+#[test]
 fn what_one_site_cut_alone_is_not_elsewhere_just_because_another_site_gets_a_seat() {
     let mut ledger = found(6);
     while ledger.voters().len() > 1 {

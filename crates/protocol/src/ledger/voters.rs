@@ -5,21 +5,32 @@
 
 use super::{Ledger, Member};
 use crate::identity::PeerId;
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 pub(crate) const COUNCIL_SIZE: usize = 5;
 
 /// A voter keeps its seat against a link up to this many times faster.
 const INCUMBENCY: u64 = 8;
 
+/// How long a peer has run without a restart or a sleep, by its own word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Uptime {
+    /// Or it has not said. A voter is no use for a while after each start.
+    #[default]
+    Moments,
+    Minutes,
+    /// Longer than anyone's working day.
+    Overnight,
+}
+
 /// How likely a member is to be there when the council needs it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Attendance {
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Attendance {
+    pub uptime: Uptime,
     /// It was away for a while, not long ago.
-    Lapsed,
-    Unknown,
-    /// It has run for longer than anyone's working day.
-    StaysOn,
+    pub has_lapsed: bool,
 }
 
 struct Candidate<'a> {
@@ -27,7 +38,7 @@ struct Candidate<'a> {
     attendance: Attendance,
     /// Which fifth of the members it is in, from the fastest link to the slowest, and then in the order of joining.
     band: usize,
-    /// Its link is faster than most members'.
+    /// Its link is faster than at least half of the sites'.
     is_fast: bool,
 }
 
@@ -41,7 +52,7 @@ impl Ledger {
         attendance: impl Fn(PeerId) -> Option<Attendance>,
     ) -> Vec<PeerId> {
         let is_named = |peer| self.pinned_voters().contains(&peer) && stays(peer);
-        let candidates = self.candidates(|peer| attendance(peer).or(is_named(peer).then_some(Attendance::Unknown)));
+        let candidates = self.candidates(|peer| attendance(peer).or(is_named(peer).then(Attendance::default)));
         let (mut chosen, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| is_named(it.member.id));
         let named_seats = (!chosen.is_empty()).then_some(self.pinned_voters().len());
         while chosen.len() < named_seats.unwrap_or(COUNCIL_SIZE)
@@ -66,12 +77,19 @@ impl Ledger {
     fn candidates(&self, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
         let mut members: Vec<&Member> = self.roster.members().collect();
         members.sort_by_key(|member| Reverse(kbit(member)));
+        let usual_kbit = self.median_kbit();
         let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
-            let (band, is_fast) =
-                (place * COUNCIL_SIZE / members.len(), kbit(member) > kbit(members[members.len() / 2]));
+            let (band, is_fast) = (place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
             Some(Candidate { member, attendance: attendance(member.id)?, band, is_fast })
         });
         candidates.collect()
+    }
+
+    /// Of the sites' links. Removed ships count, since they need the council most.
+    fn median_kbit(&self) -> u64 {
+        let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
+        let links: BTreeSet<_> = peers.map(|peer| (Reverse(kbit(peer)), &peer.profile.site)).collect();
+        links.iter().nth(links.len() / 2).map_or(0, |&(Reverse(kbit), _)| kbit)
     }
 }
 
@@ -79,19 +97,21 @@ impl Candidate<'_> {
     /// For the next seat. Each part counts only where those before it are equal.
     fn merit(&self, chosen: &[Candidate], incumbents: &[PeerId]) -> impl Ord + use<> {
         let Member { id, profile, .. } = self.member;
+        let Attendance { uptime, has_lapsed } = self.attendance;
         let site_mates = chosen.iter().filter(|voter| voter.member.profile.site == profile.site).count();
         let fast_seats = chosen.iter().filter(|voter| voter.is_fast).count();
         let leaves_the_majority_to_others = !self.is_fast || fast_seats < COUNCIL_SIZE / 2;
         let band_mates = chosen.iter().filter(|voter| site_mates == 0 && voter.band == self.band).count();
+        // Until a peer has shown that it keeps running, a fast link is the best sign of that.
+        let spread = (uptime > Uptime::Moments).then_some((
+            leaves_the_majority_to_others,
+            !has_lapsed,
+            uptime,
+            Reverse(band_mates),
+        ));
         let is_incumbent = incumbents.contains(id);
         let speed = kbit(self.member) * if is_incumbent { INCUMBENCY } else { 1 };
-        (
-            Reverse(site_mates),
-            leaves_the_majority_to_others,
-            self.attendance,
-            Reverse(band_mates),
-            (speed, is_incumbent, profile.address.is_some(), Reverse(*id)),
-        )
+        (Reverse(site_mates), spread, speed, is_incumbent, profile.address.is_some(), Reverse(*id))
     }
 }
 
@@ -109,14 +129,28 @@ mod tests {
     use super::*;
     use crate::ledger::tests::found;
 
+    fn voters(attendance: impl Fn(u16) -> (Uptime, bool)) -> Vec<u16> {
+        let attendance =
+            |peer: PeerId| Some(attendance(peer.0)).map(|(uptime, has_lapsed)| Attendance { uptime, has_lapsed });
+        found(600).choose_voters(|_| true, attendance).into_iter().map(|voter| voter.0).collect()
+    }
+
     #[test]
     fn the_seats_are_spread_from_the_fastest_sites_to_the_slowest() {
-        assert_eq!(found(600).voters(), [0, 120, 240, 360, 480].map(PeerId));
+        assert_eq!(voters(|_| (Uptime::Minutes, false)), [0, 120, 240, 360, 480]);
     }
 
     #[test]
     fn the_fast_sites_get_no_majority_even_if_only_they_stay_on() {
-        let attendance = |peer: PeerId| Some(if peer.0 < 20 { Attendance::StaysOn } else { Attendance::Lapsed });
-        assert_eq!(found(600).choose_voters(|_| true, attendance), [0, 5, 120, 240, 360].map(PeerId));
+        let attendance = |peer| if peer < 20 { (Uptime::Overnight, false) } else { (Uptime::Minutes, true) };
+        assert_eq!(voters(attendance), [0, 5, 120, 240, 360]);
+    }
+
+    #[test]
+    fn peers_that_keep_restarting_take_no_seat_from_them() {
+        assert_eq!(
+            voters(|peer| (if peer < 20 { Uptime::Minutes } else { Uptime::Moments }, false)),
+            [0, 5, 10, 15, 20]
+        );
     }
 }

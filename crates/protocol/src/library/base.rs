@@ -29,7 +29,9 @@ impl Library {
 
     /// Whether the journal alone cannot bring a neighbour up from `level`.
     pub fn needs_base(&self, doc: DocId, level: Index) -> bool {
-        self.entry(doc).base.changed > level || self.preview(doc).is_some_and(|at| at.index > level)
+        self.entry(doc).base.changed > level
+            || self.preview(doc).is_some_and(|at| at.index > level)
+            || !self.write_offs(level, self.level(doc).index).is_empty()
     }
 
     /// Roughly the bytes that it takes to bring a neighbour up from `level`.

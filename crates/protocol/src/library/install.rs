@@ -76,6 +76,7 @@ impl Library {
             return Err(Unfit);
         };
         self.entry_mut(doc).needs_markers &= preview;
+        self.compare_across_write_offs(doc, &base, at.index);
         if preview {
             return self.install_preview(doc, base, since, &at);
         }
@@ -128,7 +129,7 @@ impl Library {
         Ok(Some(if further { self.purge_level(doc) } else { purged }.clone()))
     }
 
-    fn install_base(&mut self, doc: DocId, base: Document, at: &Checkpoint, purged: &Checkpoint) {
+    pub(super) fn install_base(&mut self, doc: DocId, base: Document, at: &Checkpoint, purged: &Checkpoint) {
         self.news.push(News::Base(doc, self.shown(doc).clone()));
         self.progress.keep_cut(&mut self.store, at);
         self.progress.keep_cut(&mut self.store, purged);

@@ -37,6 +37,7 @@ mod unfinished;
 mod unreported;
 mod view;
 mod withdraw;
+mod write_off;
 
 pub use entry::is_valid_name;
 pub use examination::{Examination, Salvaged};

@@ -121,8 +121,9 @@ impl Library {
         }
         let base = self.settled_copy(doc)?;
         let (at, purged) = (self.level(doc).clone(), self.purge_level(doc).clone());
-        // What was purged here can no longer be told as a change.
-        let since = if purged.index > level.index { Checkpoint::default() } else { level.clone() };
+        // What was purged here can no longer be told as a change, and nor can a write-off.
+        let is_beyond_change = purged.index > level.index || !self.write_offs(level.index, at.index).is_empty();
+        let since = if is_beyond_change { Checkpoint::default() } else { level.clone() };
         let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
         if let Some(preview) = self.thin_out(doc, &base, &change, have, haste) {
             return Some(preview);
@@ -142,7 +143,7 @@ impl Library {
     }
 
     /// Then a large base is in memory already, and whatever can wait does not load another.
-    pub(super) fn is_coding(&self) -> bool {
+    pub fn is_coding(&self) -> bool {
         self.codings.iter().any(|coding| coding.done.is_none())
     }
 

@@ -5,7 +5,7 @@ use super::refresh::SILENCE;
 use crate::api::Witness;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Checkpoint, Ledger, Row, Standing};
+use crate::ledger::{Checkpoint, Ledger, Row, Standing, WriteOff};
 use crate::store::{Kind, Store};
 use driftline_rules::Rule;
 use driftline_text::{Span, Version};
@@ -15,6 +15,7 @@ const HELD: u32 = 0;
 const PURGE: u32 = 1;
 const READ: u32 = 2;
 pub const DEFERRAL: u32 = 3;
+const CAUGHT_UP: u32 = 4;
 
 /// A row that owes more than this would swamp the link that has yet to carry those edits, and cannot count before.
 const MAX_OWED_SPANS: usize = 256;
@@ -31,6 +32,10 @@ pub struct Progress {
     pub purge: Checkpoint,
     /// The checkpoints of bases that are ahead of `held` or `purge`.
     pub cuts: BTreeMap<Index, Checkpoint>,
+    /// Oldest first.
+    pub write_offs: Vec<WriteOff>,
+    /// A neighbour once had nothing more to send. That need not have made up a checkpoint, if others lost their disks.
+    has_caught_up: bool,
     /// What stands between `held` and `newest`.
     lacking: Vec<Span>,
     /// A stable checkpoint, and the one that must be held before its markers go.
@@ -66,6 +71,8 @@ impl Progress {
             held,
             purge,
             cuts,
+            write_offs: Vec::new(),
+            has_caught_up: store.try_load(Kind::Progress.slot(CAUGHT_UP)).is_ok_and(|it| it == Some(true)),
             lacking,
             awaited,
             row_due: true,
@@ -106,6 +113,7 @@ impl Library {
     /// Must follow every change to the ledger, before anything else is sent or received (`ledger-first`).
     pub fn read_ledger(&mut self, ledger: &Ledger, me: Option<PeerId>) {
         self.me = me;
+        self.progress.write_offs.extend(ledger.write_offs_after(self.progress.newest.index));
         self.progress.newest = ledger.newest().clone();
         let read_in_full = self.read_stable(ledger);
         let before = (self.progress.read, self.progress.admitted);
@@ -136,6 +144,22 @@ impl Library {
         if checkpoint.index <= self.progress.held.index || checkpoint.index > self.progress.newest.index {
             return;
         }
+        self.drop_written_off_docs(checkpoint.index);
+        self.note_held(checkpoint);
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.progress.has_caught_up || self.progress.held.index > Index(0)
+    }
+
+    pub fn note_caught_up(&mut self) {
+        if !self.has_caught_up() {
+            self.progress.has_caught_up = true;
+            self.store.save(Kind::Progress.slot(CAUGHT_UP), &true);
+        }
+    }
+
+    pub(super) fn note_held(&mut self, checkpoint: Checkpoint) {
         self.have.merge(&checkpoint.cut);
         self.store.save(Kind::Progress.slot(HELD), &checkpoint);
         self.witness(|_| Witness::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
@@ -150,8 +174,9 @@ impl Library {
 
     /// Holds the newest checkpoint and purges, as far as that has become possible. Returns a row if one is due.
     pub fn advance_progress(&mut self, ledger: &Ledger) -> Option<Row> {
+        let passes_write_off = !self.write_offs(self.progress.held.index, self.progress.newest.index).is_empty();
         let progress = &mut self.progress;
-        if progress.held.index < progress.newest.index {
+        if progress.held.index < progress.newest.index && !passes_write_off {
             while progress.lacking.pop_if(|span| self.have.covers(*span)).is_some() {}
             if progress.lacking.is_empty() {
                 self.hold(self.progress.newest.clone());

@@ -299,8 +299,10 @@ impl Peer {
 
     /// Follows every change to the ledger: withdraws what is dead, and only then tells the neighbours.
     fn read_ledger(&mut self, told_by: Option<LinkId>) {
+        let write_off = self.council.take_write_off();
         let Some(ledger) = self.council.ledger() else { return };
         self.library.read_ledger(ledger, ledger.roster().by_key(&self.config.profile.key).map(|me| me.id));
+        write_off.into_iter().for_each(|checkpoint| self.library.stand_for(checkpoint));
         let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
         let roster_changed = std::mem::replace(&mut self.roster_index, ledger.roster_index()) != self.roster_index;
         let claimed = std::mem::replace(&mut self.newest_claim, ledger.newest_claim()) != self.newest_claim;
@@ -357,10 +359,14 @@ impl Peer {
             }
             claim.into_iter().for_each(|claim| self.submit_claim(claim));
 
+            let (held, lacks_in_vain) = (self.library.held().index, self.lacks_in_vain());
             let read_in_full = self.library.read_in_full();
             let (store, have) = self.library.store_and_have();
             let (parent, contact, lag) = (self.network.parent(), self.network.contact(), self.network.lag());
-            self.council.advance(now, Context { store, wall, have, read: read_in_full, parent, contact, lag });
+            self.council.advance(
+                now,
+                Context { store, wall, have, read: read_in_full, held, lacks_in_vain, parent, contact, lag },
+            );
             while let Some((to, bytes)) = self.council.next_message() {
                 self.network.route(to, bytes);
             }
@@ -383,8 +389,19 @@ impl Peer {
         }
     }
 
+    /// It lacks part of the newest cut, and no link has anything left to carry.
+    fn lacks_in_vain(&self) -> bool {
+        self.council.ledger().is_some_and(|ledger| self.library.held().index < ledger.newest().index)
+            && self.me().is_some_and(Member::is_member)
+            && !self.library.is_coding()
+            && self.links.iter().all(|link| link.freshness(&self.network).is_none() || link.is_idle())
+    }
+
     fn confirm(&mut self) {
         let caught_up = freshness(&self.links, &self.network).is_some_and(|freshness| freshness.behind() == 0);
+        if caught_up {
+            self.library.note_caught_up();
+        }
         self.confirmed =
             (caught_up || self.is_alone()) && !self.knows_it_is_behind() && !self.library.shows_any_old_copy();
         if self.confirmed {

@@ -62,7 +62,7 @@ impl Inspector<'_> {
     fn why_behind(&self, ledger: &Ledger) -> Reason {
         match freshness(&self.0.links, &self.0.network) {
             None => Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger)),
-            Some(_) => self.catching_up().unwrap_or_else(|| {
+            Some(_) => self.catching_up().or_else(|| self.0.council.shortfall()).unwrap_or_else(|| {
                 Cause::UnderWay { progress: self.0.library.held().index.0 }.about(self.feeding_neighbours())
             }),
         }
@@ -111,6 +111,9 @@ impl Inspector<'_> {
         if !silent.is_empty() {
             reasons.push(Cause::Silent.about_peers(roster, silent));
         }
+        let shortfall = self.0.council.shortfall().filter(|_| self.catching_up().is_none());
+        let behind = if shortfall.is_some() { Vec::new() } else { behind };
+        reasons.extend(shortfall);
         // With no council to record it, a member that has answered would be taken for one that has not.
         if !behind.is_empty() && self.0.council.obstacle().is_none() {
             reasons.push(Cause::Behind.about_peers(roster, behind));

@@ -95,6 +95,10 @@ impl Intake {
         self.stage == Stage::Fed
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.is_fed() && self.installing.is_none() && self.arriving.iter().all(Option::is_none)
+    }
+
     pub fn push_message(&mut self, bytes: Vec<u8>) {
         self.unheard_bytes += bytes.len();
         self.unheard.push_back(bytes);

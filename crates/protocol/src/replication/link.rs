@@ -139,6 +139,11 @@ impl Link {
         self.syncing == Some(Syncing::Members)
     }
 
+    /// Whether both feeds run, and neither has anything to send that it can.
+    pub fn is_idle(&self) -> bool {
+        self.intake.is_idle() && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
+    }
+
     pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
         self.send(&Message::Denied(denial, cx.library.read()), cx);
     }

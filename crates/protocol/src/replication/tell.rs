@@ -44,7 +44,7 @@ impl Feed {
 
     pub(super) fn tell_progress(&mut self, turn: &mut Turn) {
         // A peer that has not joined yet is nobody to be caught up with.
-        let joining = turn.cx.library.held().index == Index(0);
+        let joining = !turn.cx.library.has_caught_up();
         let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
         if count > 0 && turn.cx.now < self.told.progress_at {
             return;

@@ -9,6 +9,7 @@ mod disks;
 mod expulsions;
 mod limits;
 mod links;
+mod lost_cut;
 
 use super::squall::Squall;
 use super::writing::Writers;
@@ -103,6 +104,9 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
             Squall::new(rng, fleet, writers, documents).map(|mut squall| squall.blow()).map(|()| ("fuzz: squall", 1)),
         );
         storm.last_calm();
+    } else if weathered && storm.rng.random() && storm.lose_the_cut() {
+        storm.counts.insert("fuzz: all who hold the cut lose their disks", 1);
+        storm.calm();
     }
     storm.counts.insert("fuzz: thin links", (storm.plan.site_kbit != Plan::USUAL_KBIT).into());
     let Storm { mut fleet, mut counts, writers, failures, .. } = storm;

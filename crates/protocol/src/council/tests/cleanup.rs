@@ -21,10 +21,13 @@ fn fleets_of_any_size_clean_up_soon_after_the_last_edit_and_then_fall_silent() {
         type_for(&mut fleet, last, 100);
         fleet.within(SECOND * 60, Fleet::is_clean);
         fleet.run(MINUTE * 2);
+        let checkpoint = fleet.ledger().newest().index;
+        // The seats are spread once the peers have run for five minutes.
+        fleet.run(MINUTE * 6);
         let index = fleet.ledger().index();
         fleet.peers.iter_mut().for_each(|peer| peer.sent_bytes = 0);
         fleet.run(HOUR);
-        assert_eq!(fleet.ledger().index(), index, "{sites:?}");
+        assert_eq!((fleet.ledger().index(), fleet.ledger().newest().index), (index, checkpoint), "{sites:?}");
         assert!(fleet.peers.iter().all(|peer| peer.sent_bytes < 100), "{sites:?}");
     }
 }
@@ -90,7 +93,7 @@ fn a_removal_waits_two_days_at_most_for_another_silent_member_even_if_every_vote
     fleet.stop(11);
     type_for(&mut fleet, 0, 300);
     fleet.within(MINUTE, |fleet| fleet.ledger().row(id(10)) >= fleet.ledger().news());
-    let (row, _) = (fleet.ledger().news(), fleet.stop(10));
+    let (row, _) = (fleet.ledger().row(id(10)), fleet.stop(10));
     type_for(&mut fleet, 0, 3000);
     assert_eq!(fleet.ask(0, Motion::SetVoters((5..10).map(id).collect())), Ok(()));
     fleet.within(MINUTE * 10, |fleet| fleet.voters() == [5, 6, 7, 8, 9]);

@@ -296,7 +296,20 @@ impl Fleet {
         }
         let wall = Wall { unix_seconds: (now.micros / 1_000_000).saturating_add_signed(self.wall_error_seconds) };
         let (have, read, lag) = (&library.have, library.read, self.lag);
-        council.advance(now, Context { store, wall, have, read, parent, contact: &contact, lag });
+        council.advance(
+            now,
+            Context {
+                store,
+                wall,
+                have,
+                read,
+                held: library.held,
+                lacks_in_vain: false,
+                parent,
+                contact: &contact,
+                lag,
+            },
+        );
         store.commit().unwrap();
         assert!(council.deadline() > now, "the council spins");
 

@@ -101,18 +101,17 @@ fn a_working_council_refuses_to_be_restored() {
 #[test]
 fn a_restored_council_still_waits_for_every_member() {
     let mut fleet = Fleet::led(6, &[1; 7]);
-    assert_eq!(fleet.voters(), [0, 2, 3, 5, 6]);
-    [0, 2, 3].into_iter().for_each(|peer| fleet.stop(peer));
+    (0..3).for_each(|peer| fleet.stop(peer));
     fleet.edit(6);
     assert_eq!(fleet.ask(6, restore()), Ok(()));
     fleet.run(MINUTE * 5);
-    assert_eq!(fleet.voters(), [1, 4, 5, 6]);
+    assert_eq!(fleet.voters(), [3, 4, 5, 6]);
     assert!(fleet.ledger().stable().cut.is_empty());
     assert_eq!(fleet.ledger().blockers().len(), 3);
 
     // One of the lost turns up after all. It had read nothing that the others had not, so it follows.
     fleet.start(2);
-    assert_eq!(fleet.ask(6, remove(&[0, 3])), Ok(()));
+    assert_eq!(fleet.ask(6, remove(&[0, 1])), Ok(()));
     fleet.within(MINUTE * 2, Fleet::is_clean);
 }
 
@@ -129,12 +128,11 @@ fn a_restored_council_survives_a_restart_before_it_has_grown() {
 fn a_peer_that_went_on_under_the_old_council_is_kept_out() {
     let mut fleet = Fleet::led(7, &[1; 7]);
     fleet.run(SECOND * 10);
-    let majority = [0, 2, 3];
-    fleet.cut_off(&majority);
+    fleet.cut_off(&[0, 1, 2]);
     let before = fleet.ledger().index();
-    assert_eq!(fleet.ask(0, Motion::SetVoters(majority.map(id).into())), Ok(()));
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0), id(1), id(2)])), Ok(()));
     let forked = fleet.ledger().clone();
-    majority.into_iter().for_each(|peer| fleet.stop(peer));
+    (0..3).for_each(|peer| fleet.stop(peer));
     fleet.oracle.ledgers.retain(|&index, _| index <= before);
 
     assert_eq!(fleet.ask(6, restore()), Ok(()));

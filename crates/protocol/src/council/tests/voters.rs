@@ -149,7 +149,17 @@ fn garbage_never_panics_a_voter() {
             let (wall, read) = (ledger.wall(), ledger.index());
             running.council.advance(
                 now,
-                crate::council::Context { store, wall, have, read, parent: None, contact, lag: Default::default() },
+                crate::council::Context {
+                    store,
+                    wall,
+                    have,
+                    read,
+                    held: read,
+                    lacks_in_vain: false,
+                    parent: None,
+                    contact,
+                    lag: Default::default(),
+                },
             );
             ledger.clone_from(running.council.ledger().unwrap());
         }

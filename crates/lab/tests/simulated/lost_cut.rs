@@ -1,0 +1,80 @@
+//! Stories of a cut that the voters lose before they have passed it on.
+
+use driftline_lab::fleet::Fleet;
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::{Lost, State};
+use driftline_protocol::ledger::Event;
+use driftline_protocol::wait::Cause;
+use std::time::Duration;
+
+fn read(fleet: &mut Fleet, peer: usize) -> Option<u64> {
+    fleet.inspect(peer, |inspector| Some(inspector.ledger()?.index().0))?
+}
+
+fn write_offs(fleet: &mut Fleet, peer: usize) -> Option<usize> {
+    fleet.inspect(peer, |it| Some(it.ledger()?.history().iter().filter(|epoch| epoch.event == Event::Lost).count()))?
+}
+
+/// More than comes in one packet with the ledger.
+fn readings() -> String {
+    (0..2000u32).fold(" 40 kn".into(), |text: String, hour| format!("{text} {}", hour.wrapping_mul(2_654_435_761)))
+}
+
+/// Both voters lose their disks once the camp has read of a cut with the readings in it. Only the ship has those.
+fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
+    let (mut fleet, [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base, hut]));
+    fleet.settle();
+    fleet.stop(camp);
+    fleet.append(base, &readings());
+    fleet.create(base, "ice");
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.start(camp);
+    fleet.run_to_the_moment(|fleet| read(fleet, camp) == read(fleet, base));
+    fleet.isolate(&[camp]);
+    [base, hut].into_iter().for_each(|voter| fleet.restore(voter, &Backup::default()));
+    [base, hut].into_iter().for_each(|voter| fleet.start(voter));
+    fleet.run_for(Duration::from_secs(1));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "wind");
+    (fleet, [base, camp, ship])
+}
+
+#[test]
+fn a_cut_is_not_given_up_while_a_member_that_may_hold_it_is_away() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    fleet.insert_after(base, "wind", " NW");
+    fleet.settle();
+    assert_eq!((fleet.text(camp).as_str(), write_offs(&mut fleet, base)), ("wind NW", Some(0)));
+    let waits = fleet.inspect(camp, |inspector| inspector.waits()).unwrap();
+    assert!(waits.iter().any(|wait| wait.reason.cause == Cause::CutLost && wait.reason.whom.len() == 1));
+
+    fleet.start(ship);
+    fleet.settle();
+    assert!(fleet.text(camp).contains("40 kn") && write_offs(&mut fleet, base) == Some(0));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    // Once for the voters, which wait for every member, and once for the cut.
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    assert_eq!((write_offs(&mut fleet, base), fleet.state(base)), (Some(1), Some(State::Member)));
+    fleet.agree(camp, Order::Remove(vec![ship]));
+    fleet.delete(base, "w");
+    fleet.settle();
+
+    fleet.start(ship);
+    fleet.insert_after(ship, " 40 k", "!");
+    fleet.settle();
+    assert_eq!([base, ship].map(|peer| fleet.text(peer)), ["ind!"; 2]);
+    let losses = fleet.inspect(ship, |inspector| Vec::from_iter(inspector.losses().map(|loss| loss.what.clone())));
+    assert_eq!(losses, Some(vec![Lost::Text(readings())]));
+    fleet.assert_promises_kept();
+}

@@ -1,0 +1,82 @@
+//! Finding out that no disk holds the newest cut, as when a majority of the voters have lost theirs.
+//!
+//! A member is **starved** if it lacks the cut and its links have long had nothing to carry. It says so to the voters.
+//! Once every peer that could ever come back has said it, they all have the same, and waiting longer brings nothing.
+//! This goes by time, which is safe: if a write-off comes too soon, the text that it gave up is still reported.
+
+use super::message::Message;
+use super::turn::Turn;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::Event;
+use crate::time::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long its links must have been idle before a member says that it is starved.
+const IDLE: Duration = Duration::from_secs(20);
+const REPEAT: Duration = Duration::from_secs(10);
+/// How long its word holds while it is in contact, and how long all must have been starved together.
+const FRESH: Duration = Duration::from_secs(25);
+const TOGETHER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Shortfall {
+    /// The checkpoints that this peer held, and that was stable, at the last turn. If either moves, all is asked anew.
+    held: Index,
+    stable: Index,
+    idle_since: Option<Time>,
+    is_starved: bool,
+    repeat_at: Time,
+    /// When each member last said that it is starved.
+    starved: BTreeMap<PeerId, Time>,
+    /// Since when that has been so of every member in contact.
+    together_since: Option<Time>,
+}
+
+impl Shortfall {
+    pub fn is_idle(&self) -> bool {
+        self.idle_since.is_some()
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
+    }
+
+    pub fn note_starved(&mut self, now: Time, member: PeerId) {
+        self.starved.insert(member, now);
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) {
+        let (held, stable) = (turn.cx.held, turn.ledger.stable().index);
+        if (self.held, self.stable) != (held, stable) {
+            *self = Shortfall { held, stable, ..Shortfall::default() };
+        }
+        self.idle_since = turn.cx.lacks_in_vain.then(|| self.idle_since.unwrap_or(turn.now));
+        self.is_starved = self.idle_since.is_some_and(|since| turn.is_due(since + turn.patience(IDLE)));
+        if self.is_starved && turn.is_due(self.repeat_at) {
+            self.repeat_at = turn.now + REPEAT;
+            turn.wake(self.repeat_at);
+            turn.other_voters().into_iter().for_each(|voter| turn.send(voter, Message::Starved));
+        }
+        let is_starved = |peer| peer == turn.me || self.starved.get(&peer).is_some_and(|&said| turn.now < said + FRESH);
+        let together = self.is_starved && turn.cx.contact.iter().all(is_starved);
+        self.together_since = together.then(|| self.together_since.unwrap_or(turn.now));
+    }
+
+    /// Whether no member in contact has any more of the cut than this voter.
+    pub fn is_lost_here(&self, turn: &Turn) -> bool {
+        self.together_since.is_some_and(|since| turn.now - since >= turn.patience(TOGETHER))
+    }
+
+    /// Whether that is so of everyone who may yet come, but for the voters that an operator has since given up.
+    pub fn is_lost_everywhere(&self, turn: &Turn) -> bool {
+        if !self.is_lost_here(turn) {
+            return false;
+        }
+        let since_held = turn.ledger.history().iter().rev().take_while(|epoch| epoch.index > self.held);
+        let given_up = Vec::from_iter(since_held.filter(|it| it.event == Event::Restored).flat_map(|it| &it.peers));
+        let mut awaited = turn.ledger.roster().iter().filter(|peer| !peer.standing.is_final() && peer.id != turn.me);
+        awaited.all(|peer| self.starved.contains_key(&peer.id) || given_up.contains(&&peer.id))
+    }
+}

@@ -5,25 +5,17 @@ use serde::{Deserialize, Serialize};
 
 /// The deletes that were made on an author's own side of a gap in contact. Its user saw those happen.
 #[derive(Default, Serialize, Deserialize)]
-pub struct OwnSide {
-    deletes: Version,
-    targets: Version,
-}
+pub struct OwnSide(Vec<Edit>);
 
 impl OwnSide {
-    pub fn merge(&mut self, other: &OwnSide) {
-        self.deletes.merge(&other.deletes);
-        self.targets.merge(&other.targets);
+    pub fn merge(&mut self, other: OwnSide) {
+        self.0.extend(other.0);
     }
 }
 
 impl<'a> FromIterator<&'a Edit> for OwnSide {
     fn from_iter<T: IntoIterator<Item = &'a Edit>>(edits: T) -> OwnSide {
-        let deletes = Vec::from_iter(edits.into_iter().filter(|edit| matches!(edit, Edit::Delete { .. })));
-        OwnSide {
-            deletes: Vec::from_iter(deletes.iter().map(|delete| delete.span())).into(),
-            targets: Vec::from_iter(deletes.iter().flat_map(|delete| delete.names())).into(),
-        }
+        OwnSide(edits.into_iter().filter(|edit| matches!(edit, Edit::Delete { .. })).cloned().collect())
     }
 }
 
@@ -31,7 +23,8 @@ impl<'a> FromIterator<&'a Edit> for OwnSide {
 pub struct Rivals<'a> {
     marked: Version,
     present: Version,
-    own_side: &'a OwnSide,
+    /// What a purge may have taken on account of the own side.
+    purged_by_own: Version,
     purged: &'a Version,
 }
 
@@ -39,15 +32,18 @@ impl Document {
     /// A delete is a rival unless it is in `own_side`, or `is_own`. The document has lost the markers of `purged`.
     ///
     /// Costs one pass over the document.
-    pub fn rivals<'a>(&self, own_side: &'a OwnSide, is_own: impl Fn(Id) -> bool, purged: &'a Version) -> Rivals<'a> {
+    pub fn rivals<'a>(&self, own_side: &OwnSide, is_own: impl Fn(Id) -> bool, purged: &'a Version) -> Rivals<'a> {
+        let own = Version::from(Vec::from_iter(own_side.0.iter().map(Edit::span)));
+        let stable = own_side.0.iter().filter(|delete| purged.contains(delete.id()));
+        let purged_by_own = Version::from(Vec::from_iter(stable.flat_map(Edit::names)));
         let (mut marked, mut present) = (Vec::new(), Vec::new());
         for piece in self.outline().pieces.drain() {
             present.push(piece.span);
-            if piece.deletes.iter().any(|&delete| !own_side.deletes.contains(delete) && !is_own(delete)) {
+            if piece.deletes.iter().any(|&delete| !own.contains(delete) && !is_own(delete)) {
                 marked.push(piece.span);
             }
         }
-        Rivals { marked: marked.into(), present: present.into(), own_side, purged }
+        Rivals { marked: marked.into(), present: present.into(), purged_by_own, purged }
     }
 }
 
@@ -58,7 +54,7 @@ impl Rivals<'_> {
     pub fn outcome_of(&self, edit: &Edit, together: Span) -> Outcome {
         match edit {
             Edit::Insert { anchor: Some(anchor), .. } if !(together.start..together.end()).contains(anchor) => {
-                let is_purged = !self.present.contains(*anchor) && !self.own_side.targets.contains(*anchor);
+                let is_purged = !self.present.contains(*anchor) && !self.purged_by_own.contains(*anchor);
                 if is_purged || self.marked.contains(*anchor) { Outcome::Moved } else { Outcome::Exact }
             }
             Edit::Insert { .. } => Outcome::Exact,

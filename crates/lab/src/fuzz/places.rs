@@ -5,7 +5,9 @@
 use super::moves::has_moved;
 use crate::fleet::Fleet;
 use driftline_protocol::api::Outcome;
-use driftline_text::Splice;
+use driftline_protocol::change::Index;
+use driftline_protocol::ledger::Ledger;
+use driftline_text::{Splice, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
@@ -80,6 +82,8 @@ impl Places {
                 self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
             before.peek().is_some() && !before.any(|pair| is_gone(pair.left))
         });
+        let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
+        moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
         let idle = moved
             .iter()
             .filter(|report| !self.is_any_disk_damaged && !has_moved(report, &fleet.texts[&*report.doc], is_gone));
@@ -95,4 +99,15 @@ impl Places {
         }
         broken
     }
+}
+
+/// What one carrier's claim called moved, and another carrier then claimed. No peer can know whether the first version was
+/// ever shown, so its word stands, although no text need bear it out.
+fn overruled(ledger: &Ledger) -> Version {
+    let mut overruled = Version::default();
+    for (index, claim) in ledger.claims_after(Index(0)).filter(|(_, claim)| !claim.moved.is_empty()) {
+        let rivals = ledger.claims_after(index).filter(|(_, later)| later.by != claim.by);
+        rivals.for_each(|(_, rival)| overruled.merge(&claim.moved.intersection(&rival.ids)));
+    }
+    overruled
 }

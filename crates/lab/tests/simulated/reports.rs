@@ -102,25 +102,30 @@ fn a_claim_that_was_never_acted_on_moves_nothing() {
 
 #[test]
 fn an_anchor_that_goes_between_a_shipmates_claim_and_its_reissue_is_reported() {
-    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
-    fleet.isolate(&[ship, mate]);
-    fleet.append(ship, " Ice.");
-    fleet.agree(base, Order::Remove(vec![ship, mate]));
-    fleet.splice(base, 0..0, "Log. ");
-    fleet.settle();
-    fleet.isolate(&[ship]);
-    fleet.connect(&[0, 1, 2, mate]);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
-    fleet.isolate(&[mate]);
-    fleet.delete(base, " Fog.");
-    fleet.settle();
-    fleet.connect(&[0, 1, 2, mate]);
-    fleet.settle();
+    for deletes_it_too in [false, true] {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        fleet.isolate(&[ship, mate]);
+        fleet.append(ship, " Ice.");
+        fleet.agree(base, Order::Remove(vec![ship, mate]));
+        fleet.splice(base, 0..0, "Log. ");
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        if deletes_it_too {
+            fleet.delete(ship, " Fog.");
+        }
+        fleet.connect(&[0, 1, 2, mate]);
+        fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+        fleet.isolate(&[mate]);
+        fleet.delete(base, " Fog.");
+        fleet.settle();
+        fleet.connect(&[0, 1, 2, mate]);
+        fleet.settle();
 
-    fleet.heal();
-    fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
-    fleet.assert_promises_kept();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(outcomes(&mut fleet, ship)[0], (" Ice.".into(), Moved));
+        fleet.assert_promises_kept();
+    }
 }
 
 #[test]

@@ -87,9 +87,11 @@ impl Library {
     pub(super) fn keep_for_reports(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool) {
         let Some(Epoch { peers: crew, held, .. }) = self.unreported.removal.clone() else { return };
         let (cut, mut changes) = (self.progress.newest.cut.clone(), self.changes(doc, |_| true));
-        changes.retain(|change| {
-            crew.contains(&PeerId::author_of(change.span().start.stream)) || !cut.covers(change.span())
-        });
+        let was_aboard = |span: Span| {
+            let is_crews = crew.contains(&PeerId::author_of(span.start.stream)) && !held.covers(span);
+            self.is_ours(span) || is_crews || !cut.covers(span)
+        };
+        changes.retain(|change| was_aboard(change.span()));
         let stranded = self.stranded_changes(doc);
         let own_side = changes.iter().chain(&stranded).flat_map(|change| &change.edits).collect();
         changes.retain(|change| wanted(change.span()) && !held.covers(change.span()));
@@ -127,7 +129,7 @@ impl Library {
             for batch in self.store.load_all::<Batch>(Kind::Unreported.slot(doc.0)) {
                 // Those that have died since are reported as stranded changes are.
                 changes.extend(batch.changes.into_iter().filter(|change| self.holds(doc, change.span())));
-                own_side.merge(&batch.own_side);
+                own_side.merge(batch.own_side);
             }
             let outcomes = self.judge(doc, &changes, &own_side, &copy);
             let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));

@@ -125,6 +125,8 @@ impl Case<'_> {
         match report.outcome {
             _ if report.ids != original.ids || !is_named => Some("under the wrong id"),
             Outcome::Refused => None,
+            // It was true when it was made.
+            _ if self.fates.destroyed.covers(original.ids) && record.ever_spoilt.covers(original.ids) => None,
             _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
             Outcome::Moved if is_as_made && !lost_an_anchor(edits, &deleted.by_others) => {
                 Some("though it was never issued again, and nobody else deleted its anchor")

@@ -148,7 +148,8 @@ impl Fleet {
                 Witness::Withdrawn { doc, ids } => {
                     changed.insert(doc);
                     let gone = |inspector: &mut Inspector| {
-                        let spans = ids.spans().filter(|&ids| !inspector.is_preview(doc) && !inspector.shows(doc, ids));
+                        let is_interim = inspector.is_preview(doc) || inspector.health().damaged.contains(doc);
+                        let spans = ids.spans().filter(|&ids| !is_interim && !inspector.shows(doc, ids));
                         Version::from_iter(spans)
                     };
                     self.vanished.merge(&self.machines[peer].host.inspect(gone).unwrap_or_default());

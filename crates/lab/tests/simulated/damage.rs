@@ -128,6 +128,46 @@ fn an_edit_after_a_damaged_one_of_anothers_lands_at_its_own_anchor() {
 }
 
 #[test]
+fn a_patchwork_shows_nothing_of_others_out_of_its_place() {
+    let mut fleet = at_sea("Day 1.\nEnd.");
+    fleet.create(SHIP, "notes");
+    fleet.insert_after(MATE, "Day 1.\n", "Fog lifting. ");
+    fleet.run_for(MOMENT);
+    // An entry that goes on from a lost one of its stream may be unreadable too, so the mate begins new streams.
+    restart(&mut fleet, MATE);
+    fleet.settle();
+    // These cross, and the mate's comes last though it belongs in the middle.
+    fleet.splice(SHIP, 0..0, "(2) ");
+    fleet.splice(SHIP, 0..0, "(1) ");
+    fleet.splice(MATE, 0..0, "(3) ");
+    fleet.run_for(MOMENT);
+    restart(&mut fleet, MATE);
+    fleet.insert_after(MATE, "Fog lifting. ", "Wind rising. ");
+    fleet.run_for(MOMENT);
+    let before = fleet.text(SHIP);
+    fleet.stop(MATE);
+    fleet.lose_a_commit(SHIP, "Fog lifting");
+    fleet.start(SHIP);
+    let shown = fleet.text(SHIP);
+    assert_eq!(shown, before.replace("Fog lifting. Wind rising. ", ""));
+    come_home(&mut fleet, MATE);
+    end(fleet, &before);
+}
+
+#[test]
+fn a_document_whose_every_edit_is_lost_still_exists_everywhere() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    fleet.create(SHIP, "notes");
+    (0..8).for_each(|_| {
+        fleet.append(SHIP, ".");
+        restart(&mut fleet, SHIP);
+    });
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Place::Slot(Kind::Journal.slot(1))]));
+    end(fleet, "Day 1.\n........");
+}
+
+#[test]
 fn a_damaged_base_on_a_removed_ship_scatters_no_edits() {
     let mut fleet = alone_at_sea("Tank 2: OPEN\nTank 3: OPEN\nTank 4: OPEN\n");
     fleet.splice(SHIP, 21..25, "CLOSED");

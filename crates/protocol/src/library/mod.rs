@@ -136,7 +136,12 @@ pub struct Library {
 }
 
 impl Library {
-    pub fn open(mut store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Library {
+    pub fn open(store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Library {
+        Library::open_as(None, store, config, seed, now, wall)
+    }
+
+    /// Who this peer is matters only if there is damage to mend.
+    pub fn open_as(me: Option<PeerId>, mut store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Library {
         let progress = Progress::load(&mut store);
         let mut library = Library {
             receipts: Receipts::new(now),
@@ -164,7 +169,7 @@ impl Library {
             tail: Vec::new(),
             progress,
             tidying: tidy::Tidying::new(now),
-            me: None,
+            me,
             next_sent: None,
             next_unsent: None,
             may_issue: Version::default(),

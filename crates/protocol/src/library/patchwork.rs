@@ -18,6 +18,9 @@ impl Library {
     pub(super) fn strand_loose(&mut self, doc: DocId, changes: Vec<Change>) {
         let changes = in_stream_order(changes);
         let (earlier, ground) = (self.sound_old_copy(doc), self.readable_copy(doc));
+        // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
+        let keeps_keys =
+            !self.stranded.contains_key(&doc) && self.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
         let mut past = self.stranded.remove(&doc).map(|stranded| stranded.past).unwrap_or_default();
         let (mut copy, guide) = match ground {
             Some(ground) => {
@@ -27,7 +30,14 @@ impl Library {
             None => (earlier, None),
         };
         if let Some(copy) = &mut copy {
-            copy.patch_in(edits_of(&changes), &guide.unwrap_or_default());
+            let mut rest = if keeps_keys { apply_those_that_fit(copy, &changes) } else { Vec::from_iter(&changes) };
+            // A user's own text must show, if only at a guess. Another's had better wait for its place.
+            let must_show = |change: &Change| self.me.is_none() || self.is_ours(change.span());
+            if keeps_keys {
+                past.left_out = rest.iter().filter(|change| !must_show(change)).map(|change| change.span()).collect();
+            }
+            rest.retain(|change| !past.left_out.touches(change.span()));
+            copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
         }
         self.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
         past.fidelity = if copy.is_some() { Fidelity::Patchwork } else { Fidelity::Missing };
@@ -85,6 +95,27 @@ pub fn patched(copy: &Document, changes: &mut Vec<&Change>, guide: &Document) ->
     let left_out = old.patch_in(changes.iter().flat_map(|change| &change.edits), guide);
     changes.retain(|change| !left_out.touches(change.span()));
     old
+}
+
+/// Applies each change just as any replica would, unless it names or follows one that is missing. Returns the others.
+fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change]) -> Vec<&'a Change> {
+    let (mut rest, mut held_back) = (Vec::new(), BTreeSet::new());
+    for change in changes {
+        let span = change.span();
+        let is_made_here = |id: Id| id.stream == span.start.stream && id >= span.start;
+        let mut ends = change
+            .edits
+            .iter()
+            .flat_map(Edit::names)
+            .flat_map(|ids| [ids.start, ids.start.plus(ids.len.saturating_sub(1))]);
+        let fits = ends.all(|id| is_made_here(id) || copy.position_of(id).is_some());
+        if held_back.contains(&span.start.stream) || !fits || change.edits.iter().any(|edit| copy.apply(edit).is_err())
+        {
+            held_back.insert(span.start.stream);
+            rest.push(change);
+        }
+    }
+    rest
 }
 
 fn edits_of(changes: &[Change]) -> impl Iterator<Item = &Edit> {

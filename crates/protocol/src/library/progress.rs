@@ -89,6 +89,11 @@ impl Progress {
 }
 
 impl Library {
+    /// How far the library on this disk has read the ledger.
+    pub fn read_on(store: &mut Store) -> Index {
+        store.try_load(Kind::Progress.slot(READ)).ok().flatten().unwrap_or_default()
+    }
+
     /// For a disk that can no longer vouch for any checkpoint. The peer then joins again, with all that it still has.
     pub fn forget_progress(store: &mut Store) {
         for kind in [Kind::Progress, Kind::Cut] {

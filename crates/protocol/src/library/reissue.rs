@@ -172,7 +172,8 @@ impl Library {
             self.journal(doc, &change);
             self.news.push(News::Change(doc, change));
         }
-        if self.stranded[&doc].past.fidelity != Fidelity::Exact {
+        let follows_damage = self.stranded[&doc].past.fidelity != Fidelity::Exact;
+        if follows_damage {
             self.note_unfinished(doc, &changes);
         }
         self.hand_back(doc, changes.into_iter().filter(|change| !self.holds(doc, change.span())).collect());
@@ -184,6 +185,10 @@ impl Library {
         self.unstrand(doc);
         self.replace_view(doc, None);
         self.forget_if_unwritten(doc);
+        if follows_damage && copy.is_empty() && self.entry(doc).exists && self.entry(doc).journal.tips.is_empty() {
+            // The change that created it may be lost, and then nobody else would know of it.
+            let _damaged_again = self.issue(doc, Vec::new(), None);
+        }
         self.witness_growth(doc);
         self.store.want_seal();
         self.renew_row();

@@ -33,6 +33,8 @@ pub struct Past {
     /// Each insert's right neighbour from before that.
     neighbours: BTreeMap<Id, Option<Id>>,
     pub fidelity: Fidelity,
+    /// Others' changes that a patchwork leaves out, since they name what is missing.
+    pub left_out: Version,
     /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
     pub has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
@@ -59,7 +61,7 @@ impl Past {
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
-        for ids in [&mut self.moved, &mut self.seen, &mut self.others] {
+        for ids in [&mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
             *ids = renaming.version(ids);
         }
         let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
@@ -69,7 +71,9 @@ impl Past {
 
 impl Stranded {
     pub fn shows(&self, ids: Span) -> bool {
-        self.past.fidelity != Fidelity::Missing && (self.ids.touches(ids) || self.past.others.touches(ids))
+        self.past.fidelity != Fidelity::Missing
+            && !self.past.left_out.touches(ids)
+            && (self.ids.touches(ids) || self.past.others.touches(ids))
     }
 }
 
@@ -170,7 +174,16 @@ impl Library {
         }
         let mut others = self.have.clone();
         others.merge(&self.shown(doc).cut);
-        let past = Past { moved, neighbours, seen, fidelity, has_living, others, level: self.shown(doc).index };
+        let past = Past {
+            moved,
+            neighbours,
+            seen,
+            fidelity,
+            left_out: Version::default(),
+            has_living,
+            others,
+            level: self.shown(doc).index,
+        };
         self.save_stranded(doc, &copy, &dead, past);
     }
 

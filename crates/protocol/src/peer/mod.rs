@@ -76,12 +76,15 @@ impl Peer {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut store = Store::open(disk)?;
         store.flush_after(config.thresholds.flush_bytes, rng.random());
+        let read = Library::read_on(&mut store);
+        Council::drop_ledger_before(&mut store, read);
         let council = Council::open(&mut store, &config, rng.random(), now);
+        let me = council.ledger().and_then(|ledger| ledger.roster().by_key(&config.profile.key)).map(|me| me.id);
         if council.ledger().is_none() {
             Library::forget_progress(&mut store);
         }
         let mut peer = Peer {
-            library: Library::open(store, &config, rng.random(), now, wall),
+            library: Library::open_as(me, store, &config, rng.random(), now, wall),
             network: Network::new(&config, rng.random(), now),
             council,
             config,

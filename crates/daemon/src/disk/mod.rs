@@ -73,7 +73,8 @@ fn create(data: &Path) -> Result<(), DiskError> {
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
 pub fn can_sync(data: &Path) -> bool {
-    LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(|mut log| log.sync()).is_ok())
+    is_data_folder(data)
+        && LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(|mut log| log.sync()).is_ok())
         && File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok()
 }
 

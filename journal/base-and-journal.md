@@ -41,3 +41,4 @@ in the ledger would have cost a ship three days of edits that had never left it.
 frame, and a peer's own uncut changes are rescued onto the new disk as stranded changes, which needed no new path.
 We considered correcting single bits from the CRC instead. On an 8 MB blob, 1.5% of all worse damage would pass for one
 flipped bit, so we did not.
+[Parity and copies](parity-and-copies.md) have since replaced the seal.

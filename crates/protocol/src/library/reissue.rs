@@ -190,7 +190,7 @@ impl Library {
             let _damaged_again = self.issue(doc, Vec::new(), None);
         }
         self.witness_growth(doc);
-        self.store.want_seal();
+        self.store.note_irreplaceable();
         self.renew_row();
     }
 }

@@ -28,8 +28,8 @@ impl Store {
     }
 
     /// The next commit holds something that no other peer has yet. If none can be reached, it waits for the log's copy too.
-    pub fn want_seal(&mut self) {
-        self.seal_wanted = true;
+    pub fn note_irreplaceable(&mut self) {
+        self.is_irreplaceable = true;
     }
 
     /// Returns once every write so far is durable.
@@ -47,7 +47,7 @@ impl Store {
             self.disk.sync_log()?;
             self.synced_bytes = self.log_bytes;
             let mut copied = self.disk.append_log_copy(frame);
-            if std::mem::take(&mut self.seal_wanted) && self.is_cut_off {
+            if std::mem::take(&mut self.is_irreplaceable) && self.is_cut_off {
                 copied = copied.and_then(|()| self.disk.sync_log_copy());
             }
             // A commit that is answered with an error had better not show.
@@ -67,7 +67,7 @@ impl Store {
             self.empty_log(log)?;
         }
         self.frame.clear();
-        (self.flush_wanted, self.settle_wanted, self.seal_wanted) = (false, false, false);
+        (self.flush_wanted, self.settle_wanted, self.is_irreplaceable) = (false, false, false);
         Ok(())
     }
 

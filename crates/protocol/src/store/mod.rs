@@ -50,7 +50,7 @@ pub struct Store {
     flush_at_bytes: u64,
     flush_wanted: bool,
     settle_wanted: bool,
-    seal_wanted: bool,
+    is_irreplaceable: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
     /// No neighbour can be reached, so what is saved now will be on this disk alone for some time.

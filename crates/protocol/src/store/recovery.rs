@@ -60,7 +60,7 @@ impl Store {
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
             flush_wanted: false,
             settle_wanted: false,
-            seal_wanted: false,
+            is_irreplaceable: false,
             is_typed_on: false,
             is_cut_off: false,
             scrub: Scrub::default(),

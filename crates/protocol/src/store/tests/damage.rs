@@ -73,7 +73,7 @@ fn a_peer_that_is_cut_off_waits_for_the_copy_of_its_own_edit() {
     let mut store = open(&disk).unwrap();
     store.is_cut_off = true;
     store.append(JOURNAL, b", rising");
-    store.want_seal();
+    store.note_irreplaceable();
     store.commit().unwrap();
     disk.lose_power();
     assert_eq!(disk.read_log_copy(), disk.read_log());

@@ -30,14 +30,17 @@ pub async fn append(folder: &Folder, mut peer: Client, doc: &str) -> Result<()> 
     let mut unsent = Vec::new();
     loop {
         let first = input.recv().ok();
-        let has_ended = first.is_none();
+        let mut ending = first.is_none().then_some(Ok(()));
         for bytes in first.into_iter().chain(input.try_iter()) {
-            unsent.extend(bytes.context("cannot read the input")?);
+            match bytes {
+                Ok(bytes) => unsent.extend(bytes),
+                Err(error) => ending = Some(Err(error)),
+            }
             if unsent.len() >= EDIT_BYTES {
                 break;
             }
         }
-        let ready = if has_ended { unsent.len() } else { ready_bytes(&unsent) };
+        let ready = if ending.is_some() { unsent.len() } else { ready_bytes(&unsent) };
         let text = String::from_utf8_lossy(unsent.drain(..ready).as_slice()).into_owned();
         if !text.is_empty() {
             let append = Append { id: hex(&random::<12>()), text };
@@ -48,12 +51,13 @@ pub async fn append(folder: &Folder, mut peer: Client, doc: &str) -> Result<()> 
             };
             patiently(folder, &mut peer, save).await.with_context(|| format!("cannot append to {doc}"))?;
         }
-        if has_ended {
-            return Ok(());
+        if let Some(ending) = ending {
+            return ending.context("cannot read the input");
         }
     }
 }
 
+/// An error is the last thing that it sends.
 fn read_ahead() -> Receiver<io::Result<Vec<u8>>> {
     let (sender, receiver) = mpsc::sync_channel(READS_AHEAD);
     std::thread::spawn(move || {
@@ -62,7 +66,8 @@ fn read_ahead() -> Receiver<io::Result<Vec<u8>>> {
             match io::stdin().read(&mut buffer) {
                 Ok(0) => return,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                read => drop(sender.send(read.map(|len| buffer[..len].to_vec()))),
+                Err(error) => return drop(sender.send(Err(error))),
+                Ok(len) => drop(sender.send(Ok(buffer[..len].to_vec()))),
             }
         }
     });
@@ -71,7 +76,9 @@ fn read_ahead() -> Receiver<io::Result<Vec<u8>>> {
 
 /// Up to the last line break. A line that never ends is cut before its last character, which may be incomplete.
 fn ready_bytes(unsent: &[u8]) -> usize {
-    match unsent.iter().rposition(|byte| *byte == b'\n') {
+    // Some instruments end a line with a carriage return alone. Only the next byte shows that.
+    let certain = unsent.strip_suffix(b"\r").unwrap_or(unsent);
+    match certain.iter().rposition(|byte| b"\r\n".contains(byte)) {
         Some(last) => last + 1,
         None if unsent.len() < EDIT_BYTES => 0,
         None => unsent.len() - unsent.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len()),

@@ -7,7 +7,8 @@ use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::json;
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::symlink;
+use std::os::fd::OwnedFd;
+use std::os::unix::{fs::symlink, net::UnixStream};
 use std::process::{Command, Stdio};
 
 async fn write(station: &Station, doc: &str, text: &str) {
@@ -85,6 +86,49 @@ async fn one_file_keeps_its_folder_and_one_that_was_never_exported_overwrites_no
     ada.refuses("import log", "--replace");
     let expected = [("ice/core", "8"), ("ice/new", "9"), ("log", "one")].map(|(name, text)| (name.into(), text.into()));
     assert_eq!(everything(&ada).await, expected);
+}
+
+#[tokio::test]
+async fn an_export_overwrites_no_file_that_it_did_not_write() {
+    let [ada] = fleet(["ada"], "A colleague's log.\n").await;
+    put_file(&ada, "work/log", "A week of my own notes.\n");
+    ada.refuses("import work", "make your changes in an export");
+    ada.refuses("export work", "--replace");
+    assert_eq!(fs::read_to_string(ada.path("work/log")).unwrap(), "A week of my own notes.\n");
+
+    // An export that is stopped leaves a file with no base, and the next one still knows it for its own.
+    ada.says("export work --replace");
+    for entry in fs::read_dir(ada.path("work/.driftline-bases")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "base") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    write(&ada, "log", "Gale.\n").await;
+    ada.says("export work");
+    assert_eq!(fs::read_to_string(ada.path("work/log")).unwrap(), "A colleague's log.\nGale.\n");
+}
+
+#[tokio::test]
+async fn an_instrument_that_is_unplugged_loses_nothing_that_it_had_said() {
+    let [ada] = fleet(["ada"], "0\n").await;
+    // To close a socket with something unread on it makes reads at the other end fail, once they have had all there was.
+    let (mut instrument, mut input) = UnixStream::pair().unwrap();
+    input.write_all(b"unread").and_then(|()| instrument.write_all(b"1\n2")).unwrap();
+    drop(instrument);
+    let append = ada.command("append log").stdin(OwnedFd::from(input)).output().unwrap();
+    assert_eq!(ada.read("log").await.unwrap().text, "0\n1\n2");
+    assert_eq!(append.status.success(), cfg!(not(target_os = "linux")));
+}
+
+#[tokio::test]
+async fn an_instrument_that_ends_its_lines_with_a_carriage_return_is_saved_as_it_goes() {
+    let [ada] = fleet(["ada"], "0\r").await;
+    let mut append = ada.command("append log").stdin(Stdio::piped()).spawn().unwrap();
+    append.stdin.as_ref().unwrap().write_all(b"1\r2\r").unwrap();
+    ada.shows("0\r1\r").await;
+    assert!(append.wait().unwrap().success());
+    ada.shows("0\r1\r2\r").await;
 }
 
 #[tokio::test]

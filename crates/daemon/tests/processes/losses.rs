@@ -53,6 +53,14 @@ async fn an_export_replaces_a_document_that_nobody_can_supply() {
 }
 
 #[tokio::test]
+async fn what_is_left_of_a_damaged_document_does_not_replace_its_backup() {
+    let ada = alone_and_damaged().await;
+    let export = ada.output("export backup", "");
+    assert_eq!(fs::read_to_string(ada.path("backup/log")).unwrap(), "Day 1. Man overboard. ");
+    assert!(!export.status.success() && String::from_utf8_lossy(&export.stderr).contains("damaged"));
+}
+
+#[tokio::test]
 async fn a_document_is_given_up_only_while_it_is_damaged() {
     let ada = alone_and_damaged().await;
     assert!(ada.says("give-up log").contains("begins anew"));

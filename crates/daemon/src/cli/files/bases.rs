@@ -67,6 +67,12 @@ impl Bases {
         self.remove(&key(file, "next"))
     }
 
+    /// Whether `export` wrote this to `file`, or was about to replace it. It is known even if a stop left no base.
+    pub fn was_exported(&self, file: &Path, text: &[u8]) -> bool {
+        let hashes = self.dir.read(key(file, "exported")).unwrap_or_default();
+        hashes.chunks(blake3::OUT_LEN).any(|hash| blake3::hash(text) == *hash)
+    }
+
     /// Durably replaces `file` in `root` with `text`, or else leaves it as it was. It has no base afterwards.
     pub fn replace_file(&self, root: &Dir, file: &Path, text: &str) -> io::Result<()> {
         const DRAFT: &str = "draft";
@@ -79,6 +85,11 @@ impl Bases {
             }
             draft.write_all(text.as_bytes())?;
             draft.sync_all()?;
+            let mut hashes = self.dir.create(key(file, "exported"))?;
+            for text in [&root.read(file).unwrap_or_default(), text.as_bytes()] {
+                hashes.write_all(blake3::hash(text).as_bytes())?;
+            }
+            hashes.sync_all()?;
             self.remove(&key(file, "base"))?;
             self.withdraw(file)?;
             root.create_dir_all(&folder)?;

@@ -42,6 +42,24 @@ pub fn by_word<'a>(old: &str, lines: &[Hunk<'a>]) -> Vec<Hunk<'a>> {
     lines.iter().flat_map(narrow).collect()
 }
 
+/// The same, where each old line has its own new one. A hunk that adds or drops lines stays whole, since among lines
+/// that look alike, words cannot say which is which.
+pub fn by_word_within_lines<'a>(old: &str, lines: &[Hunk<'a>]) -> Vec<Hunk<'a>> {
+    let narrow = |lines: &Hunk<'a>| {
+        let (before, after) = (old[lines.old.clone()].split_inclusive('\n'), lines.new.split_inclusive('\n'));
+        if before.clone().count() != after.clone().count() {
+            return vec![lines.clone()];
+        }
+        let mut at = lines.old.start;
+        let pair = |(before, new): (&str, &'a str)| {
+            at += before.len();
+            Hunk { old: at - before.len()..at, new }
+        };
+        by_word(old, &Vec::from_iter(before.zip(after).map(pair)))
+    };
+    lines.iter().flat_map(narrow).collect()
+}
+
 pub fn diff<'a>(old: &str, new: &'a str) -> Vec<Hunk<'a>> {
     by_word(old, &by_line(old, new))
 }

@@ -1,4 +1,5 @@
-//! `export`. A file is replaced whole or not at all, and never over changes that have not been imported.
+//! `export`. A file is replaced whole or not at all, and never over changes that have not been imported,
+//! or with what is left of a damaged document.
 
 use super::bases::{Base, Bases};
 use super::names::Paths;
@@ -6,6 +7,7 @@ use super::{Outcome, finish_all};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed};
 use crate::http::fleet::Fleet;
+use crate::http::status::Status;
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::Dir;
 use clap::Args;
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 #[derive(Args)]
 pub struct Export {
     path: PathBuf,
-    /// Also overwrite files whose changes have not been imported
+    /// Also overwrite files whose changes have not been imported, or whose documents are damaged
     #[arg(long)]
     replace: bool,
 }
@@ -32,8 +34,12 @@ impl Export {
         let files: Vec<_> = all.iter().map(|Listed { name, .. }| (name, paths.of(name))).collect();
         let exports = files.into_iter().map(async |(name, file)| {
             let export = async {
-                let Document { text, .. } = peer.get(&document_path(name)).await?;
-                self.write(&root, &bases, &file?, Base { fleet: fleet.id.clone(), text, edit: None })
+                let (file, Document { text, fresh, .. }) = (file?, peer.get(&document_path(name)).await?);
+                if !fresh && !self.replace && root.read(&file).is_ok_and(|old| old != text.as_bytes()) {
+                    let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
+                    ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
+                }
+                self.write(&root, &bases, &file, Base { fleet: fleet.id.clone(), text, edit: None })
             };
             export.await.with_context(|| format!("cannot export {name}"))
         });
@@ -44,8 +50,11 @@ impl Export {
         let (on_disk, old) = (root.read(file).ok(), bases.get(file));
         let file_has = |base: &Base| on_disk.as_deref() == Some(base.text.as_bytes());
         if !file_has(&new) {
+            // With no base, it may be somebody's own file that only has the document's name.
+            let loses_nothing = |text: &[u8]| new.text.as_bytes().starts_with(text) || bases.was_exported(file, text);
+            let is_untouched = old.as_ref().map_or_else(|| on_disk.as_deref().is_some_and(loses_nothing), file_has);
             ensure!(
-                self.replace || on_disk.is_none() || old.as_ref().is_none_or(file_has),
+                self.replace || is_untouched || !root.exists(file),
                 "{} has changes that were not imported; import it first, or overwrite it with --replace",
                 self.path.join(file).display()
             );

@@ -3,7 +3,7 @@
 //! Changes to different lines merge as in `git merge-file`, and the same change made twice counts once. Where git would
 //! stop, changes to different words still merge. Failing that, both sides' lines are kept whole, one after the other.
 
-use super::diff::{Hunk, apply, by_line, by_word};
+use super::diff::{Hunk, apply, by_line, by_word, by_word_within_lines};
 use std::ops::Range;
 
 pub struct Merged {
@@ -64,7 +64,8 @@ fn in_order<'a>(sides: &[Vec<Hunk<'a>>; 2]) -> Vec<(usize, Hunk<'a>)> {
 }
 
 impl Region<'_> {
-    /// None if the two sides changed the same words, or neighbouring ones, in different ways.
+    /// None if the two sides changed the same words, or neighbouring ones, in different ways, or if it is unclear
+    /// what became of a line that both changed.
     fn merge_words(&self, base: &str) -> Option<String> {
         let [theirs, ours] = self.sides.each_ref().map(|hunks| apply(base, hunks));
         if self.sides[0].is_empty() || theirs == ours {
@@ -72,7 +73,8 @@ impl Region<'_> {
         } else if self.sides[1].is_empty() {
             return Some(theirs);
         }
-        let words = in_order(&self.sides.each_ref().map(|lines| by_word(base, lines)));
+        let narrow = if self.is_conflict() { by_word_within_lines } else { by_word };
+        let words = in_order(&self.sides.each_ref().map(|lines| narrow(base, lines)));
         let mut words: Vec<_> = words.into_iter().map(|(_, hunk)| hunk).collect();
         words.dedup();
         words.windows(2).all(|pair| pair[0].old.end < pair[1].old.start).then(|| apply(base, &words))
@@ -124,6 +126,22 @@ mod tests {
             (both, vec![2])
         );
         assert_eq!(merged("a\nb 1\nc\n", "a\nc\n", "a\nb 2\nc\n"), ("a\nb 2\nc\n".into(), vec![2]));
+    }
+
+    #[test]
+    fn a_word_is_never_changed_on_a_line_that_only_looks_like_its_own() {
+        let (base, opened) = ("Tank 2: shut and dry\n", "Tank 2: open and dry\n");
+        for other in [
+            "Tank 1: shut and dry\nTank 2: shut and wet\n",
+            "Tank 1: shut and dry\nTank 2 is shut and wet\n",
+            "Tank 2: shut and wet\nTank 3: shut and dry\n",
+        ] {
+            assert_eq!(merged(base, other, opened), (format!("{other}{opened}"), vec![1]));
+            assert_eq!(merged(base, opened, other), (format!("{opened}{other}"), vec![1]));
+        }
+        let (third, other) = ("Tank 3: shut and dry\n", "Tank 3: shut and wet\n");
+        let text = merged(&format!("{base}{third}"), other, &format!("{opened}{third}")).0;
+        assert_eq!(text, format!("{other}{opened}"));
     }
 
     #[test]

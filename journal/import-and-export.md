@@ -20,7 +20,9 @@ A base names its fleet. Without that, restoring a backup into a new fleet finds 
 The edit and the base cannot be written together. A wrong base undoes or repeats an edit, while a missing one only makes `import` refuse. So:
 
 - `export` forgets the base, replaces the file, and then writes the new base. The first design kept a record of intent, as `import` does. It
-  needed five syncs for each file in place of three, to close a window in which nothing is lost.
+  needed five syncs for each file in place of three, to close a window in which nothing is lost. **That was a wrong guess:** to get out of the
+  window, `export` overwrote any file that had no base, and so also a user's own. It now notes the hashes of the old and the new
+  file first, at one more sync, and overwrites only those.
 - `import` writes down its request, sends it, and then moves the base. The next import sends an unanswered request again under the same id.
   We first thought that the merge made this needless, since a change that has landed is the same on both sides. It is not, once a colleague has
   rewritten those lines. The test kills 40 imports and does just that.
@@ -32,6 +34,9 @@ The edit and the base cannot be written together. A wrong base undoes or repeats
 Refusing, as git does, leaves no way on: `export` must not overwrite the file, and `--replace` would drop the colleague's work. Applying both
 sides' patches, as the CRDT does, turns 130 and 140 into "140130". So both sides' lines are kept whole, and `import` names the line.
 The diff stops at words, with "1.25" as one word, so that two changes to a number cannot merge into a third number.
+
+Words are matched only where each old line has one new line. At first they were matched across a whole changed passage. When a
+colleague had added tank 1 above tank 2 and also changed tank 2, "shut" was found on the new line, and the import opened tank 1.
 
 ## Figures
 
@@ -56,4 +61,5 @@ The command line sent the token to whatever held the port, which any user can ta
 | A Unix socket in the folder | Paths are limited to 108 bytes, and it is a second way in, to guard and to port. |
 | **A challenge on each new connection** | Chosen. One more round trip on loopback. |
 
-The proof covers the dialled address, or else the impostor could ask a peer that has moved to another port. A browser cannot make this check.
+The proof covers both ends of the connection. At first it covered only the dialled address, so an impostor could keep the
+client waiting, let the peer start on that address, and ask it. A browser cannot make this check.

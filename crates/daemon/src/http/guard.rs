@@ -1,7 +1,7 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
-use super::proof::{CHALLENGE, PROOF, proof};
-use super::server::{Dialled, Seat};
+use super::proof::{CHALLENGE, Ends, PROOF, proof};
+use super::server::Seat;
 use super::sign_in::Codes;
 use crate::folder::Settings;
 use crate::problem::{Code, Problem};
@@ -89,8 +89,8 @@ impl Guard {
         let path = request.uri().path();
         if request.method() == Method::OPTIONS {
             let challenge = text(request.headers(), CHALLENGE);
-            let dialled = request.extensions().get::<Dialled>().filter(|_| !challenge.is_empty());
-            let proof = dialled.map(|Dialled(address)| [(PROOF, proof(&self.token, *address, challenge))]);
+            let ends = request.extensions().get::<Ends>().filter(|_| !challenge.is_empty());
+            let proof = ends.map(|ends| [(PROOF, proof(&self.token, *ends, challenge))]);
             return Ok((StatusCode::NO_CONTENT, proof, ()).into_response());
         } else if path == "/v1/sign-in" {
             request =

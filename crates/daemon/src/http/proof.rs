@@ -1,8 +1,8 @@
 //! How a client learns that it is talking to the peer, before it shows the token.
 //!
 //! While a peer is stopped, any user of the machine can take its port. So each connection begins with a random
-//! challenge, which only a holder of the token can answer. The answer covers the address that was dialled, so an
-//! impostor cannot fetch it from a peer that listens elsewhere.
+//! challenge, which only a holder of the token can answer. The answer covers both ends of the connection, so an
+//! impostor cannot fetch it from the peer over a connection of its own.
 
 use crate::{hex, random};
 use axum::http::HeaderName;
@@ -16,15 +16,23 @@ pub(super) const CHALLENGE: HeaderName = HeaderName::from_static("driftline-chal
 pub(super) const PROOF: HeaderName = HeaderName::from_static("driftline-proof");
 const MAX_ANSWER_BYTES: u64 = 16 << 10;
 
-pub(super) fn proof(token: &str, dialled: SocketAddr, challenge: &str) -> String {
+/// The two ends of a connection. Each request carries them.
+#[derive(Clone, Copy)]
+pub(super) struct Ends {
+    pub client: SocketAddr,
+    pub server: SocketAddr,
+}
+
+pub(super) fn proof(token: &str, Ends { client, server }: Ends, challenge: &str) -> String {
     let key = blake3::derive_key("Driftline 2027 proof of the API token", token.as_bytes());
-    let message = format!("{} {} {challenge}", dialled.ip().to_canonical(), dialled.port());
-    blake3::keyed_hash(&key, message.as_bytes()).to_string()
+    let [client, server] = [client, server].map(|end| format!("{} {}", end.ip().to_canonical(), end.port()));
+    blake3::keyed_hash(&key, format!("{client} {server} {challenge}").as_bytes()).to_string()
 }
 
 /// Whether the other end of a new connection knows `token`. The connection is then ready for a request.
 pub async fn knows_token(stream: &mut TcpStream, token: &str) -> io::Result<bool> {
     let (address, challenge) = (stream.peer_addr()?, hex(&random::<16>()));
+    let ends = Ends { client: stream.local_addr()?, server: address };
     stream
         .write_all(format!("OPTIONS / HTTP/1.1\r\nhost: {address}\r\n{CHALLENGE}: {challenge}\r\n\r\n").as_bytes())
         .await?;
@@ -34,6 +42,6 @@ pub async fn knows_token(stream: &mut TcpStream, token: &str) -> io::Result<bool
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    let expected = format!("{PROOF}: {}", proof(token, address, &challenge));
+    let expected = format!("{PROOF}: {}", proof(token, ends, &challenge));
     Ok(String::from_utf8_lossy(&answer).lines().any(|line| line.as_bytes().ct_eq(expected.as_bytes()).into()))
 }

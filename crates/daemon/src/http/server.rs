@@ -3,6 +3,7 @@
 //! A connection is a stranger's until a request on it has shown the token. However slowly a stranger sends or reads, it
 //! has a short while in all, and it gives up its seat to any newcomer. So strangers cannot lock the owner out.
 
+use super::proof::Ends;
 use crate::problem::Code;
 use axum::Router;
 use hyper::server::conn::http1;
@@ -10,7 +11,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -47,10 +47,6 @@ impl Seat {
     }
 }
 
-/// This end of a connection. Each request carries it.
-#[derive(Clone, Copy)]
-pub struct Dialled(pub SocketAddr);
-
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
     // Oldest first.
     let mut seats: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
@@ -85,9 +81,9 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat, limits: Limits)
     // The keepalive frees the seat of a WebSocket whose other end has vanished.
     let _ = (stream.set_nodelay(true), rustix::net::sockopt::set_socket_keepalive(&stream, true));
     let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&seat.0));
-    let Ok(dialled) = stream.local_addr().map(Dialled) else { return };
+    let (Ok(client), Ok(server)) = (stream.peer_addr(), stream.local_addr()) else { return };
     let service = service_fn(move |mut request: hyper::Request<_>| {
-        request.extensions_mut().insert(dialled);
+        request.extensions_mut().insert(Ends { client, server });
         request.extensions_mut().insert(seat.clone());
         router.call(request)
     });
@@ -120,6 +116,7 @@ mod tests {
     use super::*;
     use axum::{Extension, routing::get};
     use std::io::Read;
+    use std::net::SocketAddr;
     use std::net::TcpStream;
 
     const NEVER: Duration = Duration::from_secs(3600);

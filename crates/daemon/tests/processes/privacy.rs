@@ -3,10 +3,10 @@
 use crate::station::{Station, fleet, until};
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
 /// The impostor even passes the challenge on to the real peer, which has moved to another port.
 #[tokio::test]
@@ -22,19 +22,39 @@ async fn whatever_holds_the_port_is_not_given_the_token() {
     until("it has announced itself", async || ada.folder.running()).await;
     ada.folder.withdraw_announcement();
 
-    let (impostor, mut heard) = (TcpListener::bind(usual).unwrap(), Vec::new());
+    let impostor = TcpListener::bind(usual).unwrap();
     let command = ada.command("ls").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    while heard.is_empty() {
-        let (mut client, mut peer) = (impostor.accept().unwrap().0, TcpStream::connect(moved.http).unwrap());
-        let mut bytes = [0; 4096];
-        while let Ok(len @ 1..) = client.read(&mut bytes) {
-            heard.extend(&bytes[..len]);
-            peer.write_all(&bytes[..len]).unwrap();
-            let len = peer.read(&mut bytes).unwrap();
-            client.write_all(&bytes[..len]).unwrap();
-        }
+    pass_on(first_to_speak(&impostor), moved.http, command, &token);
+}
+
+/// The impostor keeps a connection waiting and lets go of the port, so that the peer starts on that very address.
+#[tokio::test]
+async fn nor_is_whatever_held_the_port_before_the_peer() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    let (usual, token) = (ada.settings.http, ada.client().token);
+    ada.stop();
+    let impostor = TcpListener::bind(usual).unwrap();
+    let command = ada.command("ls").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let client = first_to_speak(&impostor);
+    drop(impostor);
+    ada.start().await;
+    pass_on(client, usual, command, &token);
+}
+
+/// A command begins with a connection that only shows whether anything listens.
+fn first_to_speak(listener: &TcpListener) -> TcpStream {
+    listener.incoming().map(Result::unwrap).find(|client| client.peek(&mut [0]).is_ok_and(|len| len > 0)).unwrap()
+}
+
+/// Stands between a command and its peer. The command must notice, and keep its token.
+fn pass_on(mut client: TcpStream, peer: SocketAddr, command: Child, token: &str) {
+    let (mut peer, mut bytes) = (TcpStream::connect(peer).unwrap(), [0; 4096]);
+    while let Ok(len @ 1..) = client.read(&mut bytes) {
+        assert!(!String::from_utf8_lossy(&bytes[..len]).contains(token));
+        peer.write_all(&bytes[..len]).unwrap();
+        let len = peer.read(&mut bytes).unwrap();
+        client.write_all(&bytes[..len]).unwrap();
     }
-    assert!(!String::from_utf8_lossy(&heard).contains(&token));
     let error = command.wait_with_output().unwrap().stderr;
     assert!(String::from_utf8_lossy(&error).contains("is not this folder's peer"));
 }

@@ -81,5 +81,11 @@ own mix of actions, the colleague took to working where the ship had just typed,
 The scripted test for that fault also passed on the old page at first. Its outage was so short that the link sent the
 keystrokes again, and there was no catch-up. It now checks that there was one.
 
-The random test does not mind typing that is listed though it had a place, and its tabs type no line ends. `replica.test.ts`
-has scripted cases for the first.
+The random test does not mind typing that is listed though it had a place. `replica-fuzz.test.ts` does, against a model of the
+peer, and `replica.test.ts` has scripted cases.
+
+## A delete of text that is not there
+
+After a gap, text that the user deleted may be missing because a colleague deleted it too, or because the peer has an old disk
+and will get it back. Listing both would raise false alarms. Sending every id that the peer holds with each text grows with the
+fleet's age. So the page names the newest id of each stream that it is deleting from, and the peer says which it lacks.

@@ -1,11 +1,11 @@
 // Typing that meets a gap, a limit or a refusal ends up in its own place, or on the list of unsaved typing.
 
-import { readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, shown, visit } from "./support/browser";
-import { lonePeer, type Peer, stationAndShip } from "./support/fleet";
+import { lonePeer, type Peer, scratchFolder, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
 const DAY_MS = 86_400_000;
@@ -126,6 +126,40 @@ test("typing whose line is gone is listed in every tab, until its user discards 
   for (const tab of tabs) await comesToSay(tab, "Held by everyone");
 });
 
+test("a delete of text that an old disk lacks is listed, and one of text that a colleague has deleted is not", async () => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "Windy.\nTank 1\nTank 2\n");
+  await ship.comesToShow(DOC, "Windy.\nTank 1\nTank 2\n");
+  await ship.kill("SIGTERM");
+  const backup = scratchFolder();
+  cpSync(ship.dir, backup, { recursive: true });
+  await ship.start();
+  await station.edit(DOC, [21, 0, "Safe to land.\n"]);
+  await ship.comesToShow(DOC, "Windy.\nTank 1\nTank 2\nSafe to land.\n");
+
+  const profile = await newProfile();
+  let isShut = false;
+  await profile.routeWebSocket(/live/, (socket) => (isShut ? socket.close() : void socket.connectToServer()));
+  const page = await openDoc(ship, DOC, profile);
+  isShut = true;
+  await takeDown(ship, page);
+  await press(page, "Control+Home", "Shift+End", "Delete");
+  await station.edit(DOC, [0, 6, ""]);
+  await ship.start();
+  await ship.comesToShow(DOC, "\nTank 1\nTank 2\nSafe to land.\n");
+  isShut = false;
+  await becomesSaved(page);
+  expect(await page.locator(".unsaved").count()).toBe(0);
+
+  link.isCut = true;
+  await takeDown(ship, page);
+  await press(page, "Control+End", "ArrowUp", "Shift+End", "Delete");
+  rmSync(ship.dir, { recursive: true });
+  cpSync(backup, ship.dir, { recursive: true });
+  await ship.start();
+  await expect.poll(() => page.locator(".unsaved s").allTextContents()).toEqual(["Safe to land."]);
+});
+
 test("a draft that its tab went on to save, as a crash of the browser can bring back, is not saved twice", async () => {
   const { peer, profile } = await alone("Wind:");
   const page = await openDoc(peer, DOC, profile);
@@ -205,4 +239,15 @@ test("where a browser has no locks, a crashed tab's draft is handed in", async (
   await Promise.all([page.waitForEvent("crash"), page.goto("chrome://crash").catch(() => {})]);
   await peer.start();
   await comesToShow(await openDoc(fromAfar, DOC, profile), "Day 1.\nDay 2.");
+});
+
+test("the editor of a retired laptop takes no more", async () => {
+  const { station, ship } = await stationAndShip();
+  await station.create(DOC, "Day 1.\n");
+  await ship.comesToShow(DOC, "Day 1.\n");
+  const page = await openDoc(ship, DOC);
+  await station.command("retire", "bo");
+  await comesToSay(page, "Read only");
+  await press(page, "x", "F2");
+  expect([await shown(page), await listed(page)]).toEqual(["Day 1.\n", []]);
 });

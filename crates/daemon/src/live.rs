@@ -17,7 +17,7 @@ pub struct FromClient {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum Wish {
-    Watch { open: Option<bool>, runs: Option<bool> },
+    Watch { open: Option<bool>, runs: Option<bool>, expects: Option<Vec<Ids>> },
     Unwatch,
     Edit { id: String, base: Option<Version>, patches: Vec<Patch> },
     Append { id: String, text: String },
@@ -36,6 +36,8 @@ pub enum FromPeer {
         markers: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
         runs: Option<Vec<Ids>>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        lacks: Vec<Ids>,
     },
     Change {
         doc: Arc<str>,

@@ -17,6 +17,8 @@ export interface Snapshot {
 /** With the ids of its characters, from left to right. */
 export interface Watched extends Snapshot {
   runs: string[];
+  /** Those of the ids that the watcher `expects` which the peer has not got, not even as deleted text. */
+  lacks?: string[];
 }
 
 export interface Change {

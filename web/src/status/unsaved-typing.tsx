@@ -16,7 +16,7 @@ import "./unsaved-typing.css";
 const MOST_DRAWN = 20_000;
 
 const REASONS = {
-  "no-place": "The text that you typed next to has been deleted or moved.",
+  "no-place": "The text that you were changing has been deleted or moved, or this laptop lacks it for now.",
   unknown: "It may have been saved. Look in the document before you put it back.",
   "other-peer": "It was typed before Driftline was set up anew at this address.",
 };

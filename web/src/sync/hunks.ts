@@ -61,6 +61,15 @@ export function identify(hunks: Hunk[], first: Span): Hunk[] {
   }));
 }
 
+/** The newest character of each stream that the hunks delete. A peer that has had it has had the earlier ones too. */
+export function newestDeleted(hunks: Hunk[]): Span[] {
+  const ends = new Map<string, number>();
+  for (const { stream, counter, length } of hunks.flatMap(({ deletes }) => deletes)) {
+    ends.set(stream, Math.max(ends.get(stream) ?? 0, counter + length));
+  }
+  return [...ends].map(([stream, end]) => ({ stream, counter: end - 1, length: 1 }));
+}
+
 /** Typing that the peer may have saved, and forgotten, can go in only where nothing has come between its neighbours. */
 export type Certainty = "not-saved" | "perhaps-saved";
 
@@ -72,13 +81,19 @@ export interface Placing {
   unplaced: Hunk[];
 }
 
-export function place(copy: Copy, hunks: Hunk[], certainty: Certainty): Placing {
+/** In the streams that are `incomplete`, as on an old disk, text that is missing has not been deleted and may come back. */
+export function place(copy: Copy, hunks: Hunk[], certainty: Certainty, incomplete: Set<string>): Placing {
+  const mayComeBack = (span: Span) => incomplete.has(span.stream) && lengthOf(copy.runs.find(span)) < span.length;
   const parts: (Range & { insert?: string; ids?: Span })[] = [];
   const unplaced: Hunk[] = [];
   let counter = 0;
   for (const hunk of hunks) {
     const ids = { stream: "typed", counter, length: countCodePoints(hunk.text) };
     counter += ids.length;
+    if (hunk.deletes.some(mayComeBack)) {
+      unplaced.push(hunk);
+      continue;
+    }
     const targets = hunk.deletes.flatMap((span) => copy.runs.find(span));
     if (hunk.text !== "") {
       const position = positionOf(hunk, targets, copy, certainty);
@@ -101,7 +116,7 @@ function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Cer
   const right: number | undefined = hunk.right ? runs.find(hunk.right)[0]?.from : runs.length;
   // A return after a removal can put the two the other way round.
   if (left > right) return undefined;
-  const isUntouched = right - left === targets.reduce((sum, { from, to }) => sum + to - from, 0);
+  const isUntouched = right - left === lengthOf(targets);
   if (certainty === "perhaps-saved" && !isUntouched) return undefined;
   if (targets.length > 0) return targets[0].from;
 
@@ -111,4 +126,8 @@ function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Cer
   const joinsRight = !endsLine && /^[^\r\n]/.test(hunk.after);
   if (joinsLeft || joinsRight) return (joinsLeft ? left : undefined) ?? (joinsRight ? right : undefined);
   return endsLine ? (left ?? right) : (right ?? left);
+}
+
+function lengthOf(ranges: Range[]): number {
+  return ranges.reduce((sum, { from, to }) => sum + to - from, 0);
 }

@@ -43,13 +43,25 @@ function run(seed: number) {
     if (toPeer.length > 0) toTab.push(peer.take(toPeer.shift()!)!);
   }
   function deliverToTab() {
-    if (toTab.length > 0) show(replica.receive(toTab.shift()!));
+    if (toTab.length === 0) return;
+    const effect = replica.receive(toTab.shift()!);
+    expect(effect.unplaced, `seed ${seed}: nothing is set aside without a gap`).toEqual([]);
+    show(effect);
   }
   function reconnect() {
     [toPeer, toTab] = [[], []];
     if (chance.below(2) === 0) peer.restart();
     const answer = replica.unanswered && peer.retry(replica.unanswered.request);
-    show(replica.reset(peer.read(), answer));
+    const effect = replica.reset(peer.read(), answer);
+    for (const { text } of effect.unplaced) expectNoPlace(text);
+    show(effect);
+  }
+  /** The text has one line and nothing moves, so typing has a place for as long as a character next to it is left. */
+  function expectNoPlace(typing: string) {
+    const [before, after] = editor.toString().split(typing);
+    const neighbours = [...[...before].slice(-1), ...[...after].slice(0, 1)];
+    const hasPlace = neighbours.length === 0 || neighbours.some((character) => peer.text.includes(character));
+    expect(hasPlace, `seed ${seed}: ${typing} was set aside, though it had a place`).toBe(false);
   }
   function show({ changes, unplaced }: Effect) {
     editor = changes.apply(editor);
@@ -68,6 +80,6 @@ function run(seed: number) {
   expect([...peer.text, ...setAside].sort(), `seed ${seed}`).toEqual([...expected].sort());
 }
 
-test("through delays and restarts, exactly what was typed and not deleted is left, or set aside", () => {
+test("through delays and restarts, exactly what was typed and not deleted is left, unless it has no place", () => {
   for (let seed = 0; seed < Number(process.env.SEEDS ?? 1000); seed++) run(seed);
 });

@@ -11,10 +11,10 @@ import { freshId } from "../peer/api";
 import type { Change, Edit, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";
-import { describe, type Hunk, identify, place, standIns } from "./hunks";
+import { describe, type Hunk, identify, newestDeleted, place, standIns } from "./hunks";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
-import { parseSpan, type Span } from "./runs";
+import { formatSpan, parseSpan, type Span } from "./runs";
 import { SAVED, SENT, SHOWN, Weave } from "./weave";
 
 const TRAIL_LENGTH = 512;
@@ -127,10 +127,15 @@ export class Replica {
     return effect;
   }
 
+  /** What to ask the peer about before a `reset`, to tell text that it has deleted from text that it lacks. */
+  expected(): string[] {
+    return newestDeleted(this.hunks()).map(formatSpan);
+  }
+
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
   reset(text: Watched, answer: Answer = "rejected"): Effect {
     const copy = Copy.of(text);
-    const effect = this.rebase(copy, answer);
+    const effect = this.rebase(copy, answer, new Set(text.lacks?.map((ids) => parseSpan(ids).stream)));
     this.trail = [];
     [this.saved, this.version] = [copy, text.version];
     this.show(effect.changes);
@@ -200,14 +205,15 @@ export class Replica {
   }
 
   /** Places what is still to be saved in `copy`, by id. */
-  private rebase(copy: Copy, answer: Answer): Effect {
+  private rebase(copy: Copy, answer: Answer, incomplete = new Set<string>()): Effect {
     const draft = this.draft();
     let [base, typing, hunks] = [this.saved, this.pending, draft.hunks];
     if (draft.sent && typeof answer === "object") {
       const ids = idsOfText(draft.sent.request, parseSpan(answer.savedAs));
       [base, typing, hunks] = [base.apply(this.sentChanges, [ids]), this.unsent, identify(draft.sent.rest, ids)];
     }
-    const { changes, ids, unplaced } = place(copy, hunks, answer === "forgotten" ? "perhaps-saved" : "not-saved");
+    const certainty = answer === "forgotten" ? "perhaps-saved" : "not-saved";
+    const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
     this.weave = new Weave(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;
     return { changes: base.apply(typing, standIns("typed")).changesTo(copy.apply(changes, ids)), unplaced };

@@ -33,6 +33,10 @@ export function parseSpan(ids: string): Span {
   return { stream: ids.slice(0, first), counter, length };
 }
 
+export function formatSpan({ stream, counter, length }: Span): string {
+  return `${stream}:${counter}:${length}`;
+}
+
 /** Immutable, like the editor's text. */
 export class Runs {
   /** The position at which each block ends. */

@@ -103,7 +103,7 @@ export class Session {
 
   private watch(): void {
     this.isLive = false;
-    this.send({ type: "watch", open: true, runs: true });
+    this.send({ type: "watch", open: true, runs: true, expects: this.replica.expected() });
   }
 
   private takeAnswer(answer: Answer): void {

@@ -2,6 +2,7 @@
 //
 // Every character that a tab types is new to the run, and is its own label. The colleague's are labelled by their ids:
 // they are much alike, and where the colleague writes a line again, some are the very same as a tab's were.
+// A line end cannot be new to the run, so only one at a time is on its way, and it gives its label to the id that it gets.
 
 import { expect } from "vitest";
 import type { LiveMessage } from "../../src/peer/types";
@@ -27,12 +28,28 @@ export class Record {
   readonly sights: string[][] = [];
   colleaguesStream = "";
   private count = 0;
+  /** The labels of the line ends that tabs have typed, and of those that the peer has given an id. */
+  private readonly lineEnds: string[] = [];
+  private readonly lineEndsById = new Map<string, string>();
 
   /** One UTF-16 unit long, or two. */
   fresh(units: 1 | 2): string {
     const value = String.fromCodePoint((units === 1 ? 0x4e00 : 0x20000) + this.count++);
     this.written.add(value);
     return value;
+  }
+
+  /** Whether each earlier one is known to be saved, or is among the `unsaved`. */
+  isReadyForLineEnd(unsaved: string): boolean {
+    return this.lineEndsById.size + unsaved.split("\n").length - 1 >= this.lineEnds.length;
+  }
+
+  /** Its label. */
+  freshLineEnd(): string {
+    const label = `line end ${this.lineEnds.length}`;
+    this.lineEnds.push(label);
+    this.written.add(label);
+    return label;
   }
 
   /** The peer's text once `message` has been heard. */
@@ -53,7 +70,9 @@ export class Record {
   judge(text: Character[], unsaved: string): void {
     const labels = text.map(({ label }) => label);
     const left = [...this.written].filter((label) => !this.deleted.has(label));
-    expect([...labels, ...unsaved].sort(), "each character that nobody deleted is there, once").toEqual(left.sort());
+    const neverSaved = this.lineEnds.filter((label) => ![...this.lineEndsById.values()].includes(label));
+    const listed = [...unsaved].map((value) => (value === "\n" ? (neverSaved.shift() ?? value) : value));
+    expect([...labels, ...listed].sort(), "each character that nobody deleted is there, once").toEqual(left.sort());
     const places = new Map(labels.map((label, place) => [label, place]));
     for (const sight of this.sights) {
       const seen = sight.flatMap((label) => places.get(label) ?? []);
@@ -65,6 +84,9 @@ export class Record {
   }
 
   private label(value: string, id: string): string {
-    return isTyped(value) && !id.startsWith(this.colleaguesStream) ? value : id;
+    if (id.startsWith(this.colleaguesStream)) return id;
+    if (value !== "\n") return value;
+    if (!this.lineEndsById.has(id)) this.lineEndsById.set(id, this.lineEnds.at(-1)!);
+    return this.lineEndsById.get(id)!;
   }
 }

@@ -93,7 +93,7 @@ export class Run {
     const mark = record.fresh(1);
     await Promise.all([peer.edit(doc, [0, 0, mark]), this.editAtStation([0, 0, "#"])]);
     await expect.poll(texts).toEqual([expect.stringMatching(new RegExp(`${mark}.*#|#.*${mark}`, "s"))]);
-    const unsaved = this.typists[0].tab.unsaved.entries.value.flatMap(({ typing }) => typing.map(({ text }) => text));
+    const { unsaved } = this.typists[0];
     unsaved.forEach(() => count("passages listed as unsaved"));
     record.sights.forEach(() => count("edits in tabs"));
     record.judge(this.text, unsaved.join(""));

@@ -51,6 +51,8 @@ export class Typist {
   private taken: Character[] = [];
   private readonly typed = new Set<string>();
   private readonly deleted = new Set<string>();
+  /** The label of the last that it typed. */
+  private lineEnd = "";
 
   constructor(private readonly setting: Setting) {
     const { locks } = setting.profile;
@@ -71,12 +73,17 @@ export class Typist {
     };
   }
 
-  /** Ticks a box, types on from its own last character, or changes any place at all. */
+  /** The passages on the list. */
+  get unsaved(): string[] {
+    return this.tab.unsaved.entries.value.flatMap(({ typing }) => typing.map(({ text }) => text));
+  }
+
+  /** Ticks a box, types on from its own last character, or changes any place at all. Some of it has a line end. */
   type(): void {
     const { chance, record } = this.setting;
     const values = [...this.text.toString()];
     const box = chance.pick(values.flatMap((value, index) => (value === "[" ? index + 1 : [])));
-    const own = values.indexOf([...this.typed].at(-1)!) + 1;
+    const own = this.labels().indexOf([...this.typed].at(-1)!) + 1;
     const [position, count, length] = chance.pick([
       [box ?? 0, 1, 1],
       [own, 0, 1 + chance.below(3)],
@@ -84,8 +91,20 @@ export class Typist {
       [chance.below(values.length + 1), chance.pick([0, 0, 1, 4]), chance.below(4)],
     ]);
     const [from, to] = [position, position + count].map((end) => values.slice(0, end).join("").length);
-    const insert = Array.from({ length }, () => record.fresh(chance.pick([1, 2]))).join("");
-    const changes = ChangeSet.of({ from, to, insert }, this.text.length);
+    const deletesLineEnd = this.text.sliceString(from, to).includes("\n");
+    if (this.wouldSwapLineEnds(from, to)) return;
+    const characters = Array.from({ length }, () => record.fresh(chance.pick([1, 2])));
+    if (
+      chance.below(3) === 0 &&
+      !this.hasPendingLineEnds &&
+      !deletesLineEnd &&
+      record.isReadyForLineEnd(this.unsaved.join(""))
+    ) {
+      this.lineEnd = record.freshLineEnd();
+      characters.splice(chance.below(length + 1), 0, "\n");
+      this.setting.count("line ends typed");
+    }
+    const changes = ChangeSet.of({ from, to, insert: characters.join("") }, this.text.length);
     this.editor = this.editor.update({ changes }).state;
     this.make(changes);
   }
@@ -111,6 +130,9 @@ export class Typist {
     command({
       state: this.editor,
       dispatch: (transaction) => {
+        let isSwap = false;
+        transaction.changes.iterChangedRanges((from, to) => (isSwap ||= this.wouldSwapLineEnds(from, to)));
+        if (isSwap) return;
         const specs: ChangeSpec[] = [];
         transaction.changes.iterChanges((from, to, _fromAfter, _toAfter, { length }) => {
           const foreign = this.labelsBetween(from, to).filter((label) => !this.typed.has(label));
@@ -129,12 +151,12 @@ export class Typist {
     const deleted: string[] = [];
     changes.iterChanges((from, to, _fromAfter, _toAfter, inserted) => {
       deleted.push(...this.labelsBetween(from, to));
-      for (const value of inserted.toString()) this.typed.add(value);
+      for (const value of inserted.toString()) this.typed.add(value === "\n" ? this.lineEnd : value);
     });
     for (const label of deleted) [this.deleted, record.deleted].forEach((set) => set.add(label));
     this.text = changes.apply(this.text);
-    record.sights.push(this.labels());
     this.session.type(changes);
+    record.sights.push(this.labels());
   }
 
   private labelsBetween(from: number, to: number): string[] {
@@ -144,12 +166,39 @@ export class Typist {
   /** Of the checklist's characters, the editor must show the peer's, less those that were deleted here. */
   private labels(): string[] {
     const plain = this.taken.filter(({ value, label }) => !isTyped(value) && !this.deleted.has(label));
-    const values = [...this.text.toString()];
-    const shown = values.filter((value) => !isTyped(value)).join("");
+    const [values, own] = [[...this.text.toString()], this.pendingLineEnd()];
+    const shown = values.filter((value, index) => !isTyped(value) && index !== own).join("");
     expect(shown, "the editor shows the peer's text").toBe(plain.map(({ value }) => value).join(""));
     let next = 0;
     const saved = new Map(this.taken.map(({ value, label }) => [value, label]));
-    return values.map((value) => (isTyped(value) ? (saved.get(value) ?? value) : plain[next++].label));
+    return values.map((value, index) => {
+      if (index === own) return this.lineEnd;
+      return isTyped(value) ? (saved.get(value) ?? value) : plain[next++].label;
+    });
+  }
+
+  /** The page sends nothing for a line end that is replaced by another, and labels cannot follow that. */
+  private wouldSwapLineEnds(from: number, to: number): boolean {
+    if (this.pendingLineEnd() === undefined) return false;
+    const values = [...this.text.sliceString(from, to)];
+    return this.labelsBetween(from, to).some((label, index) => values[index] === "\n" && label !== this.lineEnd);
+  }
+
+  /** Typed or deleted. */
+  private get hasPendingLineEnds(): boolean {
+    const { unanswered } = this.session.replica;
+    const isDeleted = this.taken.some(({ value, label }) => value === "\n" && this.deleted.has(label));
+    const isSent = unanswered?.request.patches.some(([, , inserted]) => inserted.includes("\n"));
+    return isDeleted || isSent || this.pendingLineEnd() !== undefined;
+  }
+
+  /** The page's word for where it is. If that is wrong, what was seen at some other time contradicts it. */
+  private pendingLineEnd(): number | undefined {
+    let position: number | undefined;
+    this.session.replica["pending"].iterChanges((_from, _to, from, _toAfter, inserted) => {
+      if (inserted.lines > 1) position = [...this.text.sliceString(0, from + inserted.line(1).to)].length;
+    });
+    return position;
   }
 
   private openSocket(): Partial<Wire> {

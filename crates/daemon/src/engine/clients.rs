@@ -32,6 +32,7 @@ pub enum Waiter {
         follower: FollowerId,
         doc: Arc<str>,
         manner: Manner,
+        lacks: Vec<Ids>,
         _done: Option<oneshot::Sender<()>>,
     },
     Editor {
@@ -77,10 +78,13 @@ impl Clients {
         }
         let editor = |id: &String| Waiter::Editor { follower, doc: doc.clone(), id: id.clone() };
         let (waiter, request) = match wish {
-            Wish::Watch { open, runs } => {
+            Wish::Watch { open, runs, expects } => {
+                // Asked before the text is read, so that whatever is not named here has had its effect on that text.
+                let mut lacks = expects.unwrap_or_default();
+                lacks.retain(|ids| !host.shows(&doc, ids.0));
                 let manner = Manner { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
                 let watch = Request::Watch { doc: doc.clone(), open: manner.open };
-                (Waiter::Watcher { follower, doc, manner, _done: done }, watch)
+                (Waiter::Watcher { follower, doc, manner, lacks, _done: done }, watch)
             }
             Wish::Unwatch => {
                 let unwatch = self.followers.unwatch(follower, doc);
@@ -107,13 +111,13 @@ impl Clients {
         let (follower, message) = match (self.waiting.remove(&id), result) {
             (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
-                Some(Waiter::Watcher { follower, doc, manner, .. }),
+                Some(Waiter::Watcher { follower, doc, manner, lacks, .. }),
                 Ok(Reply::Text { text, revision, markers, confirmed, runs }),
             ) => {
                 let replaced = self.followers.watch(follower, doc.clone(), manner);
                 self.unwatch(host, now, replaced);
                 let runs = manner.runs.then(|| runs.into_iter().map(Ids).collect());
-                (follower, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs })
+                (follower, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs, lacks })
             }
             (Some(Waiter::Editor { follower, doc, id }), Ok(Reply::Saved { revision, ids })) => {
                 self.followers.note_saved(follower, &doc, ids);

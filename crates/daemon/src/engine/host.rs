@@ -15,6 +15,7 @@ use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError};
 use driftline_protocol::time::Time;
 use driftline_protocol::{Inspector, Peer};
+use driftline_text::Span;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -98,6 +99,13 @@ impl Host {
                 polled
             }
             Mode::Troubled { .. } => Ok(()),
+        }
+    }
+
+    pub fn shows(&self, doc: &str, ids: Span) -> bool {
+        match &self.mode {
+            Mode::Working(peer) | Mode::Troubled { stand_in: Some((peer, _)), .. } => peer.shows(doc, ids),
+            Mode::Troubled { .. } => false,
         }
     }
 

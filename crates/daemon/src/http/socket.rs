@@ -41,7 +41,7 @@ pub(super) async fn follow_one(
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open, runs }))))
+    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open, runs, expects: None }))))
 }
 
 /// Follow, edit and await any documents, over a WebSocket

@@ -261,6 +261,9 @@ impl<'a> User<'a> {
 impl Window {
     fn watch(&mut self, name: &Arc<str>) -> FromClient {
         self.texts_due += 1;
-        FromClient { doc: Some(name.clone()), wish: Wish::Watch { open: Some(self.is_open), runs: None } }
+        FromClient {
+            doc: Some(name.clone()),
+            wish: Wish::Watch { open: Some(self.is_open), runs: None, expects: None },
+        }
     }
 }

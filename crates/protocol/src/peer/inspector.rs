@@ -138,7 +138,7 @@ impl Inspector<'_> {
 
     /// Whether a read would now include this edit.
     pub fn shows(&self, doc: &str, ids: Span) -> bool {
-        self.0.library.find(doc).is_some_and(|doc| self.0.library.shows(doc, ids))
+        self.0.shows(doc, ids)
     }
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.

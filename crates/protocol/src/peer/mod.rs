@@ -188,6 +188,11 @@ impl Peer {
         Ok(Inspector(self))
     }
 
+    /// Whether the answer to a read that is asked for now will include this edit.
+    pub fn shows(&self, doc: &str, ids: driftline_text::Span) -> bool {
+        self.library.find(doc).is_some_and(|doc| self.library.shows(doc, ids))
+    }
+
     fn commit(&mut self) -> Result<(), DiskError> {
         if let Some(sink) = &mut self.witness_sink {
             for output in &self.library.outputs {

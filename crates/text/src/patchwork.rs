@@ -10,7 +10,7 @@ impl Document {
     /// Applies `edits` in order, as well as can be. The result is only fit to show, or to be the old copy in
     /// [`Document::reanchor`]: keys are not kept, so no other replica would agree with it.
     ///
-    /// An insert goes right after its own anchor. If that is missing, it goes after the nearest character on its left in
+    /// An insert goes after its own anchor, past what `guide` has between them. If the anchor is missing, it goes after the nearest character on its left in
     /// `guide`, or else after what was typed just before its anchor, or else at the end. A delete takes the targets that
     /// are there. Returns the ids of the edits that it had to leave out, as those are in use.
     pub fn patch_in<'a>(&mut self, edits: impl IntoIterator<Item = &'a Edit>, guide: &Document) -> Version {
@@ -48,8 +48,15 @@ impl Document {
 
     /// None is the start of the document.
     fn stand_in_for(&mut self, anchor: Id, insert: Id, guide: &Guide) -> Option<Id> {
-        if self.position_of(anchor).is_some() {
-            return Some(anchor);
+        if let Some(anchor_at) = self.position_of(anchor) {
+            // What had come between the two stays there, unless it now stands somewhere else altogether.
+            let (Some(from), Some(to)) = (guide.rank(anchor), guide.rank(insert)) else { return Some(anchor) };
+            let left = guide.left_of(insert).and_then(|mut left| left.find_map(|span| self.last_present(span)));
+            let reach = anchor_at..=anchor_at + to.saturating_sub(from) as usize;
+            let is_between = |&left: &Id| {
+                guide.rank(left) > Some(from) && self.position_of(left).is_some_and(|at| reach.contains(&at))
+            };
+            return left.filter(is_between).or(Some(anchor));
         }
         if let Some(mut left) = guide.left_of(insert) {
             return left.find_map(|span| self.last_present(span));
@@ -84,9 +91,13 @@ impl Guide {
         Guide { ranks: Atlas::counting(spans.iter().map(|&(_, span)| span)), spans }
     }
 
+    fn rank(&self, id: Id) -> Option<u64> {
+        self.ranks.parts(id.into()).next().map(|(_, rank)| rank)
+    }
+
     /// All that stands before `id`, the nearest first. None if it lacks `id`.
     fn left_of(&self, id: Id) -> Option<impl Iterator<Item = Span>> {
-        let (_, end) = self.ranks.parts(id.into()).next()?;
+        let end = self.rank(id)?;
         let before = &self.spans[..self.spans.partition_point(|&(rank, _)| rank < end)];
         Some(before.iter().rev().map(move |&(rank, span)| Span { len: span.len.min(end - rank), ..span }))
     }

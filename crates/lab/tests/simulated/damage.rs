@@ -107,6 +107,8 @@ fn a_flipped_bit_takes_no_later_edits_and_the_ship_goes_on_writing() {
     }
     fleet.flip_a_bit(SHIP, "Day 2");
     fleet.start(SHIP);
+    assert!(fleet.read(SHIP, Fleet::LOG).is_none(), "it shows a guess before a neighbour has had time to answer");
+    fleet.run_for(Duration::from_secs(60));
     assert_eq!(fleet.text(SHIP), "Day 1.\nDay 3.\nDay 4.\n");
     fleet.append(SHIP, "Day 5.\n");
     assert_eq!(lost_edits(&mut fleet, SHIP), 1);
@@ -150,6 +152,26 @@ fn a_patchwork_shows_nothing_of_others_out_of_its_place() {
     fleet.start(SHIP);
     let shown = fleet.text(SHIP);
     assert_eq!(shown, before.replace("Fog lifting. Wind rising. ", ""));
+    come_home(&mut fleet, MATE);
+    end(fleet, &before);
+}
+
+#[test]
+fn a_loose_edit_keeps_its_side_of_one_that_crossed_it() {
+    let mut fleet = at_sea("Day 1.\n");
+    fleet.create(SHIP, "notes");
+    fleet.isolate(&[SHIP]);
+    let notes = fleet.read(SHIP, "notes").unwrap();
+    fleet.append_to(SHIP, &notes, "Anything at all.");
+    fleet.splice(SHIP, 0..0, "(ship) ");
+    fleet.splice(MATE, 0..0, "(mate) ");
+    fleet.connect(&[SHIP, MATE]);
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("mate"));
+    let before = fleet.text(SHIP);
+    assert_eq!(before, "(mate) (ship) Day 1.\n");
+    fleet.append(SHIP, "");
+    fleet.lose_a_commit(SHIP, "Anything at all");
+    fleet.crash(MATE, Crash::PowerLoss);
     come_home(&mut fleet, MATE);
     end(fleet, &before);
 }

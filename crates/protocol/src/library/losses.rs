@@ -107,8 +107,13 @@ impl Library {
 
     /// Whether the client's edit of this id is lost, and it is too soon to say that no neighbour has it.
     pub fn may_get_back(&mut self, doc: DocId, id: &str) -> bool {
-        let is_early = !self.losses.edits.is_empty() && self.now - self.losses.started < HOPE;
-        is_early && !self.has_saved(doc, id) && self.receipts.find(&mut self.store, doc, id).is_some()
+        let may_be_lost = !self.losses.edits.is_empty() && self.is_early();
+        may_be_lost && !self.has_saved(doc, id) && self.receipts.find(&mut self.store, doc, id).is_some()
+    }
+
+    /// Whether neighbours have had little time since the start to bring back what is lost.
+    pub(super) fn is_early(&self) -> bool {
+        self.now - self.losses.started < HOPE
     }
 
     /// The ids of all own edits that will never need a report again.

@@ -7,7 +7,7 @@
 use super::Library;
 use super::base::apply;
 use super::salvage::read_journal;
-use super::stranded::Fidelity;
+use super::stranded::{Fidelity, Past};
 use crate::change::{Change, DocId};
 use crate::store::Kind;
 use driftline_text::{Document, Edit, Id, Span, Version};
@@ -37,6 +37,7 @@ impl Library {
                 past.left_out = rest.iter().filter(|change| !must_show(change)).map(|change| change.span()).collect();
             }
             rest.retain(|change| !past.left_out.touches(change.span()));
+            past.has_guesses |= keeps_keys && !rest.is_empty();
             copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
         }
         self.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
@@ -44,6 +45,11 @@ impl Library {
         // The fleet's copy cannot be shown, and this is better than nothing.
         past.has_living |= self.entry(doc).base.is_incomplete;
         self.save_stranded(doc, &copy.unwrap_or_default(), &changes, past);
+    }
+
+    /// An old copy with guesses in it is held back for as long as a neighbour may soon put them right.
+    pub(super) fn is_fit_to_show(&self, past: &Past) -> bool {
+        past.fidelity != Fidelity::Missing && !(past.has_guesses && self.is_early())
     }
 
     /// Gives stranded changes an old copy again, if they have none and there is now something to make one of.

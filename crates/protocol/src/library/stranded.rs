@@ -35,6 +35,8 @@ pub struct Past {
     pub fidelity: Fidelity,
     /// Others' changes that a patchwork leaves out, since they name what is missing.
     pub left_out: Version,
+    /// Some of the user's own stand at a guess in it.
+    pub has_guesses: bool,
     /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
     pub has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
@@ -180,6 +182,7 @@ impl Library {
             seen,
             fidelity,
             left_out: Version::default(),
+            has_guesses: false,
             has_living,
             others,
             level: self.shown(doc).index,

@@ -4,7 +4,6 @@ use super::Library;
 use super::base::apply;
 use super::preview::apply_to_preview;
 use super::shed::Shed;
-use super::stranded::Fidelity;
 use crate::api::{Output, Rejection, Revision};
 use crate::change::{Change, DocId, Index};
 use crate::time::Time;
@@ -101,7 +100,7 @@ impl Library {
     pub(super) fn visible_copy(&mut self, doc: DocId) -> Option<Document> {
         match self.stranded.get(&doc) {
             Some(stranded) if self.shows_old_copy(doc) => {
-                (stranded.past.fidelity != Fidelity::Missing).then(|| self.old_copy(doc))
+                self.is_fit_to_show(&stranded.past).then(|| self.old_copy(doc))
             }
             _ => self.fleet_copy(doc),
         }

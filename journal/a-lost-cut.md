@@ -36,7 +36,7 @@ could not catch up without a council: a removed operator, and a lone voter whose
 
 - We took the 5,080 rejections for the lost cut. With the write-off there were still 4,220. The link was so thin that the
   peer never got all four documents in one contact, and a joining peer served a document only while a neighbour could be
-  heard. Now it goes on with those that it has: 440, all before the document had come (simulated).
+  heard. Now it goes on with those that it has: about 500 (simulated).
 - A preview cannot just become a base. It keeps stand-ins for markers, with deletes that no cut has, so one marker stayed
   for ever.
 - The checker took "holds the id" for "shows the edit" in four places. It now learns from the peer that stood for the

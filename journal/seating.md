@@ -19,13 +19,13 @@ then go dark, be it the fastest sites, the slowest, or a group that was enrolled
 
 | What is dark for two hours | Fastest first | Spread |
 |---|--:|--:|
-| (`dark-hubs.toml` itself, for ten) | 8.6 h | DARK |
-| Four hubs and two of nine stations | 97 min | 11 s |
-| Four hubs of five peers each | 96 min | 5 s |
-| Three hubs and four sites of middling speed | 96 min | 10 s |
+| (`dark-hubs.toml` itself, for ten) | 8.6 h | 9 s |
+| Four hubs and two of nine stations | 97 min | 12 s |
+| Four hubs of five peers each | 96 min | 11 s |
+| Three hubs and four sites of middling speed | 96 min | 11 s |
 | The first four sites, all links alike | 97 min | 9 s |
-| Four hubs with most of the peers | 94 min | 6 s |
-| Four hubs, of eight sites | 93 min | 12 s |
+| Four hubs with most of the peers | 94 min | 11 s |
+| Four hubs, of eight sites | 93 min | 11 s |
 | Five of nine stations | 5 s | 6 s |
 
 The fifth and sixth variant failed at first, because we called a link fast if it beat most *members'*. It is sites that fail, and the
@@ -33,11 +33,14 @@ removed ship is one of them.
 
 The cost on `peak-short.toml`, with the seats spread from the first second and the leader's site losing power in the surge:
 
-| Seats at the four bases | `delay_p99` | Bytes per edit |
+| Seats at the four bases | `delay_p99`, two seeds | Bytes per edit |
 |---|--:|--:|
-PEAK
+| Four, as before | 2.22 s, 2.10 s | 3.446, 3.468 |
+| Two | 2.22 s, 2.08 s | 3.453, 3.464 |
+| One | 2.25 s, 2.12 s | 3.456, 3.477 |
 
-We took one, since it leaves a seat to spare when the fast sites go. `sleepy.toml`, where every camp is off at night, stays at
+We took one. It may cost a hundredth, when the next leader is on a thin link, but it leaves a seat to spare when the fast sites go.
+`sleepy.toml`, where every camp is off at night, stays at
 hours (4.9 before, 4.6 after): no choice of five laptops is awake in every morning.
 
 ## Who stays on
@@ -55,7 +58,8 @@ That made voters lose their seats to peers that had started in the same second a
 minutes ahead.
 
 The fuzzer then found a leader that seated a voter, judged another overdue by a stale table, unseated the first, and was deposed by
-that one's confirmation, every 17 s and with no checkpoint in between. A new leader now judges nobody before its first poll.
+that one's confirmation, every 17 s and with no checkpoint in between. A leader that is new, or has its quorum back, now
+judges nobody before its first poll. The second half of that we saw only when the seed became a script.
 
 ## Nights
 

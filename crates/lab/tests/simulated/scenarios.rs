@@ -72,6 +72,7 @@ fn a_vessel_comes_home_while_all_the_fast_sites_are_dark() {
           { at = "1m", do = "outage", who = ["vessel"], for = "19m" },
           { at = "5m", do = "remove", who = ["vessel"], via = "hub.0.0" },
           { at = "15m", do = "power_loss", who = ["hub"], for = "20m" },
+          { at = "20.2m", do = "return", who = ["vessel"] },
         ]
         sites = [
           { name = "hub", count = 4, peers = 4, up_kbit = 20000, down_kbit = 20000 },

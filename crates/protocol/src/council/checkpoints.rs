@@ -93,7 +93,8 @@ pub(super) struct Checkpoints {
     /// Since when someone has held edits that no cut covers.
     uncut_since: Option<Time>,
     round: Option<Round>,
-    has_polled: bool,
+    /// When the last poll ended.
+    polled: Option<Time>,
 }
 
 impl Checkpoints {
@@ -116,8 +117,9 @@ impl Checkpoints {
         self.round.is_some()
     }
 
-    pub fn awaits_first_poll(&self) -> bool {
-        self.uncut_since.is_some() && !self.has_polled
+    /// Whether a poll is due, and none has ended since then.
+    pub fn awaits_first_poll(&self, since: Time) -> bool {
+        self.uncut_since.is_some() && self.polled < Some(since)
     }
 
     pub fn count(&mut self, turn: &Turn, from: PeerId, vote: Vote) {
@@ -165,7 +167,7 @@ impl Checkpoints {
             self.last = Some(turn.now);
         }
         let (cut, read) = self.poll(turn)?;
-        (self.round, self.uncut_since, self.has_polled) = (None, None, true);
+        (self.round, self.uncut_since, self.polled) = (None, None, Some(turn.now));
         self.record(turn, waiting, &cut, Some(read))
     }
 

@@ -104,8 +104,8 @@ impl Leader {
 
         let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
-        // Nobody can acknowledge a cut that is lost, and no row counts before this leader's first poll.
-        let judges = judges && !self.checkpoints.awaits_first_poll() && !shortfall.is_lost_here(turn);
+        // Nobody can acknowledge a cut that is lost, and no row counts before the first poll since then.
+        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !shortfall.is_lost_here(turn);
         let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
         // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
         overdue.retain(|&peer| peer != turn.me);

@@ -2,7 +2,7 @@
 
 use super::fleet::{Fleet, id};
 use super::peer::{Peer, profile};
-use super::{HOUR, MINUTE, remove};
+use super::{HOUR, MINUTE, SECOND, remove};
 use crate::identity::{Invitation, Profile};
 use crate::ledger::{Motion, Policy};
 use crate::store::MemoryDisk;
@@ -88,4 +88,24 @@ fn laptops_that_died_long_ago_do_not_use_up_the_policy() {
     assert_eq!(fleet.ledger().spared_by_policy_limit(), [id(4)]);
     assert_eq!(fleet.ledger().blockers()[0].removal_at, None, "no date is promised");
     fleet.within(HOUR * 5, |fleet| !fleet.ledger().roster().is_member(id(4)));
+}
+
+#[test]
+fn a_new_leader_unseats_nobody_over_a_table_that_it_has_not_brought_up_to_date() {
+    for seed in 0..5 {
+        let mut fleet = with_named_voters(seed, 4);
+        let policy = Policy { warn_after: SECOND * 20, remove_after: Some(SECOND * 80), ..Policy::default() };
+        assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
+        fleet.cut_off(&[1]);
+        fleet.edit(0);
+        fleet.within(MINUTE * 2, |fleet| fleet.ledger().blockers().iter().any(|blocker| blocker.warned));
+        fleet.stop(2);
+        fleet.run(MINUTE * 5);
+        let seated = fleet.ledger().voters_index();
+        fleet.edit(1);
+        fleet.start(2);
+        fleet.cut_off(&[]);
+        fleet.within(MINUTE * 3, Fleet::is_clean);
+        assert_eq!(fleet.ledger().voters_index(), seated);
+    }
 }

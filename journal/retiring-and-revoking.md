@@ -48,3 +48,8 @@ withdrawn. No seed had shown this. A vote now says how far its peer has *withdra
 - Between one shipmate's admission and the next's, the two exchange nothing. If the link drops just then, that lasts for the outage.
 - A removed peer that must withdraw, because of a claim or because it typed on a thief's text, shows an old copy of that document. It sees
   the crew's edits there, and they see its later ones only after its return.
+
+## What it costs
+
+`vessel-returns.toml`, simulated, over 16 seeds: the mean `delay_p99` is 253 s with crews and deferral, and 244 s with both switched off. Single seeds range from
+211 to 328 s, so that is within the noise. The first four alone differed by 27 s, which we nearly took for a result.

@@ -47,6 +47,12 @@ Its first runs failed 6 seeds in 1,500, and each round of fixes left fewer. All 
 | `exact` over an earlier `already-gone` | A second removal made it look again, after the markers had gone. | A second look never says `exact`. |
 | `exact`, of an edit that was given up and lived on | Neither path looked at it. | It is judged if the fleet lacked it. |
 | `moved` | The anchor was purged, and the author's own later delete had done it. | All its own deletes count as its own side. |
+| `exact` | The anchor was purged, and the author had deleted it too. | Only a delete that is stable can have purged it. |
+| `exact`, after a second removal | The look waited for the second return, and the first one's rivals then passed for shipmates, or were purged. | It looks as soon as it has caught up, member or not. |
+| `refused`, on a retired laptop | A shipmate delivered the edit, but damage had taken the change whose report was to be corrected. | A refusal is held against the cut whenever it is read. |
+
+One `moved` stays that no text bears out, in about 1 seed of 7,000. A carrier claimed, and never issued; another then did, and the edit kept its
+place. Nobody can know whether the first version was shown, and a false `exact` is worse, so the check allows this.
 
 One wait was found too: a lone voter with no neighbour left never called a document fresh, so it never claimed.
 

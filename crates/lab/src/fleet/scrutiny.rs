@@ -152,7 +152,11 @@ impl Fleet {
                         let spans = ids.spans().filter(|&ids| !is_interim && !inspector.shows(doc, ids));
                         Version::from_iter(spans)
                     };
-                    self.vanished.merge(&self.machines[peer].host.inspect(gone).unwrap_or_default());
+                    // A retired peer withdraws its own living edits, and a damaged base leaves it no copy to show them in.
+                    let is_excused = self.machines[peer].is_damaged
+                        && self.machines[peer].host.inspect(|it| it.state()) == Some(State::Retired);
+                    let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
+                    self.vanished.merge(&gone.unwrap_or_default());
                 }
                 Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Witness::Reissued { .. }

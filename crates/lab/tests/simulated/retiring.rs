@@ -5,6 +5,7 @@ use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::store::{Harm, Kind, Place};
 use driftline_rules::Rule;
 use std::time::Duration;
 
@@ -115,4 +116,29 @@ fn the_only_voter_needs_no_neighbour_to_issue_again_what_it_built_on_a_thiefs_te
     fleet.settle();
     assert_eq!((fleet.state(base), fleet.text(base)), (Some(State::Member), "Day 1. Day 2.".into()));
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_retired_laptop_takes_back_a_refusal_when_its_shipmate_delivers_the_edit() {
+    for is_damaged in [false, true] {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+        fleet.isolate(&[ship, mate]);
+        fleet.append(ship, " Day 2.");
+        fleet.agree(base, Order::Remove(vec![ship, mate]));
+        fleet.agree(base, Order::Retire(vec![ship]));
+        fleet.settle();
+        fleet.isolate(&[mate]);
+        fleet.connect(&[0, 1, 2, ship]);
+        fleet.settle();
+        assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Refused)]);
+        if is_damaged {
+            fleet.stop(ship);
+            assert!(fleet.damage(ship, Harm::FlipBit, &[Place::Slot(Kind::Stranded.slot(0))]));
+            fleet.start(ship);
+        }
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Exact)]);
+        fleet.assert_promises_kept();
+    }
 }

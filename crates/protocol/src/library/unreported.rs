@@ -56,6 +56,8 @@ impl Library {
 
     /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
     pub(super) fn read_return(&mut self, ledger: &Ledger, me: &Member) {
+        // What is due from its last return must not wait for another, by when the markers may have gone.
+        self.report_unharmed(me);
         let admitted = self.progress.admitted;
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
         self.unreported.last_held = ours.clone().find(|epoch| epoch.event == Event::Removed).map(|it| it.held.clone());
@@ -116,9 +118,9 @@ impl Library {
         changes.iter().map(|change| Outcome::of_all(&outcomes(change))).collect()
     }
 
-    /// Reports on the documents that have caught up. A peer that can never return goes by what it has.
+    /// Reports on the documents that have caught up, even if it has been removed again. A peer that can never return goes by what it has.
     pub(super) fn report_unharmed(&mut self, me: &Member) {
-        let has_caught_up = |doc| me.is_member() && self.is_whole(doc) && self.level(doc).index >= me.admitted;
+        let has_caught_up = |doc| self.is_whole(doc) && self.level(doc).index >= self.progress.admitted;
         let due = self.unreported.docs.iter().copied().filter(|&doc| has_caught_up(doc) || me.standing.is_final());
         let due = Vec::from_iter(due);
         let reports = if due.is_empty() { Vec::new() } else { self.reports() };

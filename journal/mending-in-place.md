@@ -51,7 +51,24 @@ different texts. So giving up goes through the ledger, as a claim, and inherits 
 
 ## Figures
 
-On real peers, all twelve scripted faults that showed these things now hold.
+On **real** peers, the twelve scripted faults that showed these things now hold. They also hold with the parity removed and the log's
+copy damaged alike, so that this code has to do the work.
+
+**Simulated**, 8,000 seeds from a random start: 6,037 damages in 3,167 seeds, of which 2,601 hit a running peer, 1,053 one that was cut off and 572 a removed
+one. They made 2,647 patchworks, 491 lost commits, 286 holes in journals, 122 renamings and 25 unfinished deletes. Giving up a document is not drawn, and has
+only scripted tests.
+
+Each of these, switched off, fails a test in `tests/simulated/damage.rs`: renaming, reading past a hole, placing at an insert's own anchor, keeping what stood
+between them, finishing a delete, saving a loss, retrying a lost edit, and joining without a document.
+
+## What the fuzzer and the outside check found
+
+- An edit that was too large is taken back by building the view again. With a damaged base that failed, and the view kept the edit.
+- A ledger that had lost its last extent in both copies passed for a whole one. The peer held checkpoint 185, had read as far as 93, and showed a wrong text.
+- A document whose creation was lost lived on, empty, on one peer alone.
+- With no damage at all: a change that a preview hid was dropped when it died, though that could be its last disk. It now gets a place in the old copy.
+- The first patchwork gave every insert a fresh key, and guessed a place for others' edits too. For half a second after a start, a member in contact showed
+  sound edits in the wrong order. Now whatever fits is applied with its own key, others' edits that do not fit are left out, and a guess waits a minute for a neighbour.
 
 ## Wrong guesses
 

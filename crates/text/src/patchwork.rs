@@ -22,7 +22,10 @@ impl Document {
             }
             let placed = match edit {
                 Edit::Insert { id, anchor, text, .. } => {
-                    let anchor = anchor.and_then(|anchor| self.stand_in_for(anchor, *id, &guide));
+                    let anchor = match *anchor {
+                        Some(anchor) if self.position_of(anchor).is_none() => self.stand_in_for(anchor, *id, &guide),
+                        anchor => self.last_between(anchor, *id, &guide).or(anchor),
+                    };
                     Edit::Insert { id: *id, anchor, clock: self.clock + 1, text: text.clone() }
                 }
                 Edit::Delete { id, targets } => {
@@ -46,18 +49,20 @@ impl Document {
         parts
     }
 
-    /// None is the start of the document.
+    /// What had come between an insert and its anchor stays there, unless it now stands somewhere else altogether.
+    fn last_between(&mut self, anchor: Option<Id>, insert: Id, guide: &Guide) -> Option<Id> {
+        let (anchor_at, first_rank) = match anchor {
+            Some(anchor) => (self.position_of(anchor)?, guide.rank(anchor)? + 1),
+            None => (0, 0),
+        };
+        let room = guide.rank(insert)?.checked_sub(first_rank).filter(|&room| room > 0)? as usize;
+        let left = guide.left_of(insert)?.find_map(|span| self.last_present(span))?;
+        let is_near = (anchor_at..=anchor_at + room).contains(&self.position_of(left)?);
+        (is_near && guide.rank(left)? >= first_rank).then_some(left)
+    }
+
+    /// For an anchor that is missing. None is the start of the document.
     fn stand_in_for(&mut self, anchor: Id, insert: Id, guide: &Guide) -> Option<Id> {
-        if let Some(anchor_at) = self.position_of(anchor) {
-            // What had come between the two stays there, unless it now stands somewhere else altogether.
-            let (Some(from), Some(to)) = (guide.rank(anchor), guide.rank(insert)) else { return Some(anchor) };
-            let left = guide.left_of(insert).and_then(|mut left| left.find_map(|span| self.last_present(span)));
-            let reach = anchor_at..=anchor_at + to.saturating_sub(from) as usize;
-            let is_between = |&left: &Id| {
-                guide.rank(left) > Some(from) && self.position_of(left).is_some_and(|at| reach.contains(&at))
-            };
-            return left.filter(is_between).or(Some(anchor));
-        }
         if let Some(mut left) = guide.left_of(insert) {
             return left.find_map(|span| self.last_present(span));
         }

@@ -52,6 +52,7 @@ impl Fleet {
     /// those, and what it wrote until then would be spoilt unknown to the checker.
     ///
     /// Says whether it did. It leaves the last commit of a log alone, which nothing could tell from a write that was torn.
+    /// Nor does it take every last blob, which would be an empty disk.
     pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Place]) -> bool {
         let disk = &mut self.machines[peer].host.disk.clone();
         let spoil =
@@ -61,7 +62,7 @@ impl Fleet {
             disk.lose_power();
         }
         let (before, trial) = (Survey::of(disk), disk.fork());
-        if !is_settled || !spoil(&trial, self.rng.clone()) {
+        if !is_settled || !spoil(&trial, self.rng.clone()) || trial.used_bytes() == 0 {
             return false;
         }
         let after = Survey::of(&trial);

@@ -165,13 +165,14 @@ fn a_loose_edit_keeps_its_side_of_one_that_crossed_it() {
     fleet.append_to(SHIP, &notes, "Anything at all.");
     fleet.splice(SHIP, 0..0, "(ship) ");
     fleet.splice(MATE, 0..0, "(mate) ");
+    let without_the_ships = fleet.backup(MATE);
     fleet.connect(&[SHIP, MATE]);
     fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("mate"));
     let before = fleet.text(SHIP);
     assert_eq!(before, "(mate) (ship) Day 1.\n");
     fleet.append(SHIP, "");
     fleet.lose_a_commit(SHIP, "Anything at all");
-    fleet.crash(MATE, Crash::PowerLoss);
+    fleet.restore(MATE, &without_the_ships);
     come_home(&mut fleet, MATE);
     end(fleet, &before);
 }

@@ -85,6 +85,28 @@ impl Site {
 }
 
 #[test]
+fn a_ledger_that_has_lost_its_end_is_not_believed() {
+    let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
+    let (members, documents) = (vec![(profile(0), true)], vec![("log".into(), "ice".into())]);
+    let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, birthmark: 0 };
+    found(Box::new(disk.clone()), founding).unwrap();
+    let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
+    let first = open().read(slot).unwrap();
+
+    let mut peer = Peer::open(Config::new(profile(0)), Box::new(disk.clone()), 0, now, wall).unwrap();
+    peer.handle_request(now, RequestId(0), Request::Create { doc: "ice".into() });
+    (0..120).for_each(|second| peer.poll(now + Duration::from_secs(second), wall, &mut Vec::new()).unwrap());
+    peer.close().unwrap();
+    let mut store = open();
+    store.put(slot, &first);
+    store.commit().unwrap();
+
+    let mut peer = Peer::open(Config::new(profile(0)), Box::new(disk), 1, now, wall).unwrap();
+    let peer = peer.inspect().unwrap();
+    assert!(peer.ledger().is_none() && peer.losses().count() == 1);
+}
+
+#[test]
 fn a_revoked_key_cannot_forge_the_ledger() {
     let mut site = Site::new(0);
     site.revoke_the_rogue();

@@ -39,6 +39,9 @@ could not catch up without a council: a removed operator, and a lone voter whose
   heard. Now it goes on with those that it has: about 500 (simulated).
 - A preview cannot just become a base. It keeps stand-ins for markers, with deletes that no cut has, so one marker stayed
   for ever.
+- The policy must not remove members for failing to acknowledge a lost cut, and we stopped it once all had said that they were
+  starved. With the fuzzer's policy of 80 s it was quicker, and each removal and return began the wait again: 2 seeds in 3,000
+  never came to rest. Now a leader that cannot acknowledge the cut itself judges nobody.
 - The checker took "holds the id" for "shows the edit" in four places. It now learns from the peer that stood for the
   checkpoint what that peer had, and holds every text against exactly that.
 

@@ -105,7 +105,7 @@ impl Leader {
         let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
         // Nobody can acknowledge a cut that is lost, and no row counts before the first poll since then.
-        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !shortfall.is_lost_here(turn);
+        let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_silent_itself(turn);
         let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
         // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
         overdue.retain(|&peer| peer != turn.me);
@@ -192,4 +192,10 @@ impl Leader {
             }
         }
     }
+}
+
+/// Whether the leader has long been unable to hold the newest checkpoint.
+fn is_silent_itself(turn: &Turn) -> bool {
+    let is_long = |since| turn.age.since(since) >= turn.ledger.policy().warn_after / 2;
+    turn.cx.held < turn.ledger.news() && turn.ledger.behind().any(|(peer, since)| peer == turn.me && is_long(since))
 }

@@ -109,3 +109,16 @@ fn a_new_leader_unseats_nobody_over_a_table_that_it_has_not_brought_up_to_date()
         assert_eq!(fleet.ledger().voters_index(), seated);
     }
 }
+
+#[test]
+fn a_leader_that_cannot_acknowledge_the_cut_removes_nobody_for_not_doing_so() {
+    let mut fleet = Fleet::led(6, &[1; 4]);
+    let policy = Policy { warn_after: SECOND * 40, remove_after: Some(SECOND * 80), ..Policy::default() };
+    assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
+    fleet.edit(0);
+    fleet.within(MINUTE * 2, Fleet::is_clean);
+    fleet.peers.iter_mut().for_each(|peer| peer.library.have = Default::default());
+    fleet.edit(1);
+    fleet.run(HOUR);
+    assert_eq!((fleet.ledger().blockers().len(), fleet.ledger().epoch()), (4, 1));
+}

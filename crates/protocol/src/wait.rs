@@ -11,6 +11,7 @@ use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Roster};
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
+use std::mem::discriminant;
 use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,11 +80,13 @@ pub enum Cause {
     Refused(Denial),
     /// They have the name that this peer's configuration gives it.
     NameTaken,
-    /// Another process with this peer's key has changed its profile.
+    /// Another process with this peer's key has changed its profile, or taken its link.
     Cloned,
 
     /// They are voters, out of contact, and those in contact are no majority.
     NoQuorum,
+    /// A removal would take every member that is in contact, so one of them must be there to take over the council.
+    NoSuccessor,
     /// This voter may have forgotten what it decided, and does not vote until they have answered.
     Unconfirmed,
     /// This voter's contacts include them, and its roster does not. So it does not vote until it reads a newer one.
@@ -146,7 +149,7 @@ impl Cause {
     pub fn remedy(self) -> Remedy {
         match self {
             Cause::CatchingUp { .. } | Cause::BacklogElsewhere => Remedy::Patience,
-            Cause::OutOfContact | Cause::NoMemberInReach => Remedy::Connect,
+            Cause::OutOfContact | Cause::NoMemberInReach | Cause::NoSuccessor => Remedy::Connect,
             Cause::Silent | Cause::PolicyLimit => Remedy::ConnectOrRemove,
             Cause::CopiedDisks => Remedy::ConnectOrVouch,
             Cause::NoQuorum | Cause::CutLost | Cause::Unconfirmed | Cause::OldRoster => Remedy::ConnectOrRestore,
@@ -209,28 +212,80 @@ impl From<Cause> for Reason {
     }
 }
 
-/// Since when each wait has lasted. A driver shows it the waits every few seconds, which keeps this out of the polls.
+/// How long each wait has lasted. A driver shows it the waits every few seconds, which keeps this out of the polls.
 #[derive(Default)]
 pub struct Watch {
-    seen: Vec<(Work, Cause, Time)>,
+    seen: Vec<Seen>,
+    looked: Time,
+}
+
+struct Seen {
+    work: Work,
+    cause: Cause,
+    lasted: Duration,
+    /// Its work waited for another cause at the last look. Two that take turns must not keep each other from showing.
+    is_paused: bool,
 }
 
 impl Watch {
     pub fn observe(&mut self, now: Time, waits: &[Wait]) {
-        self.seen = waits.iter().map(|wait| (wait.work, wait.reason.cause, self.since(now, wait))).collect();
+        let present = waits.iter().map(|wait| Seen {
+            work: wait.work,
+            cause: wait.reason.cause,
+            lasted: self.lasted(now, wait),
+            is_paused: false,
+        });
+        let present: Vec<Seen> = present.collect();
+        self.seen.retain(|seen| {
+            let mut causes = present.iter().filter(|it| it.work == seen.work).map(|it| it.cause).peekable();
+            let may_return = causes.peek().is_some() && causes.all(|it| discriminant(&it) != discriminant(&seen.cause));
+            may_return && !seen.cause.grace().is_zero()
+        });
+        self.seen.iter_mut().for_each(|seen| seen.is_paused = true);
+        self.seen.extend(present);
+        self.looked = now;
     }
 
     /// The waits that are worth a word, each with how long it has lasted.
     pub fn lasting(&self, now: Time, waits: Vec<Wait>) -> Vec<(Wait, Duration)> {
-        let timed = waits.into_iter().map(|wait| (now - self.since(now, &wait), wait));
-        timed
-            .filter(|(lasted, wait)| *lasted >= wait.reason.cause.grace())
-            .map(|(lasted, wait)| (wait, lasted))
-            .collect()
+        let timed = waits.into_iter().map(|wait| (self.lasted(now, &wait), wait));
+        let lasting = timed.filter(|(lasted, wait)| *lasted >= wait.reason.cause.grace());
+        lasting.map(|(lasted, wait)| (wait, lasted)).collect()
     }
 
-    fn since(&self, now: Time, wait: &Wait) -> Time {
-        let seen = self.seen.iter().find(|&&(work, cause, _)| (work, cause) == (wait.work, wait.reason.cause));
-        seen.map_or(now, |&(.., since)| since)
+    fn lasted(&self, now: Time, wait: &Wait) -> Duration {
+        let seen = self.seen.iter().find(|seen| (seen.work, seen.cause) == (wait.work, wait.reason.cause));
+        seen.map_or(Duration::ZERO, |seen| {
+            seen.lasted + if seen.is_paused { Duration::ZERO } else { now - self.looked }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a stall is ever shown, over ten minutes in which cleanup waits for these causes by turns.
+    fn shows_a_stall(cause_at: impl Fn(u64) -> Cause) -> bool {
+        let mut watch = Watch::default();
+        (0..120).any(|look| {
+            let now = Time::default() + Duration::from_secs(5 * look);
+            let waits = vec![Wait { work: Work::Cleanup, reason: cause_at(look).into() }];
+            watch.observe(now, &waits);
+            watch.lasting(now, waits).iter().any(|(wait, _)| matches!(wait.reason.cause, Cause::UnderWay { .. }))
+        })
+    }
+
+    #[test]
+    fn work_is_shown_as_stalled_only_if_it_does_not_advance() {
+        assert!(shows_a_stall(|_| Cause::UnderWay { progress: 0 }));
+        assert!(!shows_a_stall(|look| Cause::UnderWay { progress: look / 12 }));
+    }
+
+    #[test]
+    fn a_flickering_link_neither_hides_a_stall_nor_makes_one_of_an_outage() {
+        let stalled_unless = |is_out| if is_out { Cause::NoQuorum } else { Cause::UnderWay { progress: 0 } };
+        assert!(shows_a_stall(|look| stalled_unless(look % 6 == 0)));
+        assert!(!shows_a_stall(|look| stalled_unless((3..115).contains(&look))));
     }
 }

@@ -115,7 +115,10 @@ fn reason(cause: Cause, them: &str) -> String {
         Cause::TicketUnheard => "the member in contact has not heard of the ticket yet".into(),
         Cause::Refused(denial) => format!("the fleet refused this peer: {denial}"),
         Cause::NameTaken => format!("another peer is called {them}, so the fleet keeps this one's former name"),
-        Cause::Cloned => "a copy of this peer's folder is running elsewhere, and has put in its own".into(),
+        Cause::Cloned => {
+            "a copy of this peer's folder is running elsewhere, and the fleet takes the two for one".into()
+        }
+        Cause::NoSuccessor => "the removal would leave no member in contact to take over the council".into(),
         Cause::NoQuorum => format!("the council needs most of its voters, and there is no contact with {them}"),
         Cause::Unconfirmed => {
             format!("this voter may have forgotten what it decided, and must hear from {them} before it votes")

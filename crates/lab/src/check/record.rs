@@ -145,6 +145,11 @@ impl Record {
         }
     }
 
+    /// A record has one site. A peer that has been at two has been at another than anyone else.
+    pub fn moved(&mut self) {
+        self.site = format!("wherever {} has been", self.name);
+    }
+
     pub fn has_failed(&self) -> bool {
         !self.failures.is_empty()
     }

@@ -7,12 +7,14 @@ mod client;
 mod damage;
 mod faults;
 mod scrutiny;
+mod settings;
 mod trace;
 mod verdict;
 mod waits;
 
 pub use client::Reading;
 pub use faults::{Crash, Weather};
+pub use waits::{LONG_WAIT, Stated};
 
 use crate::chance::generator;
 use crate::check::Record;
@@ -61,6 +63,10 @@ pub struct Plan {
 impl Plan {
     pub const USUAL_KBIT: [u32; 4] = [10_000, 9_999, 9_998, 352];
 
+    fn kbit_of(&self, site: usize) -> u32 {
+        self.site_kbit[site.min(self.site_kbit.len() - 1)]
+    }
+
     /// Founding members at these sites, with one document, called `log`.
     pub fn new(sites: &[usize], text: &str) -> Plan {
         let documents = vec![(Fleet::LOG.to_owned(), text.to_owned())];
@@ -84,6 +90,7 @@ struct Packet {
     from: usize,
     to: usize,
     bytes: Vec<u8>,
+    is_from_twin: bool,
 }
 
 struct Machine {
@@ -101,6 +108,7 @@ pub struct Fleet {
     plan: Plan,
     charter: Arc<Charter>,
     machines: Vec<Machine>,
+    twin: Option<settings::Twin>,
     now: Time,
     rng: SmallRng,
     pub weather: Weather,
@@ -143,9 +151,8 @@ impl Fleet {
 
     /// Founds the fleet and starts its members. No time passes.
     pub fn new(plan: Plan) -> Fleet {
-        let introduce = |(peer, &site): (usize, &usize)| {
-            (format!("peer-{peer}"), format!("site-{site}"), [plan.site_kbit[site.min(plan.site_kbit.len() - 1)]; 2])
-        };
+        let introduce =
+            |(peer, &site): (usize, &usize)| (format!("peer-{peer}"), format!("site-{site}"), [plan.kbit_of(site); 2]);
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
         let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
         let machine = |peer| {
@@ -165,6 +172,7 @@ impl Fleet {
         let count = plan.sites.len();
         let mut fleet = Fleet {
             machines: (0..count).map(machine).collect(),
+            twin: None,
             now: START,
             rng: generator(plan.seed, "fleet", 0),
             weather: Weather::FAIR,
@@ -209,13 +217,16 @@ impl Fleet {
             let awake = self.peers().filter(|&peer| self.machines[peer].frozen.is_none());
             let (due, peer) =
                 awake.map(|peer| (self.machines[peer].host.deadline(), peer)).min().unwrap_or((Time::NEVER, 0));
-            let next = self.under_way.next();
+            let (next, twin_due) = (self.under_way.next(), self.twin_deadline());
+            let due = due.min(twin_due);
             if due.min(next) > until {
                 self.now = until;
                 return;
             }
             self.now = self.now.max(due.min(next));
-            if due < next {
+            if due < next && due == twin_due {
+                self.poll_twin();
+            } else if due < next {
                 self.poll(peer);
             } else if let Some((_, _, packet)) = self.under_way.pop() {
                 self.deliver(packet);
@@ -261,7 +272,9 @@ impl Fleet {
     }
 
     fn hear(&mut self, peer: usize, Heard { packets, outputs }: Heard) {
-        packets.into_iter().for_each(|(at, to, bytes)| self.send(at, Packet { from: peer, to, bytes }));
+        packets
+            .into_iter()
+            .for_each(|(at, to, bytes)| self.send(at, Packet { from: peer, to, bytes, is_from_twin: false }));
         let Machine { host, client, .. } = &mut self.machines[peer];
         outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
         self.scrutinise(peer, &outputs);
@@ -272,7 +285,7 @@ impl Fleet {
     fn send(&mut self, at: Time, packet: Packet) {
         let Weather { latency, jitter, loss, duplicates, stragglers } = self.weather;
         let is_local = self.plan.sites[packet.from] == self.plan.sites[packet.to];
-        if self.is_cut(&packet) || self.rng.random_bool(loss) {
+        if self.is_cut(packet.from, packet.to) || self.rng.random_bool(loss) {
             return;
         }
         let twin = self.rng.random_bool(duplicates).then(|| Packet { bytes: packet.bytes.clone(), ..packet });
@@ -284,12 +297,15 @@ impl Fleet {
         }
     }
 
-    fn is_cut(&self, &Packet { from, to, .. }: &Packet) -> bool {
+    fn is_cut(&self, from: usize, to: usize) -> bool {
         self.cut[from][to] || self.away.is_some_and(|away| away == from || away == to)
     }
 
     fn deliver(&mut self, packet: Packet) {
-        let is_cut = self.is_cut(&packet);
+        if self.divert_to_twin(&packet) {
+            return;
+        }
+        let is_cut = self.is_cut(packet.from, packet.to);
         let Machine { host, frozen, .. } = &mut self.machines[packet.to];
         match frozen {
             _ if is_cut => {}

@@ -1,14 +1,175 @@
-//! What each peer says that it is waiting for.
+//! What each peer says that it is waiting for, held against what the simulator knows.
 
 use super::Fleet;
 use crate::host::Charter;
-use driftline_protocol::wait::{Cause, Work};
+use driftline_protocol::api::State;
+use driftline_protocol::ledger::Standing;
+use driftline_protocol::wait::{Cause, Remedy, Wait, Watch, Work};
+use driftline_text::Version;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Whatever has waited for this long must have a true reason.
+pub const LONG_WAIT: Duration = Duration::from_secs(600);
+const LOOK_EVERY: Duration = Duration::from_secs(20);
+
+/// A wait, as one peer's status gives it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stated {
+    pub peer: usize,
+    pub work: Work,
+    pub cause: Cause,
+    pub whom: Vec<usize>,
+}
+
+impl Stated {
+    fn by(peer: usize, Wait { work, reason }: Wait) -> Stated {
+        Stated { peer, work, cause: reason.cause, whom: reason.whom.iter().map(Charter::peer_of).collect() }
+    }
+}
+
+/// Work that is not done, by the simulator's own judgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Undone {
+    /// The peer lacks an edit that this other member holds.
+    Delivery {
+        from: usize,
+    },
+    Other(Work),
+}
 
 impl Fleet {
     /// Why this work waits on the peer: each cause, with the peers that it names.
     pub fn waits(&mut self, peer: usize, work: Work) -> Vec<(Cause, Vec<usize>)> {
-        let waits = self.inspect(peer, |inspector| inspector.waits()).unwrap_or_default();
-        let reasons = waits.into_iter().filter(|wait| wait.work == work).map(|wait| wait.reason);
-        reasons.map(|reason| (reason.cause, reason.whom.iter().map(Charter::peer_of).collect())).collect()
+        let waits = self.stated_by(peer).into_iter().filter(|wait| wait.work == work);
+        waits.map(|wait| (wait.cause, wait.whom)).collect()
     }
+
+    pub fn stated_by(&mut self, peer: usize) -> Vec<Stated> {
+        let waits = self.inspect(peer, |inspector| inspector.waits()).unwrap_or_default();
+        waits.into_iter().map(|wait| Stated::by(peer, wait)).collect()
+    }
+
+    /// Leaves the fleet alone for [`LONG_WAIT`], and fails it for whatever waits throughout with no true reason.
+    pub fn check_waits(&mut self) {
+        let mut watches: Vec<Watch> = self.peers().map(|_| Watch::default()).collect();
+        let (began, mut undone) = (self.now, self.undone());
+        let mut lasting = Vec::new();
+        loop {
+            lasting.clear();
+            for peer in self.peers() {
+                let waits = self.inspect(peer, |inspector| inspector.waits()).unwrap_or_default();
+                watches[peer].observe(self.now, &waits);
+                let timed = watches[peer].lasting(self.now, waits).into_iter();
+                lasting.extend(timed.map(|(wait, lasted)| (Stated::by(peer, wait), lasted)));
+            }
+            let still = self.undone();
+            undone.retain(|work| still.contains(work));
+            if self.now - began >= LONG_WAIT {
+                break;
+            }
+            self.run_for(LOOK_EVERY);
+        }
+        let shown: Vec<Stated> = lasting.iter().map(|(wait, _)| wait.clone()).collect();
+        for (peer, work) in undone {
+            if !shown.iter().any(|wait| wait.peer == peer && explains(wait, work)) {
+                self.fail(peer, format!("has waited for ten minutes, and does not say why: {work:?}"));
+            }
+        }
+        for (wait, _) in lasting.iter().filter(|(_, lasted)| *lasted >= LONG_WAIT) {
+            if !self.is_true(wait, &shown) {
+                self.fail(wait.peer, format!("has for ten minutes given no true reason: {wait:?}"));
+            }
+        }
+    }
+
+    pub fn fail(&mut self, peer: usize, what: String) {
+        self.machines[peer].host.record.fail(self.now, what);
+    }
+
+    fn undone(&mut self) -> Vec<(usize, Undone)> {
+        let look = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| (peer, it.health(), it.have().clone()));
+        let awake: Vec<_> = self.peers().filter_map(|peer| look(self, peer)).collect();
+        let mut undone = Vec::new();
+        for (peer, health, have) in &awake {
+            let is_member = matches!(health.state, State::Member | State::Rejoining);
+            let works = [
+                (Work::Join, health.state == State::Joining),
+                (Work::Return, matches!(health.state, State::Removed | State::Rejoining)),
+                (Work::Cleanup, is_member && health.markers > 0),
+                (Work::Motion, is_member && self.machines[*peer].host.has_undecided_motion()),
+            ];
+            undone.extend(works.iter().filter(|work| work.1).map(|work| (*peer, Undone::Other(work.0))));
+            let lacks = |theirs: &Version| is_member && !have.includes(theirs);
+            for (from, ..) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held)) {
+                if self.standing(*peer, *from) == Some(Standing::Member) {
+                    undone.push((*peer, Undone::Delivery { from: *from }));
+                }
+            }
+        }
+        undone
+    }
+
+    fn is_true(&mut self, wait: &Stated, all: &[Stated]) -> bool {
+        let in_reach = self.in_reach_of(wait.peer);
+        let are_all_away = wait.whom.iter().all(|peer| !in_reach.contains(peer));
+        match wait.cause {
+            Cause::OutOfContact | Cause::NoQuorum | Cause::NoSuccessor | Cause::Silent => {
+                are_all_away && !wait.whom.is_empty()
+            }
+            Cause::Unconfirmed | Cause::CopiedDisks => wait.whom.iter().any(|peer| !in_reach.contains(peer)),
+            Cause::NoMemberInReach => !wait.whom.iter().any(|&other| self.would_host(other, wait.peer)),
+            Cause::UnknownToNeighbour => wait.whom.iter().all(|&other| self.standing(other, wait.peer).is_none()),
+            Cause::UnknownNeighbour => wait.whom.iter().all(|&other| self.standing(wait.peer, other).is_none()),
+            _ => match wait.cause.remedy() {
+                Remedy::Patience => false,
+                Remedy::AskThem => leads_to_a_cause(wait, all, &mut BTreeSet::new()),
+                _ => true,
+            },
+        }
+    }
+
+    fn can_talk(&self, one: usize, other: usize) -> bool {
+        self.is_awake(one) && self.is_awake(other) && !self.is_cut(one, other) && !self.is_cut(other, one)
+    }
+
+    fn would_host(&mut self, host: usize, guest: usize) -> bool {
+        let is_member = |fleet: &mut Fleet, via| fleet.standing(via, host).is_none_or(|it| it == Standing::Member);
+        self.can_talk(host, guest) && self.standing(host, host) == Some(Standing::Member) && is_member(self, guest)
+    }
+
+    /// Over working links, between peers that each take both ends for members.
+    fn in_reach_of(&mut self, peer: usize) -> BTreeSet<usize> {
+        let (mut reached, mut unvisited) = (BTreeSet::from([peer]), vec![peer]);
+        while let Some(one) = unvisited.pop() {
+            for other in self.peers() {
+                let views = [(one, one), (one, other), (other, one), (other, other)];
+                let are_members = views.iter().all(|&(via, of)| self.standing(via, of) == Some(Standing::Member));
+                if are_members && self.can_talk(one, other) && reached.insert(other) {
+                    unvisited.push(other);
+                }
+            }
+        }
+        reached
+    }
+}
+
+fn explains(wait: &Stated, undone: Undone) -> bool {
+    match undone {
+        Undone::Other(work) => wait.work == work,
+        Undone::Delivery { from } if wait.cause == Cause::OutOfContact => wait.whom.contains(&from),
+        Undone::Delivery { .. } => wait.work == Work::Delivery,
+    }
+}
+
+/// Whether asking those that it names, and those that they name, comes to something that an operator can act on. That
+/// somebody is out of contact is nearly always so, and does not count.
+fn leads_to_a_cause(wait: &Stated, all: &[Stated], asked: &mut BTreeSet<usize>) -> bool {
+    let unasked: Vec<usize> = wait.whom.iter().copied().filter(|&peer| asked.insert(peer)).collect();
+    all.iter().filter(|next| unasked.contains(&next.peer)).any(|next| match next.cause.remedy() {
+        _ if next.cause == Cause::OutOfContact || next.work == Work::Profile => false,
+        Remedy::Patience => false,
+        Remedy::AskThem => leads_to_a_cause(next, all, asked),
+        _ => true,
+    })
 }

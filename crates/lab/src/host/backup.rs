@@ -1,6 +1,7 @@
 //! Old disks, and the two ways in which one comes back.
 
 use super::{Charter, Host};
+use crate::chance::generator;
 use crate::check;
 use driftline_protocol::api::Witness;
 use driftline_protocol::council::Council;
@@ -49,6 +50,14 @@ impl Host {
     pub fn restore(&mut self, backup: &Backup) {
         (self.disk, self.config.birthmark, self.doubts) = (backup.disk.fork(), backup.birthmark, backup.doubts.clone());
         self.record.lose_disk(backup.entrusted.clone());
+    }
+
+    /// Another machine, with this one's key and settings and a copy of its disk. It is not running yet.
+    pub fn twin(&self, copy: &Backup) -> Host {
+        let mut twin = Host::new(&self.charter, self.number);
+        (twin.config, twin.met, twin.disk) = (self.config.clone(), self.met.clone(), copy.disk.fork());
+        (twin.config.birthmark, twin.rng) = (u64::MAX, generator(self.charter.seed, "twin", self.starts as usize));
+        twin
     }
 
     /// The disk is a copy, as when files are put back from a backup. Like the daemon, the peer can tell that much.

@@ -29,13 +29,15 @@ fn documents(inspector: &mut Inspector) -> BTreeMap<Arc<str>, Shown> {
     inspector.documents().unwrap_or_default().into_iter().map(|listing| shown(inspector, listing)).collect()
 }
 
-fn removals(ledger: &Ledger) -> Vec<String> {
+/// By the names that they began with.
+fn removals(ledger: &Ledger, charter: &Charter) -> Vec<String> {
     let removed = ledger
         .history()
         .iter()
         .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
         .flat_map(|epoch| &epoch.peers);
-    removed.filter_map(|&id| Some(ledger.roster().get(id)?.profile.name.clone())).collect()
+    let removed = removed.filter_map(|&id| ledger.roster().get(id));
+    removed.map(|peer| charter.profiles[Charter::peer_of(&peer.profile.key)].name.clone()).collect()
 }
 
 /// The members of a past epoch, each with its newest admission.
@@ -104,6 +106,7 @@ impl Host {
 
     /// Starts a stopped peer if it must, to see what its disk holds. None if it has never run.
     pub fn last_look(&mut self, now: Time, island: Option<u32>) -> Option<LastLook> {
+        let charter = self.charter.clone();
         if !self.is_running() && self.starts > 0 {
             self.start(now);
         }
@@ -130,7 +133,7 @@ impl Host {
                 stranded: health.stranded,
                 reports: inspector.reports(),
                 losses: inspector.losses().cloned().collect(),
-                removals: inspector.ledger().map(removals).unwrap_or_default(),
+                removals: inspector.ledger().map(|ledger| removals(ledger, &charter)).unwrap_or_default(),
             }
         })?;
         Some(LastLook { have: self.record.renames.first_ids(&look.have).into_owned(), ..look })

@@ -69,6 +69,10 @@ impl Host {
         !self.errands.is_empty()
     }
 
+    pub fn has_undecided_motion(&self) -> bool {
+        self.errands.iter().any(|errand| errand.request.is_some())
+    }
+
     /// Stops asking for what `unwanted` picks. It may be agreed all the same. Returns those orders.
     pub fn give_up(&mut self, unwanted: impl Fn(&Order) -> bool) -> Vec<Order> {
         let errands: Vec<Errand> = self.errands.extract_if(.., |errand| unwanted(&errand.order)).collect();

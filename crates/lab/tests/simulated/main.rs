@@ -1,5 +1,6 @@
 //! Whole fleets of real peers, on virtual time.
 
+mod administration;
 mod catching_up;
 mod checker;
 mod council;

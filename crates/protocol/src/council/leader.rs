@@ -173,8 +173,14 @@ impl Leader {
     ) -> Option<Vec<PeerId>> {
         let established = *self.established.get_or_insert(turn.now);
         let is_settled = turn.is_due(established + SETTLE);
-        let named = self.petitions.values().flat_map(|(petition, _)| turn.ledger.expels(petition));
-        let leaving = named.chain(overdue.iter().copied()).collect();
+        let mut leaving = overdue.to_vec();
+        for (petition, _) in self.petitions.values() {
+            let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(petition)));
+            // Two petitions that each remove the other's sender would leave nobody to take a seat, so one goes first.
+            if turn.ledger.roster().members().any(|it| turn.reaches(it.id) && !with_these.contains(&it.id)) {
+                leaving = with_these;
+            }
+        }
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
         let knows_attendance = turn.now - established >= turn.patience(TIME_TO_INTRODUCE);

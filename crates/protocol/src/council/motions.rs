@@ -56,6 +56,11 @@ impl Motions {
         self.pending.len()
     }
 
+    /// For each motion, the peers that it would take out of the fleet.
+    pub fn expelled(&self) -> impl Iterator<Item = &[PeerId]> {
+        self.pending.iter().map(|pending| pending.motion.expels())
+    }
+
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
         self.pending.push(Pending { id, token, on_behalf_of, motion, submitted: now, read: self.still.0 });
     }

@@ -57,8 +57,10 @@ impl Seating<'_> {
         let seats = self.turn.ledger.voters().len();
         let is_leaving = self.leaving.contains(&voter);
         let spare = if is_leaving {
+            // A new leader that has heard only one of two rival petitions might unseat the successor for the other.
+            let is_sure = self.is_settled || !self.able.contains(&voter);
             // A council of one has no witness for its disk, so only a removal leads there.
-            seats > 2 || (seats == 2 && !has_successor)
+            is_sure && (seats > 2 || (seats == 2 && !has_successor))
         } else if self.is_absent(voter) {
             // An even council has the majority of the odd one above it, and needs one witness fewer after a restart. To
             // shrink any further would leave the fleet depending on the last laptops to be shut.

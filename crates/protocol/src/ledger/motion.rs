@@ -66,7 +66,7 @@ pub enum Motion {
 }
 
 impl Motion {
-    fn expels(&self) -> &[PeerId] {
+    pub(crate) fn expels(&self) -> &[PeerId] {
         match self {
             Motion::Remove { peers, .. } | Motion::Retire { peers, .. } | Motion::Revoke { peers, .. } => peers,
             _ => &[],

@@ -53,7 +53,7 @@ impl Library {
         self.entries.iter_mut().for_each(|entry| entry.changed_on_disk = entry.changed);
     }
 
-    fn save_dates_in(&mut self, slot: usize) {
+    pub(super) fn save_dates_in(&mut self, slot: usize) {
         self.entries_in(slot).for_each(|entry| entry.changed_on_disk = entry.changed);
         // The number of a document that does not exist may be another's after a restart.
         let dates = self.entries_in(slot).map(|entry| if entry.exists { entry.changed } else { Wall::default() });

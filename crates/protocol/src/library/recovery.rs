@@ -61,6 +61,7 @@ impl Library {
         for slot in self.store.take_damaged() {
             match DocId(slot.number) {
                 doc if slot.kind == Kind::Base && self.is_listed(doc) => _ = self.read_base(doc, |_| Some(())),
+                _ if slot.kind == Kind::Dates => self.save_dates_in(slot.number as usize),
                 _ => _ = self.store.read(slot),
             }
         }

@@ -6,6 +6,7 @@
 use super::links::Link;
 use super::overlay::{Lineage, Offer, Teller, Tree};
 use super::session::{Session, Terms};
+use super::twins::StartId;
 use super::wire::{Call, End, SessionId};
 use super::{Event, LinkId, Network};
 use crate::identity::{Invitation, Key, PeerSet};
@@ -41,6 +42,7 @@ pub struct Joining {
 /// What a join says of its sender.
 struct Joiner {
     nonce: u32,
+    start: StartId,
     end: End,
     rtt: Duration,
     insists: bool,
@@ -63,16 +65,20 @@ impl Network {
                     self.think_at = now;
                 }
             }
-            Call::Join { nonce, end, rtt_micros, insists, invitation } => {
+            Call::Join { nonce, start, end, rtt_micros, insists, invitation } => {
                 let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
-                let session = self.accept(now, from, Joiner { nonce, end, rtt, insists, invitation });
-                let end = self.end;
+                let session = self.accept(now, from, Joiner { nonce, start, end, rtt, insists, invitation });
+                let (end, has_twin) = (self.end, self.starts.was_replaced(&from, start));
                 self.call(
                     from,
-                    &session.map_or(Call::Refuse { nonce }, |session| Call::Welcome { nonce, session, end }),
+                    &session.map_or(Call::Refuse { nonce }, |session| Call::Welcome { nonce, session, end, has_twin }),
                 );
             }
-            Call::Welcome { nonce, session, end } => self.handle_welcome(now, from, nonce, session, end),
+            Call::Welcome { nonce, session, end, has_twin } => {
+                self.has_twin |=
+                    has_twin && self.joining.as_ref().is_some_and(|it| (it.key, it.nonce) == (from, nonce));
+                self.handle_welcome(now, from, nonce, session, end)
+            }
             Call::Refuse { nonce } => {
                 if self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce)).is_some() {
                     self.counts.bump("join refused");
@@ -97,10 +103,11 @@ impl Network {
     fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, epoch: u64, adrift: bool) {
         let (place, caller) = (self.place(), self.atlas.member(&from));
         let (ours, is_member) = (place.lineage().tree, self.atlas.me().is_some());
+        let is_apart = caller.is_none_or(|caller| !place.branch.contact().contains(caller.id));
         // It may be able to dial us when we cannot dial it, so a knock is also an invitation to knock back.
         let is_tempting = match is_member {
-            // A caller that our older roster has given up on may be back, with the fleet behind it.
-            true => theirs.is_some_and(|theirs| theirs.beats(ours) || (caller.is_none() && epoch > self.atlas.epoch())),
+            // A caller with a newer roster may have the fleet behind it, whatever our own says of it or of our tree.
+            true => theirs.is_some_and(|theirs| theirs.beats(ours) || (is_apart && epoch > self.atlas.epoch())),
             false => place.is_adrift() && (theirs.is_some() || epoch > self.atlas.epoch()),
         };
         let shares_our_parent =
@@ -133,7 +140,7 @@ impl Network {
     }
 
     fn accept(&mut self, now: Time, from: Key, joiner: Joiner) -> Option<SessionId> {
-        let Joiner { nonce, end, rtt, insists, invitation } = joiner;
+        let Joiner { nonce, start, end, rtt, insists, invitation } = joiner;
         match self.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
             Some(link) => self.end_link(link.id),
@@ -153,7 +160,8 @@ impl Network {
         }
         let session = SessionId(self.rng.random());
         let id = self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
-        self.links.get_mut(id)?.invitation = invitation;
+        let link = self.links.get_mut(id)?;
+        (link.invitation, link.unheard_start) = (invitation, Some(start));
         Some(session)
     }
 
@@ -167,7 +175,14 @@ impl Network {
         self.joining = Some(Joining {
             key,
             role,
-            call: Call::Join { nonce, end: self.end, rtt_micros, insists: offer.is_full, invitation },
+            call: Call::Join {
+                nonce,
+                start: self.start,
+                end: self.end,
+                rtt_micros,
+                insists: offer.is_full,
+                invitation,
+            },
             nonce,
             offer,
             rtt,
@@ -241,6 +256,7 @@ impl Network {
             peer,
             trust: self.trust_in(&key),
             invitation: None,
+            unheard_start: None,
             upward,
             session: Session::new(now, &terms),
             nonce,

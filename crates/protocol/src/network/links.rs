@@ -3,6 +3,7 @@
 
 use super::overlay::{News, Teller};
 use super::session::{Lane, Pacer, Session, Trust, Turn};
+use super::twins::StartId;
 use super::wire::SessionId;
 use super::{LinkId, Traffic};
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
@@ -17,6 +18,8 @@ pub struct Link {
     pub trust: Trust,
     /// What it showed when it joined.
     pub invitation: Option<Invitation>,
+    /// Which start of a child joined, until its first packet.
+    pub unheard_start: Option<StartId>,
     /// It is our parent.
     pub upward: bool,
     pub session: Session,

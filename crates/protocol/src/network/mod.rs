@@ -15,6 +15,7 @@ mod links;
 mod overlay;
 mod routing;
 mod session;
+mod twins;
 mod upkeep;
 mod wire;
 
@@ -30,12 +31,13 @@ use handshake::Joining;
 use lag::Lag;
 use links::Links;
 use overlay::{Atlas, Branch, Offers, Scout};
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use session::{Lane, Reader, Trust, Turn};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
+use twins::{StartId, Starts};
 use wire::{Call, End, Packet, Parity, Segment, SessionId};
 
 /// Calls beyond this many between two polls go unanswered. Untrusted keys can cause only a quarter of them.
@@ -107,6 +109,9 @@ pub struct Network {
     links: Links,
     parent: Option<LinkId>,
     joining: Option<Joining>,
+    start: StartId,
+    starts: Starts,
+    has_twin: bool,
     guests: Guests,
     untrusted_bytes: u64,
     atlas: Atlas,
@@ -140,6 +145,9 @@ impl Network {
             links: Links::new(profile.up_kbit),
             parent: None,
             joining: None,
+            start: StartId(rng.random()),
+            starts: Starts::default(),
+            has_twin: false,
             guests: Guests::default(),
             untrusted_bytes: config.thresholds.limits.untrusted_bytes,
             branch: Branch::new(now, &atlas),
@@ -218,6 +226,9 @@ impl Network {
             return;
         };
         let (id, health) = (link.id, link.health());
+        if let Some(start) = link.unheard_start.take().filter(|_| link.peer.is_some()) {
+            self.starts.note_in_use(from, start);
+        }
         let (trust, had_discarded) = (link.trust, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let deliver = &mut |lane, bytes| match lane {
@@ -348,6 +359,11 @@ impl Network {
     /// The members in this peer's tree, itself included, and not counting those behind a silent link.
     pub fn contact(&self) -> &PeerSet {
         self.branch.contact()
+    }
+
+    /// Whether a parent has seen another process with this peer's key, since this one started.
+    pub fn has_twin(&self) -> bool {
+        self.has_twin
     }
 
     /// How much later than in a sound fleet a neighbour's answer may be heard, because either end is overloaded.

@@ -5,6 +5,7 @@
 
 use super::overlay::Offer;
 use super::overlay::Tree;
+use super::twins::StartId;
 use crate::identity::Invitation;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,7 @@ pub enum Call {
     },
     Join {
         nonce: u32,
+        start: StartId,
         end: End,
         rtt_micros: u32,
         /// The sender knows that the receiver has children enough, and has found nobody else.
@@ -116,6 +118,8 @@ pub enum Call {
         nonce: u32,
         session: SessionId,
         end: End,
+        /// Another process with the joiner's key has had the link since it last did.
+        has_twin: bool,
     },
     Refuse {
         nonce: u32,

@@ -10,7 +10,7 @@ use crate::network::LinkId;
 use crate::replication::Surroundings;
 use crate::time::Time;
 use crate::wait::Work;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -29,8 +29,9 @@ pub struct Motions {
 }
 
 impl Motions {
-    /// What waits for the council's decisions. A claim is left out: it is its stranded edits that wait.
-    pub(super) fn pending_work(&self) -> BTreeSet<Work> {
+    /// What waits for the council's decisions, each with the number of its oldest motion. A claim is left out: it is its
+    /// stranded edits that wait.
+    pub(super) fn pending_work(&self) -> BTreeMap<Work, u64> {
         let work = |purpose: &Purpose| match purpose {
             Purpose::Client(_) => Some(Work::Motion),
             Purpose::Profile => Some(Work::Profile),
@@ -39,7 +40,7 @@ impl Motions {
             Purpose::Guest(_) => Some(Work::Return),
             Purpose::Claim => None,
         };
-        self.pending.values().filter_map(work).collect()
+        self.pending.iter().rev().filter_map(|(&number, purpose)| Some((work(purpose)?, number))).collect()
     }
 }
 

@@ -16,6 +16,7 @@ impl Inspector<'_> {
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
         let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forked_from.iter().copied())));
         add(Work::Delivery, fork);
+        add(Work::Delivery, Vec::from_iter(self.0.network.has_twin().then(|| Cause::Cloned.into())));
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
             (State::Retired | State::Revoked, _) => {}
             (State::Removed, _) => add(Work::Return, vec![self.why_not_admitted()]),
@@ -29,8 +30,9 @@ impl Inspector<'_> {
                 }
                 add(Work::Delivery, self.why_undelivered(ledger));
                 add(Work::Cleanup, self.why_not_clean(ledger));
-                for work in self.0.motions.pending_work() {
-                    add(work, vec![self.why_undecided(ledger, 0)]);
+                for (work, oldest) in self.0.motions.pending_work() {
+                    let obstacle = self.0.council.obstacle_to_motions();
+                    add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
                 }
                 add(Work::Profile, Vec::from_iter(self.0.own_profile.obstacle(&self.0.config, ledger.roster())));
                 add(Work::Council, Vec::from_iter(self.0.council.obstacle()));
@@ -102,7 +104,8 @@ impl Inspector<'_> {
         let (library, roster) = (&self.0.library, ledger.roster());
         let purged = library.purged();
         if purged.cut.includes(library.have()) && purged.cut.includes(&ledger.newest().cut) {
-            return Vec::new();
+            // An old copy keeps its markers.
+            return Vec::from_iter((library.stranded_count() > 0).then(|| self.why_stranded(ledger)));
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
         let blockers =
@@ -118,7 +121,10 @@ impl Inspector<'_> {
         if !behind.is_empty() && self.0.council.obstacle().is_none() {
             reasons.push(Cause::Behind.about_peers(roster, behind));
         }
-        let spared = ledger.spared_by_policy_limit().into_iter().filter(|&peer| Some(peer) != self.me());
+        let spared = ledger
+            .spared_by_policy_limit()
+            .into_iter()
+            .filter(|&peer| Some(peer) != self.me() && !self.0.network.contact().contains(peer));
         reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
         if reasons.is_empty() {
             let holds_all = library.held().index >= ledger.newest().index;

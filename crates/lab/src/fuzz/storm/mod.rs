@@ -4,6 +4,8 @@
 //! fleet that can do nothing.
 
 mod absence;
+mod administration;
+mod advice;
 mod damage;
 mod disks;
 mod expulsions;
@@ -62,6 +64,11 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: retirement", 2.0, 0.25, Storm::retire),
     ("fuzz: revocation", 2.0, 0.25, Storm::revoke),
     ("fuzz: council change", 2.0, 0.3, Storm::set_voters),
+    ("fuzz: policy change", 1.0, 0.15, Storm::set_policy),
+    ("fuzz: night", 1.0, 0.15, Storm::night),
+    ("fuzz: rename", 2.0, 0.15, Storm::rename),
+    ("fuzz: reused name", 2.0, 0.15, Storm::reuse_a_name),
+    ("fuzz: move", 2.0, 0.15, Storm::move_site),
     ("fuzz: join", 4.0, 0.8, Storm::join),
 ];
 
@@ -96,9 +103,16 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
     let (storms, has_squall) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
     let weathered = (1..=storms).all(|number| {
         storm.blow();
+        if !storm.fleet.has_failed() && storm.rng.random_bool(0.25) {
+            storm.follow_advice();
+        }
         if number == storms && !has_squall { storm.last_calm() } else { storm.calm() }
     });
     if weathered && has_squall {
+        if storm.rng.random_bool(0.05) && storm.clone_a_folder() {
+            storm.counts.insert("fuzz: clone", 1);
+            storm.calm();
+        }
         let Storm { rng, fleet, writers, documents, counts, .. } = &mut storm;
         counts.extend(
             Squall::new(rng, fleet, writers, documents).map(|mut squall| squall.blow()).map(|()| ("fuzz: squall", 1)),
@@ -210,6 +224,7 @@ impl Storm {
             self.fleet.start(peer);
             self.fleet.retry(peer);
         }
+        self.end_namesakes();
         // Their invitations may have been given up, or have died with a revoked operator.
         let host = self.spared_founder().expect("a founder is spared");
         for peer in self.plan.founders..self.invited {

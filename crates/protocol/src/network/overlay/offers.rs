@@ -216,6 +216,10 @@ fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool 
     let atlas = place.atlas;
     let parent = place.parent.filter(|_| place.is_gateway());
     let (Some(parent), Some(member)) = (parent, atlas.member(key)) else { return false };
+    if atlas.member(&parent.key).is_some_and(|parent| atlas.is_mate(parent)) {
+        // One of the two has moved, and the roster does not have it yet. By the plan this peer would only come back.
+        return false;
+    }
     if atlas.is_mate(member) {
         // The larger crew stays, so a gateway that wakes from a pause, alone and far behind, gives way.
         let is_larger = |crew| (crew, atlas.rank()) > (place.crew(), member.rank);

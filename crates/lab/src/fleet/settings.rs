@@ -1,0 +1,93 @@
+//! What an administrator does to one machine: changing its settings, and running a copy of its folder.
+
+use super::{Fleet, Heard, Packet};
+use crate::host::{Backup, Host};
+use driftline_protocol::identity::Profile;
+use driftline_protocol::time::Time;
+use driftline_protocol::wait::Wait;
+use std::collections::BTreeSet;
+
+/// A second process with a peer's key. It has no clients, and the checker does not see it.
+pub(super) struct Twin {
+    host: Host,
+    /// The peers that have heard from it since they last heard from the original. Like the daemon, they answer there.
+    answered_by: BTreeSet<usize>,
+}
+
+impl Fleet {
+    pub fn profile(&self, peer: usize) -> &Profile {
+        &self.machines[peer].host.config.profile
+    }
+
+    /// Takes effect at its next start.
+    pub fn rename(&mut self, peer: usize, name: &str) {
+        self.say(format_args!("{peer} is to be called {name}"));
+        self.machines[peer].host.config.profile.name = name.into();
+    }
+
+    /// Takes effect at its next start.
+    pub fn move_to(&mut self, peer: usize, site: usize) {
+        self.say(format_args!("{peer} moves to site {site}"));
+        let (host, kbit) = (&mut self.machines[peer].host, self.plan.kbit_of(site));
+        let profile = &mut host.config.profile;
+        (profile.site, profile.up_kbit, profile.down_kbit) = (format!("site-{site}"), kbit, kbit);
+        profile.address = Some(format!("{peer}.site-{site}:7420"));
+        host.record.moved();
+        self.plan.sites[peer] = site;
+    }
+
+    /// From now on the policy may remove anyone.
+    pub fn expect_removals(&mut self) {
+        self.machines
+            .iter_mut()
+            .for_each(|it| it.host.record.removal_asked(&self.charter.profiles[it.host.number].name));
+    }
+
+    /// Starts a copy of this peer's folder at another address, in place of any earlier one.
+    pub fn start_twin(&mut self, peer: usize, copy: &Backup) {
+        self.say(format_args!("a copy of {peer} starts"));
+        let mut host = self.machines[peer].host.twin(copy);
+        host.config.profile.address = Some(format!("twin-of-{peer}:7420"));
+        host.start(self.now);
+        self.twin = Some(Twin { host, answered_by: BTreeSet::new() });
+    }
+
+    pub fn stop_twin(&mut self) {
+        self.say(format_args!("the copy is stopped for good"));
+        self.twin = None;
+    }
+
+    pub fn waits_of_twin(&mut self) -> Vec<Wait> {
+        self.twin.as_mut().and_then(|twin| twin.host.inspect(|inspector| inspector.waits())).unwrap_or_default()
+    }
+
+    pub(super) fn twin_deadline(&self) -> Time {
+        self.twin.as_ref().map_or(Time::NEVER, |twin| twin.host.deadline())
+    }
+
+    pub(super) fn poll_twin(&mut self) {
+        let Some(Twin { host, .. }) = &mut self.twin else { return };
+        let (mut heard, from) = (Heard::default(), host.number);
+        host.poll(self.now, &mut heard);
+        for (at, to, bytes) in heard.packets {
+            self.send(at, Packet { from, to, bytes, is_from_twin: true });
+        }
+    }
+
+    /// Says whether the packet went to the twin, and so not to the original.
+    pub(super) fn divert_to_twin(&mut self, packet: &Packet) -> bool {
+        let Some(Twin { host, answered_by }) = &mut self.twin else { return false };
+        if packet.from == host.number {
+            if packet.is_from_twin {
+                answered_by.insert(packet.to)
+            } else {
+                answered_by.remove(&packet.to)
+            };
+        }
+        let is_for_twin = packet.to == host.number && answered_by.contains(&packet.from);
+        if is_for_twin {
+            host.receive(self.now, packet.from, &packet.bytes);
+        }
+        is_for_twin
+    }
+}

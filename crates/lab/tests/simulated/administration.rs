@@ -1,0 +1,95 @@
+//! Ordinary administration, at the awkward moments that the fuzzer has found.
+
+use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::host::Order;
+use driftline_protocol::api::Reach;
+use driftline_protocol::ledger::Standing;
+use driftline_protocol::wait::{Cause, Work};
+use std::time::Duration;
+
+fn with_voters<const N: usize>(sites: [usize; N], voters: &[usize]) -> (Fleet, [usize; N]) {
+    let (mut fleet, peers) = Fleet::with_text(sites, "ice");
+    fleet.agree(voters[0], Order::SetVoters(voters.to_vec()));
+    fleet.settle();
+    (fleet, peers)
+}
+
+#[test]
+fn of_two_operators_who_remove_each_others_side_one_prevails() {
+    let (mut fleet, [voter, ada, bo]) = with_voters([0, 1, 2], &[0]);
+    fleet.order(ada, Order::Remove(vec![voter, bo]));
+    fleet.order(bo, Order::Remove(vec![voter, ada]));
+    assert!(fleet.run_until(|fleet| !fleet.has_errands(ada) || !fleet.has_errands(bo)));
+}
+
+#[test]
+fn a_removal_that_would_leave_nobody_in_contact_says_whom_it_needs() {
+    let (mut fleet, [voter, ship]) = with_voters([0, 1], &[0]);
+    fleet.isolate(&[ship]);
+    fleet.settle();
+    fleet.order(voter, Order::Remove(vec![voter]));
+    fleet.settle();
+    assert_eq!(fleet.waits(voter, Work::Motion), [(Cause::NoSuccessor, vec![ship])]);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| !fleet.has_errands(voter)));
+}
+
+#[test]
+fn a_removed_majority_hears_of_it_through_any_one_of_its_peers() {
+    let (mut fleet, [root, camp, hut, base]) = with_voters([0, 1, 2, 3], &[3]);
+    fleet.isolate(&[base]);
+    fleet.agree(base, Order::Remove(vec![root, camp, hut]));
+    fleet.connect(&[base, hut]);
+    assert!(fleet.run_until(|fleet| fleet.standing(base, hut) == Some(Standing::Member)));
+}
+
+#[test]
+fn a_peer_whose_move_is_not_agreed_yet_keeps_its_parent() {
+    let (mut fleet, [_, _, mover, voter]) = with_voters([0, 1, 1, 2], &[3]);
+    fleet.isolate(&[voter]);
+    fleet.move_to(mover, 5);
+    fleet.stop(mover);
+    fleet.start(mover);
+    fleet.run_for(Duration::from_secs(1800));
+    assert!(fleet.counts().get("parent bettered").is_none_or(|&times| times < 5), "{:?}", fleet.counts());
+}
+
+#[test]
+fn a_lone_voter_that_has_moved_does_not_take_its_own_disk_for_another_site() {
+    let (mut fleet, [voter, _]) = with_voters([0, 1], &[0]);
+    fleet.isolate(&[voter]);
+    fleet.append(voter, " floe");
+    fleet.settle();
+    fleet.move_to(voter, 5);
+    fleet.stop(voter);
+    fleet.start(voter);
+    assert_eq!(fleet.inspect(voter, |inspector| inspector.health().reach), Some(Reach::ThisPeer));
+}
+
+#[test]
+fn copies_of_a_folder_notice_each_other_though_no_council_can_be_reached() {
+    let (mut fleet, [_, ship, voter]) = with_voters([0, 1, 2], &[2]);
+    fleet.isolate(&[voter]);
+    let copy = fleet.backup(ship);
+    fleet.start_twin(ship, &copy);
+    fleet.settle();
+    assert!(fleet.waits(ship, Work::Delivery).contains(&(Cause::Cloned, vec![])));
+
+    fleet.stop_twin();
+    fleet.stop(ship);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.waits(ship, Work::Delivery), [(Cause::OutOfContact, vec![voter])]);
+}
+
+#[test]
+fn restarts_are_not_taken_for_copies() {
+    let mut fleet = Fleet::new(Plan::new(&[0, 1], "ice"));
+    (fleet.weather.stragglers, fleet.weather.duplicates) = (0.1, 0.3);
+    for _ in 0..100 {
+        fleet.stop(1);
+        fleet.start(1);
+        fleet.run_for(Duration::from_secs(20));
+        assert!(fleet.stated_by(1).iter().all(|wait| wait.cause != Cause::Cloned));
+    }
+}

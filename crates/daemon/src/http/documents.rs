@@ -23,7 +23,7 @@ pub struct Listed {
     pub name: String,
     pub live_bytes: u64,
     pub markers: u64,
-    /// When it was last edited, by anyone, on this peer's clock. It can be late by a minute for each link crossed.
+    /// When it was last edited, by anyone, on this peer's clock. It can be a few minutes late.
     pub changed: u64,
 }
 

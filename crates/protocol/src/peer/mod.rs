@@ -446,7 +446,11 @@ impl Peer {
         let from_above = self.links.iter().find(|link| link.upward).map_or(0, |up| up.backlog(&self.network).documents);
         for link in &mut self.links {
             let elsewhere = sources > usize::from(sources > 0 && is_source(link, &self.network));
-            link.relay(Backlog { documents: if link.upward { 0 } else { from_above }, elsewhere }, &mut self.network);
+            link.relay(
+                self.library.now,
+                Backlog { documents: if link.upward { 0 } else { from_above }, elsewhere },
+                &mut self.network,
+            );
         }
     }
 

@@ -6,7 +6,8 @@
 //! - What was handed to a link just as it failed may arrive days later. So what is sent follows a *tick* of the sender's
 //!   clock, at most twice a minute, which shows the receiver how long it has been under way.
 //!
-//! Both are spans of time, so wall clocks need not agree. A date can be late by a minute for each link that it crosses.
+//! Both are spans of time, so wall clocks need not agree. A date can be late by a minute for each link that it crosses,
+//! and by five for a thin link that has been down for less than that.
 
 use super::message::Message;
 use crate::change::DocId;
@@ -24,7 +25,7 @@ const EARLY_TICK: Duration = Duration::from_secs(30);
 const DRIFT: f64 = 1.001;
 
 /// An age below this is not worth a note: where bytes are dear, and where they are not.
-pub const ROUGHLY: Duration = Duration::from_secs(60);
+pub const ROUGHLY: Duration = Duration::from_secs(300);
 pub const CLOSELY: Duration = Duration::from_secs(3);
 
 pub struct DateWriter {

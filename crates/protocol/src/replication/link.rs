@@ -163,9 +163,9 @@ impl Link {
     }
 
     /// Passes on what the other neighbours have warned of. A link that is down is told only the last of it.
-    pub fn relay(&mut self, backlog: Backlog, network: &mut Network) {
+    pub fn relay(&mut self, now: Time, backlog: Backlog, network: &mut Network) {
         if self.freshness(network).is_some() {
-            self.outbox.relay(backlog, network);
+            self.outbox.relay(now, backlog, network);
         }
     }
 

@@ -37,6 +37,7 @@ const MOST_THIN_BATCHES: u32 = 8;
 const SIDING_BYTES_PER_BYTE_SENT: usize = 3;
 /// Some three seconds' worth of keystrokes.
 const SIDING_CAPACITIES: usize = 10;
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 const FAST_LINK_KBIT: u32 = 5_000;
 
 pub struct Outbox {
@@ -91,9 +92,12 @@ impl Outbox {
         self.dates.note(doc, cx.library, if self.thin { ROUGHLY } else { CLOSELY });
     }
 
-    pub fn relay(&mut self, backlog: Backlog, network: &mut Network) {
+    /// On a busy link it leaves with the next batch, since a packet of its own would cost thirty times as much.
+    pub fn relay(&mut self, now: Time, backlog: Backlog, network: &mut Network) {
         self.warning.relayed = backlog;
-        self.warn(network);
+        if now - self.last_batch > IDLE_AFTER {
+            self.warn(network);
+        }
     }
 
     fn warn(&mut self, network: &mut Network) {

@@ -1,3 +1,5 @@
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { comesToSay, comesToShow, newProfile, openDoc, visit } from "./support/browser";
@@ -89,4 +91,15 @@ test("an operator retires a laptop from its site's list, and its user is told", 
 
   link.isCut = false;
   await comesToSay(page, "This laptop has been retired by ada");
+});
+
+test("a wait that needs a person is said above every page, with what to do", async () => {
+  const { ship } = await stationAndShip();
+  await ship.kill();
+  const settings = join(ship.dir, "config.toml");
+  writeFileSync(settings, readFileSync(settings, "utf8").replace('name = "bo"', 'name = "ada"'));
+  await ship.start();
+  const page = await visit(ship);
+  await comesToSay(page, "another peer is called ada");
+  await page.locator(".notice code", { hasText: "driftline retire" }).waitFor();
 });

@@ -1,0 +1,50 @@
+# Every wait says why
+
+**The problem.** In most of the faults of ordinary administration, `status` said that all was well. After a `chmod` the
+council decided nothing, and status said "Nobody is known to hold it up". Each notice had been written in the daemon, for
+one case, by guessing at the protocol's state from outside: `awaited_voters` repeated half of the rule by which a voter
+confirms, and got the other half wrong. A new way to wait was silent until someone met it.
+
+## The options
+
+- **A notice for each known case.** Seven more would have covered the faults that we knew, and none that we did not.
+- **Checks that return their reason.** `Confirmation::has_enough` was a `bool`, and became `Result<(), Reason>`. The reason
+  is then the check's own, and cannot drift from it. But most waits are no check at all: a petition that is never
+  proposed, or a link that is made and lost for ever. This would have found none of the faults below.
+- **Judging by the outcome.** Cleanup waits if this peer holds an edit whose markers it may not discard yet, and a motion waits if it has
+  no decision. That cannot miss a wait, but it has nothing to say about one.
+
+We took the last two together. The outcome says *that* work waits, and a function with no `None` must say why. If no check owns
+up, the cause is `UnderWay`, with a number that changes as the work advances. Status shows that as a stall after two
+minutes, and the fuzzer fails on it after ten. Each cause has a remedy, and each has a sentence, by exhaustive matches.
+
+Waits are worked out when someone asks, and timed by the driver every 5 s. A poll pays nothing.
+
+## What the fuzzer found
+
+After a quarter of its storms it mends nothing, waits for ten minutes, and holds each status against what it knows. Then it
+does what the advice says, and only that. Before this it had always healed everything at once, and withdrawn every motion
+that was still open, which hid all of these. The first 1,500 seeds had 15 failures, four of them the check's own.
+
+| Seen | Cause |
+|---|---|
+| Two operators each remove the other's side, and neither is ever agreed. | The leader took everyone in both petitions to be leaving, so nobody could take a seat. |
+| A removed group that still takes itself for the majority never hears of it. | Only its root looked for others. Now any of them answers a knock from a newer roster. |
+| A removal that leaves nobody in contact waits in silence. | It was right to wait. It now says for whom. |
+| A peer that has moved changes its parent every few seconds, until the move is agreed. | The roster called one of them a site-mate, and the link did not. |
+| A lone voter that has moved says `another-site` of an edit on its own disk. | Its seat still counted for the old site. |
+| Two copies of a folder get nothing done, and neither notices. | [They took each other's link](addresses-and-mistakes.md). |
+
+## Wrong guesses
+
+- We timed each cause afresh whenever it appeared. A link that flickered then swapped "no quorum" for "under way" twice a
+  minute, and the stall was never shown. Timing the work alone would call every return from an outage a stall. So a cause's
+  time now pauses while another has its place.
+- Our first fix for rival petitions heeded only one that names a voter. Once that voter was unseated, no petition named one, and
+  it was seated again: 200,000 entries in ten minutes. The second failed when a new leader heard the two in the other order.
+
+## What it does not do
+
+A peer sees only its own state. If the voters are in contact and do not decide, another member can only say so, and name
+them. Sending their reason along would take a message that we have not added. The advice to restore a council that is
+out of contact is never followed by the fuzzer, since the old one might be alive.

@@ -46,5 +46,6 @@ that was still open, which hid all of these. The first 1,500 seeds had 15 failur
 ## What it does not do
 
 A peer sees only its own state. If the voters are in contact and do not decide, another member can only say so, and name
-them. Sending their reason along would take a message that we have not added. The advice to restore a council that is
+them. Sending their reason along would take a message that we have not added. A newcomer that has a parent says only "no contact" of a member
+that has not read of it, though a direct link would not help. The advice to restore a council that is
 out of contact is never followed by the fuzzer, since the old one might be alive.

@@ -127,7 +127,11 @@ impl Library {
         if !changes.iter().any(|change| self.is_ours(change.span())) {
             return;
         }
-        let own_side: OwnSide = self.stranded_changes(doc).iter().flat_map(|change| &change.edits).collect();
+        let mut aboard = self.stranded_changes(doc);
+        // Damage strands others' changes that the fleet had all along. Those are its doing, not this peer's side.
+        let is_the_fleets = |span| self.progress.newest.cut.covers(span) && !self.outcomes.is_claimed(span);
+        aboard.retain(|change| self.is_ours(change.span()) || !is_the_fleets(change.span()));
+        let own_side: OwnSide = aboard.iter().flat_map(|change| &change.edits).collect();
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
             let span = change.span();

@@ -122,7 +122,7 @@ impl Case<'_> {
                 .filter(|&ask| asks[ask].is_met_by(&entry.edits))
                 .min_by_key(|&ask| (asks[ask].has_base, asks[ask].deleted))
             {
-                _ if does_nothing || record.damage.is_any && self.finishes_a_delete(*ids, &entry.edits) => {}
+                _ if does_nothing || !record.ever_spoilt.is_empty() && self.finishes_a_delete(*ids, &entry.edits) => {}
                 Some(ask) => _ = asks.swap_remove(ask),
                 None => return Some(format!("doubled or invented: {} by {} in {}", show(*ids), record.name, self.doc)),
             }

@@ -49,6 +49,7 @@ Its first runs failed 6 seeds in 1,500, and each round of fixes left fewer. All 
 | `moved` | The anchor was purged, and the author's own later delete had done it. | All its own deletes count as its own side. |
 | `exact` | The anchor was purged, and the author had deleted it too. | Only a delete that is stable can have purged it. |
 | `exact`, after a second removal | The look waited for the second return, and the first one's rivals then passed for shipmates, or were purged. | It looks as soon as it has caught up, member or not. |
+| `exact`, after damage | The fleet's delete was stranded with the rest of the journal, and so passed for a shipmate's. | A delete in a cut counts as the own side only if the crew made it. |
 | `refused`, on a retired laptop | A shipmate delivered the edit, but damage had taken the change whose report was to be corrected. | A refusal is held against the cut whenever it is read. |
 
 One `moved` stays that no text bears out, in about 1 seed of 7,000. A carrier claimed, and never issued; another then did, and the edit kept its

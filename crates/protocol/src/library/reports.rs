@@ -6,7 +6,7 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::ledger::Ledger;
 use crate::store::{Kind, Slot};
-use driftline_text::{self as text, Document, Edit, Id, OwnSide, Span, Version};
+use driftline_text::{self as text, Document, Edit, Id, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -127,11 +127,9 @@ impl Library {
         if !changes.iter().any(|change| self.is_ours(change.span())) {
             return;
         }
-        let mut aboard = self.stranded_changes(doc);
-        // Damage strands others' changes that the fleet had all along. Those are its doing, not this peer's side.
-        let is_the_fleets = |span| self.progress.newest.cut.covers(span) && !self.outcomes.is_claimed(span);
-        aboard.retain(|change| self.is_ours(change.span()) || !is_the_fleets(change.span()));
-        let own_side: OwnSide = aboard.iter().flat_map(|change| &change.edits).collect();
+        // After damage, the fleet's own changes are stranded too.
+        let stranded = self.stranded_changes(doc);
+        let own_side = self.own_side(stranded.iter(), self.unreported.last_removal.as_ref());
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
             let span = change.span();

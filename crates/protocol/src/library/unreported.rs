@@ -21,8 +21,7 @@ pub struct Unreported {
     docs: BTreeSet<DocId>,
     /// This peer's first removal since the last admission that it has read of. The fleet had least of its edits then.
     removal: Option<Epoch>,
-    /// What the fleet had of this peer's edits at its newest removal.
-    last_held: Option<Version>,
+    pub last_removal: Option<Epoch>,
     /// For a peer that can never return: its ids in a cut that it has reported since this start.
     handed_in: Version,
 }
@@ -51,7 +50,7 @@ impl Library {
 
     /// When it last removed this peer.
     pub(super) fn fleet_lacked(&self, ours: Span) -> bool {
-        self.unreported.last_held.as_ref().is_some_and(|held| !held.covers(ours))
+        self.unreported.last_removal.as_ref().is_some_and(|removal| !removal.held.covers(ours))
     }
 
     /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
@@ -60,7 +59,7 @@ impl Library {
         self.report_unharmed(me);
         let admitted = self.progress.admitted;
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
-        self.unreported.last_held = ours.clone().find(|epoch| epoch.event == Event::Removed).map(|it| it.held.clone());
+        self.unreported.last_removal = ours.clone().find(|epoch| epoch.event == Event::Removed).cloned();
         // A removal may share its entry with the admission before it.
         let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
         self.unreported.removal = since.filter(|epoch| epoch.event == Event::Removed && admitted.0 > 0).last().cloned();
@@ -87,17 +86,21 @@ impl Library {
 
     /// Keeps those of this peer's journalled changes that the fleet lacked at its removal, if it is removed or just back.
     pub(super) fn keep_for_reports(&mut self, doc: DocId, wanted: impl Fn(Span) -> bool) {
-        let Some(Epoch { peers: crew, held, .. }) = self.unreported.removal.clone() else { return };
-        let (cut, mut changes) = (self.progress.newest.cut.clone(), self.changes(doc, |_| true));
-        let was_aboard = |span: Span| {
-            let is_crews = crew.contains(&PeerId::author_of(span.start.stream)) && !held.covers(span);
-            self.is_ours(span) || is_crews || !cut.covers(span)
-        };
-        changes.retain(|change| was_aboard(change.span()));
-        let stranded = self.stranded_changes(doc);
-        let own_side = changes.iter().chain(&stranded).flat_map(|change| &change.edits).collect();
-        changes.retain(|change| wanted(change.span()) && !held.covers(change.span()));
+        let Some(removal) = self.unreported.removal.clone() else { return };
+        let (mut changes, stranded) = (self.changes(doc, |_| true), self.stranded_changes(doc));
+        let own_side = self.own_side(changes.iter().chain(&stranded), Some(&removal));
+        changes.retain(|change| wanted(change.span()) && !removal.held.covers(change.span()));
         self.report_later(doc, changes, own_side);
+    }
+
+    /// Of the `changes` that this peer holds: its own, its crew's since that removal, and whatever else no cut has.
+    pub(super) fn own_side<'a>(&self, changes: impl Iterator<Item = &'a Change>, removal: Option<&Epoch>) -> OwnSide {
+        let was_aboard = |span: Span| {
+            let is_crews =
+                |it: &Epoch| it.peers.contains(&PeerId::author_of(span.start.stream)) && !it.held.covers(span);
+            self.is_ours(span) || removal.is_some_and(is_crews) || !self.progress.newest.cut.covers(span)
+        };
+        changes.filter(|change| was_aboard(change.span())).flat_map(|change| &change.edits).collect()
     }
 
     /// Keeps those of `changes` that are this peer's own. They must be alive.

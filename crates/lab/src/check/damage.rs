@@ -52,15 +52,20 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
     Ok(())
 }
 
-/// Whether one report has each character that it inserted, unless some edit deleted that.
+/// Whether one report has the characters of each of its inserts, in their order, but for those that some edit deleted.
 fn is_handed_back(original: &Original, history: &History, look: &LastLook) -> bool {
     let deletes = history.originals.iter().flat_map(|original| &original.entry.edits);
     let deleted: Version = deletes.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
     let mut live = Vec::new();
     for edit in &original.entry.edits {
         let Edit::Insert { id, text, .. } = edit else { continue };
-        live.extend((0..).zip(text.chars()).filter(|&(offset, _)| !deleted.contains(id.plus(offset))));
+        live.push(Vec::from_iter((0..).zip(text.chars()).filter(|&(offset, _)| !deleted.contains(id.plus(offset)))));
     }
-    let has_it = |text: &str| live.iter().all(|&(_, character)| text.contains(character));
+    let has_it = |text: &str| {
+        live.iter().all(|insert| {
+            let mut rest = text.chars();
+            insert.iter().all(|&(_, character)| rest.any(|it| it == character))
+        })
+    };
     look.losses.iter().any(|loss| matches!(&loss.what, Lost::Text(text) if has_it(text)))
 }

@@ -29,7 +29,7 @@ that was still open, which hid all of these. The first 1,500 seeds had 15 failur
 | Seen | Cause |
 |---|---|
 | Two operators each remove the other's side, and neither is ever agreed. | The leader took everyone in both petitions to be leaving, so nobody could take a seat. |
-| A removed group that still takes itself for the majority never hears of it. | Only its root looked for others. Now any of them answers a knock from a newer roster. |
+| A removed group that still takes itself for the majority never hears of it. | Only its root looked for others. Now any of them answers a knock from a newer roster, and a "majority" with at most half of all peers searches from every peer. |
 | A removal that leaves nobody in contact waits in silence. | It was right to wait. It now says for whom. |
 | A peer that has moved changes its parent every few seconds, until the move is agreed. | The roster called one of them a site-mate, and the link did not. |
 | A lone voter that has moved says `another-site` of an edit on its own disk. | Its seat still counted for the old site. |

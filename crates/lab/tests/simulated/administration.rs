@@ -44,6 +44,19 @@ fn a_removed_majority_hears_of_it_through_any_one_of_its_peers() {
 }
 
 #[test]
+fn two_majorities_meet_though_neither_root_can_reach_the_other_side() {
+    let (mut fleet, [root, camp, hut, base, mate]) = with_voters([0, 1, 2, 3, 4], &[3]);
+    fleet.isolate(&[base, mate]);
+    fleet.agree(base, Order::Remove(vec![root, camp, hut]));
+    fleet.settle();
+    let has_parent = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.network().parent()).flatten().is_some();
+    let leaves =
+        [[hut, camp], [mate, base]].map(|side| side.into_iter().find(|&it| has_parent(&mut fleet, it)).unwrap());
+    fleet.connect(&leaves);
+    assert!(fleet.run_until(|fleet| fleet.standing(base, leaves[0]) == Some(Standing::Member)));
+}
+
+#[test]
 fn a_peer_whose_move_is_not_agreed_yet_keeps_its_parent() {
     let (mut fleet, [_, _, mover, voter]) = with_voters([0, 1, 1, 2], &[3]);
     fleet.isolate(&[voter]);

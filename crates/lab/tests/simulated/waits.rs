@@ -40,6 +40,7 @@ fn a_newcomer_on_a_cut_off_ship_and_the_ship_both_say_why_nothing_passes() {
     fleet.isolate(&[ship, newcomer]);
     fleet.settle();
     assert!(fleet.waits(newcomer, Work::Delivery).contains(&(Cause::UnknownToNeighbour, vec![ship])));
+    assert!(!fleet.waits(newcomer, Work::Delivery).iter().any(|wait| matches!(wait.0, Cause::CatchingUp { .. })));
     assert!(fleet.waits(ship, Work::Delivery).contains(&(Cause::UnknownNeighbour, vec![newcomer])));
     fleet.assert_promises_kept();
 }

@@ -147,10 +147,13 @@ impl Inspector<'_> {
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
     fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
         let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
+        let admitted = self.0.me().map(|me| me.admitted).unwrap_or_default();
         for link in &self.0.links {
             // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
             let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
-            let owed = link.freshness(network).filter(|_| has_joined || link.upward).map_or(0, Freshness::behind);
+            // One that does not believe this peer never says what it owes.
+            let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index(), admitted).is_none();
+            let owed = link.freshness(network).filter(|_| is_heard).map_or(0, Freshness::behind);
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
             senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));

@@ -211,7 +211,10 @@ impl Scout {
     fn search_absent(&mut self, round: &mut Round<'_>, adrift_since: Option<Time>) {
         let (place, atlas) = (round.place, round.place.atlas);
         let since = place.branch.minority_since().unwrap_or_default().max(self.placed_at);
-        let is_root = !place.branch.has_ancestors();
+        // Two trees can each be the majority of their own roster. But one of them then has at most half of all peers, the
+        // removed included, and there every peer searches as a root does.
+        let is_outnumbered = 2 * place.branch.contact().len() <= atlas.members().len() + atlas.removed().len();
+        let is_root = !place.branch.has_ancestors() || (is_outnumbered && place.branch.minority_since().is_none());
         let rhythm = if place.branch.minority_since().is_none() {
             // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.
             // The larger the fleet, the less likely that this peer is their only way.

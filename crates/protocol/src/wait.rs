@@ -141,7 +141,7 @@ pub enum Remedy {
     Rename,
     /// Stop one copy for good, and restart the other.
     StopOneCopy,
-    /// Export the smaller side's documents, and join its peers anew.
+    /// Export one side's documents, and join its peers anew.
     AbandonOneSide,
 }
 

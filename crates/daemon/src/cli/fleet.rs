@@ -139,7 +139,15 @@ pub async fn voters(peer: &Client, Voters { names, auto, wait }: Voters) -> Resu
         return say("Agreed. Seats change one at a time; `driftline voters` shows who has them.");
     }
     let council = peer.get::<Fleet>("/v1/fleet").await?.council;
-    say(format!("Voters: {}. Last known leader: {}.", council.voters.join(", "), list(council.leader.as_slice())))
+    say(format!("Voters: {}. Last known leader: {}.", council.voters.join(", "), list(council.leader.as_slice())))?;
+    let awaited = Vec::from_iter(council.named.iter().filter(|name| !council.voters.contains(name)).cloned());
+    if !council.named.is_empty() {
+        say(format!("An operator named {}.", list(&council.named)))?;
+    }
+    if !awaited.is_empty() {
+        say(format!("Still to take a seat, once in contact and caught up: {}.", list(&awaited)))?;
+    }
+    Ok(())
 }
 
 #[derive(Args)]
@@ -165,7 +173,7 @@ pub async fn policy(peer: &Client, Policy { warn_after, remove_after, never_remo
     };
     if warn_after.is_some() || remove_after.is_some() || never_remove {
         let warns_first = policy.remove_after_seconds.is_none_or(|removal| removal > policy.warn_after_seconds);
-        ensure!(warns_first, "the warning must come before the removal; set --warn-after too");
+        ensure!(warns_first, "the warning must come before the removal; set both --warn-after and --remove-after");
         peer.put::<Agreed>(&wait.path("policy"), &policy).await?;
     }
     say(policy_in_words(&policy))
@@ -193,15 +201,15 @@ pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> R
     let fleet: Fleet = peer.get("/v1/fleet").await?;
     let missing = fleet.members.iter().filter(|member| member.voter && !member.in_contact);
     let missing: Vec<_> = missing.map(|member| member.name.clone()).collect();
-    let warning = match missing.is_empty() {
-        true => {
-            "any peer that is out of contact, and has read more of the ledger than this one, will be shut out".into()
-        }
-        false => format!("out of contact among the voters: {}. If they are only cut off, wait", list(&missing)),
+    let absent = if missing.is_empty() {
+        String::new()
+    } else {
+        format!("Out of contact among the voters: {}. If they are only cut off, wait. ", list(&missing))
     };
     ensure!(
         yes,
-        "{warning}. Editing and delivery work without a council. Read \"A lost council\" in docs/operating.md, and add --yes"
+        "any peer that is out of contact, and has heard from the council later than this one, will be shut out. {absent}\
+         Editing and delivery work without a council. Read \"A lost council\" in docs/operating.md, and add --yes"
     );
     peer.post::<Agreed>(&wait.path("restore"), &operate::Restore { reason }).await?;
     let history = peer.get::<Fleet>("/v1/fleet").await?.history;

@@ -48,9 +48,11 @@ pub struct Join {
 impl Place {
     fn over(self, base: Settings) -> Settings {
         let given = |text: String| Some(text).filter(|text| !text.is_empty());
+        // A site that only repeats the name was never chosen, and follows a new name.
+        let site = given(base.site).filter(|site| *site != base.name);
         let name = self.name.or(given(base.name)).unwrap_or_else(machine_name);
         Settings {
-            site: self.site.or(given(base.site)).unwrap_or_else(|| name.clone()),
+            site: self.site.or(site).unwrap_or_else(|| name.clone()),
             name,
             listen: self.listen.unwrap_or(base.listen),
             advertise: self.advertise.or(base.advertise),
@@ -95,7 +97,10 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
                 known.fleet.is_none_or(|ours| ours == fleet),
                 "this ticket is for another fleet than that of the member in {shown}; to join both, choose another --dir"
             );
-            ensure!(find_again, "{shown} already holds a member; run it, choose another --dir, or add --find-again");
+            ensure!(
+                find_again,
+                "{shown} already holds a member; run it, or to join anew, move that folder away or choose another --dir"
+            );
             known.peers.splice(..0, contacts);
             // The roster on its disk is older than this news, and must not replace it.
             folder.save_contacts(&Contacts { as_of: issued.max(known.as_of + 1), ..known })?;

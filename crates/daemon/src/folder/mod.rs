@@ -122,8 +122,9 @@ impl Folder {
     }
 
     pub fn secret(&self) -> Result<Secret> {
-        let bytes = data_encoding::HEXLOWER.decode(self.read(KEY)?.trim().as_bytes()).unwrap_or_default();
         let advice = "restore it from a backup, or take the text out with `driftline doctor --salvage` and join anew";
+        ensure!(self.path.join(KEY).try_exists()?, "{} is missing; {advice}", self.path.join(KEY).display());
+        let bytes = data_encoding::HEXLOWER.decode(self.read(KEY)?.trim().as_bytes()).unwrap_or_default();
         let damaged = || format!("{} is damaged; {advice}", self.path.join(KEY).display());
         Ok(Secret(bytes.try_into().ok().with_context(damaged)?))
     }

@@ -123,6 +123,8 @@ pub struct Epoch {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Council {
     pub voters: Vec<String>,
+    /// The members that an operator chose to vote, if any. One that is away may have no seat yet.
+    pub named: Vec<String>,
     pub leader: Option<String>,
     /// The voters that are out of contact, if it cannot decide without them.
     pub waiting_for: Vec<String>,
@@ -186,6 +188,7 @@ impl Fleet {
             reason: epoch.reason.clone(),
             at: epoch.wall.unix_seconds,
         });
+        let named = ledger.pinned_voters().iter().copied();
         Fleet {
             id: format!("{:016x}", ledger.fleet()),
             epoch: ledger.epoch(),
@@ -198,6 +201,7 @@ impl Fleet {
             history: history.collect(),
             council: Council {
                 voters: scene.names_of(ledger.voters()),
+                named: scene.names_of(&Vec::from_iter(named.filter(|&voter| ledger.roster().is_member(voter)))),
                 waiting_for: scene.names_of(&cleanup::awaited_voters(scene, ledger)),
                 leader: ledger.leader().map(|id| scene.name_of(id)),
             },

@@ -6,8 +6,8 @@ use super::{Answer, App, Body, cleanup};
 use crate::engine::Scene;
 use crate::folder::Contact;
 use crate::problem::{Code, Problem};
-use crate::random;
 use crate::ticket::Ticket;
+use crate::{hex, random};
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_protocol::identity::{Invitation, PeerId};
@@ -100,6 +100,7 @@ fn hosts(scene: &Scene) -> Result<Vec<Contact>, Problem> {
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Expel {
+    /// Or keys.
     pub names: Vec<String>,
     /// Everyone at these.
     pub sites: Vec<String>,
@@ -192,7 +193,9 @@ fn find(ledger: &Ledger, names: &[String], sites: &[String]) -> Result<Vec<PeerI
         |what, name| Code::NoSuchMember.because(format!("there is no {what} {name:?}; see `driftline members`"));
     let mut peers = Vec::new();
     for name in names {
-        peers.push(ledger.roster().by_name(name).ok_or_else(|| unknown("member", name))?.id);
+        // Only its key tells a retired laptop from the one that has taken its name.
+        let by_key = || ledger.roster().iter().find(|peer| hex(&peer.profile.key.0) == *name);
+        peers.push(by_key().or(ledger.roster().by_name(name)).ok_or_else(|| unknown("member", name))?.id);
     }
     for site in sites {
         let there = ledger.roster().iter().filter(|it| it.profile.site == *site && !it.standing.is_final());

@@ -163,7 +163,9 @@ fn advice(remedy: Remedy, them: &str) -> String {
         Remedy::ConnectToFleet => "It goes on once there is contact with the rest of the fleet.".into(),
         Remedy::AskThem => format!("Run `driftline status` on {them} to see what holds it up there."),
         Remedy::RestoreCouncil => {
-            "Let it catch up with any other peers, and if this notice stays, run `driftline restore-council`.".into()
+            "Let it catch up with any other peers. If some have joined since the copy was made, stop it and run \
+             `driftline join TICKET --find-again` with a ticket from them. If this notice stays, run `driftline restore-council`."
+                .into()
         }
         Remedy::ConnectOrGiveUp => "It goes on once there is contact with a peer that has them. \
             If none has, an operator can run `driftline import --replace` or `driftline give-up`."
@@ -181,7 +183,9 @@ fn advice(remedy: Remedy, them: &str) -> String {
                 .into()
         }
         Remedy::AbandonOneSide => {
-            "Export the smaller side's documents, join its peers anew, and retire their old names.".into()
+            "Keep a side that has a council, the larger if both have. Export the other's documents, retire its peers, and \
+             join them anew with empty folders."
+                .into()
         }
     }
 }

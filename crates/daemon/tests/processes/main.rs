@@ -9,6 +9,7 @@ mod disks;
 mod doctor;
 mod files;
 mod fleet;
+mod guide;
 mod hostile;
 mod losses;
 mod mistakes;

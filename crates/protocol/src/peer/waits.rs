@@ -93,6 +93,7 @@ impl Inspector<'_> {
         }
         let mut absent = Cause::OutOfContact.about_peers(ledger.roster(), self.absent(ledger));
         absent.whom.retain(|key| reasons.iter().all(|reason| !reason.whom.contains(key)));
+        absent.whom.retain(|key| !peer.forked_from.contains(key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
         reasons.extend(peer.library.damaged_docs().next().map(|_| Cause::Damaged.into()));

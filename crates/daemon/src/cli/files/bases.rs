@@ -17,6 +17,8 @@ pub const BASES: &str = ".driftline-bases";
 pub struct Base {
     /// Another fleet's document of the same name never had this text.
     pub fleet: String,
+    /// The key of the peer that had it.
+    pub peer: String,
     pub text: String,
     /// The edit that brings the document this far, and when it was sent.
     pub edit: Option<(Edit, u64)>,

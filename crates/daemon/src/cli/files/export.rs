@@ -24,6 +24,7 @@ pub struct Export {
 impl Export {
     pub async fn run(&self, peer: &Client) -> Result<()> {
         let (fleet, all): (Fleet, Vec<Listed>) = (peer.get("/v1/fleet").await?, peer.get("/v1/docs").await?);
+        let Status { key, .. } = peer.get("/v1/status?members=false").await?;
         let open = || {
             std::fs::create_dir_all(&self.path)?;
             let root = Dir::open_ambient_dir(&self.path, cap_std::ambient_authority())?;
@@ -39,7 +40,7 @@ impl Export {
                     let Status { damaged, .. } = peer.get("/v1/status?members=false").await?;
                     ensure!(!damaged.contains(name), "it is damaged here, so its file is left as it was");
                 }
-                self.write(&root, &bases, &file, Base { fleet: fleet.id.clone(), text, edit: None })
+                self.write(&root, &bases, &file, Base { fleet: fleet.id.clone(), peer: key.clone(), text, edit: None })
             };
             export.await.with_context(|| format!("cannot export {name}"))
         });
@@ -61,7 +62,7 @@ impl Export {
             bases.replace_file(root, file, &new.text)?;
         }
         let outcome = if file_has(&new) { Outcome::Unchanged } else { Outcome::Changed };
-        if bases.get(file).is_none_or(|old| (&old.fleet, &old.text) != (&new.fleet, &new.text)) {
+        if bases.get(file).is_none_or(|old| (&old.fleet, &old.peer, &old.text) != (&new.fleet, &new.peer, &new.text)) {
             bases.propose(file, &new)?;
             bases.accept(file)?;
         }

@@ -5,17 +5,19 @@ use super::bases::{BASES, Base, Bases};
 use super::diff::{Hunk, apply_part, diff, patches};
 use super::merge::merge;
 use super::names::document_of;
-use super::{Outcome, finish_all};
+use super::{Outcome, finish_all, warn};
 use crate::cli::losses::give_up_if_hopeless;
 use crate::client::{Client, document_path};
 use crate::http::MAX_REQUEST_BYTES;
 use crate::http::documents::{Created, Document, Edit, Saved};
 use crate::http::fleet::Fleet;
+use crate::http::status::Status;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
 use anyhow::{Context, Result, bail, ensure};
 use cap_std::fs::Dir;
 use clap::Args;
+use std::collections::HashSet;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -34,12 +36,13 @@ pub struct Import {
 
 impl Import {
     pub async fn run(&self, peer: &Client) -> Result<()> {
-        let Fleet { id: fleet, .. } = peer.get("/v1/fleet").await?;
+        let (fleet, Status { key, .. }) = (peer.get("/v1/fleet").await?, peer.get("/v1/status?members=false").await?);
         let source = Source::find(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?;
         let imports = source.files.iter().map(async |file| {
             let import = async {
                 let name = document_of(file).context("its name is not UTF-8")?;
-                let importer = Importer { peer, fleet: &fleet, bases: source.bases.as_ref(), file, name: &name };
+                let importer =
+                    Importer { peer, key: &key, fleet: &fleet, bases: source.bases.as_ref(), file, name: &name };
                 let text = source.root.read_to_string(file)?;
                 if self.replace { importer.replace(&text).await } else { importer.update(&text).await }
             };
@@ -102,7 +105,8 @@ fn list(root: &Dir, folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
 /// Imports one file.
 struct Importer<'a> {
     peer: &'a Client,
-    fleet: &'a str,
+    key: &'a str,
+    fleet: &'a Fleet,
     bases: Option<&'a Bases>,
     file: &'a Path,
     name: &'a str,
@@ -126,8 +130,10 @@ impl Importer<'_> {
         self.finish_stopped_import().await?;
         if let Some(base) = self.base() {
             return match self.read().await {
-                Ok(_) if base.text == text => Ok(Outcome::Unchanged),
-                Ok(held) => self.bring_in(&base.text, text, held).await,
+                Ok(held) => {
+                    self.left_behind(&base, text, &held.text).inspect(|warning| warn(warning));
+                    if base.text == text { Ok(Outcome::Unchanged) } else { self.bring_in(&base.text, text, held).await }
+                }
                 Err(error) if Problem::code_of(&error) == Some(Code::NoSuchDocument) => {
                     bail!(
                         "this peer does not have {name} yet; wait until it has caught up, or make it anew with --replace"
@@ -143,6 +149,25 @@ impl Importer<'_> {
              make your changes in an export, or overwrite the document with --replace"
         );
         self.bring_in(&held.text.clone(), text, held).await
+    }
+
+    /// Lines of the base that the document lacks count as deleted. But if the base is from a peer that is retired,
+    /// forked or away, they may never have come, and the user may be about to wipe it.
+    fn left_behind(&self, base: &Base, text: &str, held: &str) -> Option<String> {
+        let exporter = self.fleet.members.iter().find(|member| member.key == base.peer);
+        if exporter.is_some_and(|it| it.in_contact) {
+            return None;
+        }
+        let (exported, held): (HashSet<_>, HashSet<_>) = (base.text.lines().collect(), held.lines().collect());
+        let mut lacking = (1..).zip(text.lines()).filter(|(_, line)| exported.contains(line) && !held.contains(line));
+        let (first, _) = lacking.next()?;
+        Some(format!(
+            "{} was exported on {}, and the document lacks {} of it, from line {first}; they were changed since, or never \
+             arrived, and are not imported, so copy any that should stay",
+            self.file.display(),
+            exporter.map_or("another peer", |it| &it.name),
+            crate::cli::words::count(1 + lacking.count(), "line"),
+        ))
     }
 
     /// Makes the changes from `base` to `text` in the document, which was last read as `held`.
@@ -187,7 +212,7 @@ impl Importer<'_> {
             patches,
         };
         let edit = (!edit.patches.is_empty()).then(|| (edit, since_1970().as_secs()));
-        let next = Base { fleet: self.fleet.into(), text: base, edit };
+        let next = Base { fleet: self.fleet.id.clone(), peer: self.key.into(), text: base, edit };
         self.with_bases(|bases| bases.propose(self.file, &next))?;
         self.send(&next).await
     }
@@ -209,7 +234,7 @@ impl Importer<'_> {
     async fn finish_stopped_import(&self) -> Result<()> {
         let Some(proposed) = self.bases.and_then(|bases| bases.proposed(self.file)) else { return Ok(()) };
         let is_recent = |(_, sent): &(Edit, u64)| since_1970().as_secs().abs_diff(*sent) < SECONDS_TO_RETRY;
-        if proposed.fleet == self.fleet && proposed.edit.as_ref().is_none_or(is_recent) {
+        if proposed.fleet == self.fleet.id && proposed.edit.as_ref().is_none_or(is_recent) {
             return self
                 .send(&proposed)
                 .await
@@ -220,7 +245,7 @@ impl Importer<'_> {
     }
 
     fn base(&self) -> Option<Base> {
-        self.bases?.get(self.file).filter(|base| base.fleet == self.fleet)
+        self.bases?.get(self.file).filter(|base| base.fleet == self.fleet.id)
     }
 
     fn with_bases(&self, change: impl FnOnce(&Bases) -> io::Result<()>) -> Result<()> {

@@ -31,6 +31,10 @@ enum Outcome {
     Warning(String),
 }
 
+fn warn(warning: &str) {
+    eprintln!("warning: {}", harmless(warning));
+}
+
 async fn finish_all(
     doing: &'static str,
     done: &str,
@@ -44,7 +48,7 @@ async fn finish_all(
         match result {
             Ok(Outcome::Unchanged) => unchanged += 1,
             Ok(Outcome::Changed) => {}
-            Ok(Outcome::Warning(warning)) => bar.suspend(|| eprintln!("warning: {}", harmless(&warning))),
+            Ok(Outcome::Warning(warning)) => bar.suspend(|| warn(&warning)),
             Err(error) => {
                 bar.suspend(|| eprintln!("{}", harmless(&format!("{error:#}"))));
                 failed += 1;

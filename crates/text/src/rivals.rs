@@ -48,6 +48,11 @@ impl Document {
 }
 
 impl Rivals<'_> {
+    /// These characters are absent because they have yet to come, and not because of a purge.
+    pub fn expect(&mut self, ids: &Version) {
+        self.present.merge(ids);
+    }
+
     /// In the terms of [`Document::reanchor`], for an edit as it was first made, along with the ids `together`.
     ///
     /// A marker that has gone no longer says who deleted it. It counts as a rival's unless the own side may have done it.

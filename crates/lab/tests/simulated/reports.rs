@@ -154,3 +154,30 @@ fn a_joining_peer_turns_down_the_retry_of_an_edit_that_it_lost_and_takes_it_late
     assert_eq!(fleet.text(base), "wind 40 kn!");
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn what_a_peer_saw_on_catching_up_is_reported_though_the_markers_go_before_a_shipmate_has_carried_its_edits() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    fleet.isolate(&[mate]);
+    fleet.delete(base, " Fog.");
+
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("claim denied"));
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 0);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), AlreadyGone)]);
+    fleet.assert_promises_kept();
+}

@@ -190,6 +190,7 @@ impl Library {
         if let Some(me) = self.me.filter(|_| self.owes_reports()).and_then(|me| ledger.roster().get(me)) {
             self.report_unharmed(me);
         }
+        self.look_at_stranded();
         if std::mem::take(&mut self.progress.purge_due) && (self.deferral.is_none() || !Rule::DeferPurge.holds()) {
             self.advance_purge(ledger);
         }

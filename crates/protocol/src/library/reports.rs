@@ -83,7 +83,7 @@ impl From<text::Outcome> for Outcome {
 }
 
 impl Library {
-    /// One report for each edit, oldest first. An edit that was issued again twice has the later outcome.
+    /// One report for each edit, oldest first. An edit that was issued again twice has the later outcome, unless that is `exact`.
     pub fn reports(&mut self) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         for mut report in self.store.load_all::<Report>(REPORTS) {
@@ -96,8 +96,9 @@ impl Library {
                 reports.push(report);
                 continue;
             };
-            if (earlier.outcome, report.outcome) == (Outcome::Moved, Outcome::Exact) {
-                report.outcome = Outcome::Moved;
+            // The markers that the earlier look saw may have gone.
+            if report.outcome == Outcome::Exact && earlier.outcome != Outcome::Refused {
+                report.outcome = earlier.outcome;
             }
             if report.id.is_empty() {
                 report.id = std::mem::take(&mut earlier.id);
@@ -133,6 +134,7 @@ impl Library {
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
             let span = change.span();
+            let outcome = self.stranded[&doc].past.conflicts.of(span).unwrap_or(outcome);
             // One that was only given up may have lived on elsewhere, just as it was.
             let is_claimed = self.outcomes.is_claimed(span);
             let is_news = (is_claimed || self.fleet_lacked(span)) && !self.may_issue.touches(span);

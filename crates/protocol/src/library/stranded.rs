@@ -6,6 +6,7 @@
 use super::Library;
 use super::base::apply;
 use super::patchwork::patched;
+use super::unreported::Conflicts;
 use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::store::{self, Damaged, Entries, Kind};
@@ -28,6 +29,8 @@ pub struct Stranded {
 pub struct Past {
     /// Those that lost their place when two old copies were made one, or in a re-issue that has died since.
     pub moved: Version,
+    /// What this peer's own had run into when it caught up after its return.
+    pub conflicts: Conflicts,
     /// Those that the fleet was showing, as opposed to a vessel on its own.
     seen: Version,
     /// Each insert's right neighbour from before that.
@@ -63,7 +66,8 @@ impl Past {
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
-        for ids in [&mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
+        let Conflicts { moved, gone } = &mut self.conflicts;
+        for ids in [moved, gone, &mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
             *ids = renaming.version(ids);
         }
         let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
@@ -153,12 +157,13 @@ impl Library {
             Cause::Withdrawn { seen, moved, has_living } => (seen, moved, has_living),
             Cause::Private => Default::default(),
         };
-        let (mut neighbours, mut fidelity) = (BTreeMap::new(), Fidelity::Exact);
+        let (mut neighbours, mut fidelity, mut conflicts) = (BTreeMap::new(), Fidelity::Exact, Conflicts::default());
         if let Some(Stranded { past: earlier, .. }) = self.stranded.get(&doc) {
             // A document has one old copy, so what was stranded before moves onto this one.
             self.counts.bump("stranded twice");
             moved.merge(&earlier.moved);
             seen.merge(&earlier.seen);
+            conflicts = earlier.conflicts.clone();
             has_living |= earlier.has_living;
             if earlier.fidelity != Fidelity::Exact {
                 fidelity = Fidelity::Patchwork;
@@ -178,6 +183,7 @@ impl Library {
         others.merge(&self.shown(doc).cut);
         let past = Past {
             moved,
+            conflicts,
             neighbours,
             seen,
             fidelity,
@@ -198,6 +204,15 @@ impl Library {
         self.store.save(Kind::OldCopy.slot(doc.0), &old);
         self.store.put_entries(Kind::Stranded.slot(doc.0), entries);
         self.set_stranded(doc, changes, old.past);
+    }
+
+    pub(super) fn save_conflicts(&mut self, doc: DocId, conflicts: Conflicts) {
+        let slot = Kind::OldCopy.slot(doc.0);
+        let (Some(stranded), Some(mut old)) = (self.stranded.get_mut(&doc), self.store.load::<OldCopy>(slot)) else {
+            return;
+        };
+        (stranded.past.conflicts, old.past.conflicts) = (conflicts.clone(), conflicts);
+        self.store.save(slot, &old);
     }
 
     /// Keeps a change that was just made on the view, and must not be sent as it is.

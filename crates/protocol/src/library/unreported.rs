@@ -3,11 +3,14 @@
 //! That is the usual return, since some other member is nearly always silent, and so cleanup has not passed the removed
 //! peer. Nobody issues such changes again, so no claim says what became of them. The peer keeps them until it holds a
 //! checkpoint from after its admission, and then looks at their anchors and targets in the fleet's copy. It takes the
-//! same look at changes that it issued again before it had caught up that far.
+//! same look at changes that it issued again before it had caught up that far, and at those that are still stranded.
+//!
+//! So every change is looked at before the peer acknowledges that checkpoint. Until then cleanup waits for it, and the
+//! markers say who deleted what.
 
 use super::Library;
 use crate::api;
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::ledger::{Epoch, Event, Ledger, Member};
 use crate::store::{Kind, Store};
@@ -24,6 +27,22 @@ pub struct Unreported {
     pub last_removal: Option<Epoch>,
     /// For a peer that can never return: its ids in a cut that it has reported since this start.
     handed_in: Version,
+    /// The admission after which it has looked at its stranded changes, since this start.
+    looked: Index,
+}
+
+/// The stranded changes that others' deletes had reached.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conflicts {
+    pub moved: Version,
+    pub gone: Version,
+}
+
+impl Conflicts {
+    pub fn of(&self, span: Span) -> Option<Outcome> {
+        let kinds = [(&self.moved, Outcome::Moved), (&self.gone, Outcome::AlreadyGone)];
+        kinds.into_iter().find(|(ids, _)| ids.touches(span)).map(|(_, outcome)| outcome)
+    }
 }
 
 /// Changes to one document. They are kept apart because a fold or a new base may take them out of the journal.
@@ -113,12 +132,39 @@ impl Library {
         }
     }
 
-    /// What the rest of the fleet, whose `copy` holds them, has done to these changes.
+    /// What the rest of the fleet, whose `copy` this is, has done to these changes.
     pub(super) fn judge(&self, doc: DocId, changes: &[Change], own_side: &OwnSide, copy: &Document) -> Vec<Outcome> {
-        let rivals = copy.rivals(own_side, |id| self.is_ours(id.into()), &self.purge_level(doc).cut);
+        let mut rivals = copy.rivals(own_side, |id| self.is_ours(id.into()), &self.purge_level(doc).cut);
+        if let Some(stranded) = self.stranded.get(&doc) {
+            rivals.expect(&stranded.ids.without(&self.have).without(&self.level(doc).cut));
+        }
         let outcomes =
             |change: &Change| Vec::from_iter(change.edits.iter().map(|edit| rivals.outcome_of(edit, change.span())));
         changes.iter().map(|change| Outcome::of_all(&outcomes(change))).collect()
+    }
+
+    /// Notes what its stranded changes have run into. Another peer may carry them, and by the time that they are
+    /// reported the markers may have gone.
+    pub(super) fn look_at_stranded(&mut self) {
+        let admitted = self.progress.admitted;
+        if self.held().index < admitted || std::mem::replace(&mut self.unreported.looked, admitted) == admitted {
+            return;
+        }
+        for doc in Vec::from_iter(self.stranded.keys().copied().filter(|&doc| self.has_stranded_own(doc))) {
+            let mut changes = self.stranded_changes(doc);
+            let own_side = self.own_side(changes.iter(), self.unreported.last_removal.as_ref());
+            changes.retain(|change| self.is_ours(change.span()) && self.fleet_lacked(change.span()));
+            let is_due = !changes.is_empty() && self.is_whole(doc);
+            let Some(copy) = is_due.then(|| self.fleet_copy(doc)).flatten() else { continue };
+            let mut conflicts = self.stranded[&doc].past.conflicts.clone();
+            for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, &copy)) {
+                conflicts.moved.extend((outcome == Outcome::Moved).then(|| change.span()));
+                conflicts.gone.extend((outcome == Outcome::AlreadyGone).then(|| change.span()));
+            }
+            if conflicts != self.stranded[&doc].past.conflicts {
+                self.save_conflicts(doc, conflicts);
+            }
+        }
     }
 
     /// Reports on the documents that have caught up, even if it has been removed again. A peer that can never return goes by what it has.

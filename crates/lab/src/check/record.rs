@@ -264,7 +264,10 @@ impl Record {
 
     /// It has these ids on disk, or had them before it withdrew them. From now on it may not lose them.
     pub fn entrust(&mut self, ids: &Version) {
-        self.entrusted.merge(&self.renames.first_ids(ids));
+        let ids = self.renames.first_ids(ids);
+        if !self.entrusted.includes(&ids) {
+            self.entrusted.merge(&ids);
+        }
     }
 
     /// Its disk can no longer give these changes back, or only without the name of their document.

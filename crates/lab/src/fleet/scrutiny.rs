@@ -38,7 +38,7 @@ impl Fleet {
     fn check_assurances(&mut self, peer: usize) {
         let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         let broken = host.inspect(|inspector| {
-            let confirms = !client.was_confirmed && inspector.health().confirmed;
+            let confirms = !client.was_confirmed && inspector.is_confirmed();
             client.was_confirmed |= confirms;
             let may_hide = inspector.state() != State::Member && !*is_damaged;
             let mut docs = self.changes.iter().filter(|(doc, _)| may_hide && !inspector.is_preview(doc));
@@ -59,8 +59,7 @@ impl Fleet {
         let me = host.config.profile.key;
         let hidden = host.inspect(|inspector| {
             let ledger = inspector.ledger()?;
-            let is_placed =
-                ledger.roster().by_key(&me)?.is_member() && inspector.health().held >= ledger.stable().index;
+            let is_placed = ledger.roster().by_key(&me)?.is_member() && inspector.held() >= ledger.stable().index;
             let earlier = client.unheard.take().filter(|(read, ..)| is_placed && *read == ledger.index());
             if earlier.as_ref().is_some_and(|&(_, since, _)| self.now - since < LONGEST_HIDING) {
                 client.unheard = earlier;

@@ -9,7 +9,7 @@ fn has_landed(witness: &Witness, inspector: &Inspector) -> bool {
     let Some(ledger) = inspector.ledger() else { return false };
     match witness {
         Witness::Acknowledged { checkpoint, .. } | Witness::WrittenOff { checkpoint, .. } => {
-            inspector.health().held >= *checkpoint
+            inspector.held() >= *checkpoint
         }
         Witness::MayDiscard { checkpoint, epoch, .. } => {
             ledger.stable().index >= *checkpoint && ledger.epoch() >= *epoch

@@ -86,7 +86,7 @@ impl Host {
 
     /// From now on the peer answers for all that it holds.
     pub fn entrust_all(&mut self) {
-        if let Some(have) = self.inspect(|inspector| inspector.have().clone()) {
+        if let Some(have) = self.have() {
             self.record.entrust(&have);
         }
     }

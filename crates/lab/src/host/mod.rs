@@ -22,6 +22,7 @@ use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Chore, Inspector, Peer};
+use driftline_text::Version;
 use operator::Errand;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -98,6 +99,8 @@ pub struct Host {
     doubts: Vec<(Time, Witness)>,
     epoch: Option<u64>,
     assured: reach::Assured,
+    /// What the peer held at the last look.
+    have: Arc<Version>,
 }
 
 impl Host {
@@ -134,6 +137,7 @@ impl Host {
             doubts: Vec::new(),
             epoch: None,
             assured: reach::Assured::default(),
+            have: Arc::default(),
         }
     }
 
@@ -188,11 +192,7 @@ impl Host {
         // Only for the counts, and on a disk that takes no more writes, so that looking cannot save anything.
         self.disk.crash_after(Some(0));
         if let Some(Ok(inspector)) = self.peer.as_mut().map(Peer::inspect) {
-            inspector
-                .health()
-                .counts
-                .into_iter()
-                .for_each(|(name, n)| *self.earlier_counts.entry(name).or_default() += n);
+            inspector.counts().for_each(|(name, n)| *self.earlier_counts.entry(name).or_default() += n);
         }
         self.disk.crash_after(None);
         (self.peer, self.outputs, self.chore, self.deadline) = (None, Vec::new(), None, Time::NEVER);
@@ -285,6 +285,15 @@ impl Host {
         seen.map_err(|error| self.fail(error)).ok()
     }
 
+    /// What the peer holds. It is asked after every poll, and seldom changes, so the last copy is used again.
+    fn have(&mut self) -> Option<Arc<Version>> {
+        let last = self.have.clone();
+        if let Some(have) = self.inspect(|inspector| (*inspector.have() != *last).then(|| inspector.have().clone()))? {
+            self.have = Arc::new(have);
+        }
+        Some(self.have.clone())
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.heap.bytes()
     }
@@ -295,7 +304,7 @@ impl Host {
 
     /// How often each rare path has run, over all its starts.
     pub fn counts(&mut self) -> BTreeMap<&'static str, u64> {
-        let recent = self.inspect(|inspector| inspector.health().counts).unwrap_or_default();
+        let recent = self.inspect(|inspector| Vec::from_iter(inspector.counts())).unwrap_or_default();
         let mut counts = self.earlier_counts.clone();
         recent.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
         counts

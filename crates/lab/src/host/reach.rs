@@ -30,7 +30,7 @@ fn have_reached(ids: Span, reach: Reach, inspector: &Inspector) -> impl Iterator
 impl Host {
     /// Records what is on its disk now. What is new there arrived no earlier than `since`.
     pub fn note_arrivals(&mut self, since: Time) {
-        if let Some(have) = self.inspect(|inspector| inspector.have().clone()) {
+        if let Some(have) = self.have() {
             self.record.arrived(since, &have);
         }
     }
@@ -43,6 +43,9 @@ impl Host {
             self.assured = Assured { epoch, ..Assured::default() };
         }
         let unsure = self.record.saved_ids().without(&self.assured.everywhere);
+        if unsure.is_empty() {
+            return;
+        }
         let near = unsure.without(&self.assured.elsewhere);
         let answers = self.inspect(|inspector| {
             let everywhere = unsure.spans().flat_map(|ids| have_reached(ids, Reach::Everyone, inspector));

@@ -2,6 +2,7 @@
 
 use super::{Peer, freshness};
 use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
+use crate::change::Index;
 use crate::council::Council;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing};
@@ -57,6 +58,16 @@ impl Inspector<'_> {
         self.0.is_confirmed()
     }
 
+    /// The newest checkpoint that it holds in full.
+    pub fn held(&self) -> Index {
+        self.0.library.held().index
+    }
+
+    /// How often each rare path has run since the start.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.library.counts.iter().chain(self.0.council.counts()).chain(self.0.network.counts())
+    }
+
     /// It weighs every view, so it is not for every turn.
     pub fn health(&self) -> Health {
         let (peer, library) = (&*self.0, &self.0.library);
@@ -68,7 +79,7 @@ impl Inspector<'_> {
         Health {
             state: self.state(),
             confirmed: peer.is_confirmed(),
-            held: library.held().index,
+            held: self.held(),
             documents: library.docs().count(),
             markers: library.markers(),
             memory_bytes: library.store.memory_bytes() + library.views().map(|(_, heap, _)| heap).sum::<usize>(),
@@ -78,7 +89,7 @@ impl Inspector<'_> {
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
             damaged: library.damaged_docs().map(|doc| library.name(doc).clone()).collect(),
-            counts: library.counts.iter().chain(peer.council.counts()).chain(peer.network.counts()).collect(),
+            counts: self.counts().collect(),
         }
     }
 

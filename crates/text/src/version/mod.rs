@@ -75,7 +75,12 @@ impl Version {
     }
 
     pub fn includes(&self, other: &Version) -> bool {
-        other.spans().all(|span| self.covers(span))
+        other.beside(self).all(|(_, theirs, ours)| {
+            let reaching = |counter| ours.and_then(|ours| ours.reaching(counter));
+            theirs
+                .iter()
+                .all(|range| reaching(range.start).is_some_and(|it| it.start <= range.start && range.end <= it.end))
+        })
     }
 
     pub fn overlaps(&self, other: &Version) -> bool {
@@ -112,9 +117,9 @@ impl Version {
     /// The ids that it has and `other` lacks.
     pub fn without(&self, other: &Version) -> Version {
         let mut rest = Version::default();
-        for (stream, ours) in self.by_stream() {
-            let (mut holes, mut kept) = (other.ranges(stream), List::new());
-            for &Range { mut start, end } in ours {
+        for (stream, ours, theirs) in self.beside(other) {
+            let (mut holes, mut kept) = (theirs.map_or(&[][..], Ranges::as_slice), List::new());
+            for &Range { mut start, end } in ours.as_slice() {
                 if holes.first().is_some_and(|hole| hole.end <= start) {
                     holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
                 }
@@ -135,6 +140,21 @@ impl Version {
     /// The ids that both have.
     pub fn intersection(&self, other: &Version) -> Version {
         self.without(&self.without(other))
+    }
+
+    /// Each of its streams, with its own ranges and `other`'s. Two versions mostly have the same streams, so the place
+    /// after the last match is tried before a search.
+    fn beside<'a>(&'a self, other: &'a Version) -> impl Iterator<Item = (StreamId, &'a Ranges, Option<&'a Ranges>)> {
+        let mut next = 0;
+        self.streams.iter().zip(&self.ranges).map(move |(&stream, ours)| {
+            let found = match other.streams.get(next) {
+                Some(&guess) if guess == stream => Ok(next),
+                Some(&guess) if guess < stream => other.search(stream),
+                _ => Err(next),
+            };
+            next = found.map_or_else(|place| place, |at| at + 1);
+            (stream, ours, found.ok().map(|at| &other.ranges[at]))
+        })
     }
 
     /// As `binary_search`. Streams are spread about evenly, so a guess by proportion saves most of the cache misses.

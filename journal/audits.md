@@ -23,3 +23,52 @@ makes a command wait for ever. A file of an export that has got another owner is
 **What held.** The page's placing by id, now with line ends among the typing: 2,000 runs, with 123,586 edits and 8,813 line ends.
 Only one line end is on its way at a time, and no run has an old disk. A retired laptop's editor is read-only. By reading: retries and
 drafts, stopped imports, names and links.
+
+## The council and administration
+
+An independent reader carried out every procedure in [the operator's guide](../docs/operating.md) with the command line, on real peers with
+clocks at ten times their speed. Meanwhile a ship ran in a network namespace of its own, with an edit made at sea, and it came back at the end.
+The fleets of two had no ship. `status` was read after each step.
+
+| Procedure | Result |
+|---|---|
+| Two laptops: default ports and folders, real clock, cable pulled | Held. |
+| As a service | `systemd-analyze verify` passes the unit. It was not run, for want of a running systemd. The guide now says how to give commands to it. |
+| Invite and join; a taken name, and joining again | Fault 4. |
+| Rename, new site, new address; a taken name | Held. |
+| Voters: named, automatic, replaced, away | Faults 6 and 7. |
+| Policy: change, never, removal of the ship and its return | Held, but for fault 11. |
+| Remove, preview, remove oneself; retire and replace a laptop; revoke; switch both on again | Held, but for fault 5. |
+| Undo by `export` and `import --replace`; restore a folder; lose `data/`; run a copy; new token | Held. |
+| Move all the voters; lose the data of most | The first held. Fault 3. |
+| Restore the founder's first backup | Fault 2. `--find-again` held. |
+| Lose `key`, and then its spare too; `doctor`, `--salvage`, join anew, import | Held, but for fault 9. |
+| The same damage on all three voters: `losses`, `give-up`, `import --replace` | Held, after the advised `restore-council`. The ship finds its edit in `losses`. |
+| A lost council; one that works; a fleet of two with one dead | Held. |
+| A lost cut, written off by a second `restore-council` | Held. The ship's edit kept its place. |
+| A fork; the whole shore restored from one backup | Faults 1, 8, 10 and 12. |
+
+That found 12 faults. None is in the agreement itself: they are in what a person is told to do. `processes/guide.rs` and `lost_council.rs` test
+1, 2, 4 to 6, 9 and 10. The rest are wording, or open.
+
+| | Seen | Cause | Fix |
+|--:|---|---|---|
+| 1 | After a fork, the advised export was imported with "no changes", and that side's edits were left behind. The same goes for a retired laptop's. | A file equal to its base has nothing to import, whoever made the base. | A base names its peer. If that one is not in contact, `import` warns of the lines that the document lacks. The guide has the steps. They are still copied by hand. |
+| 2 | A founder on its first backup was advised to restore the council, which forks a living fleet. | The advice left out `--find-again`. | It says that first. |
+| 3 | Voters that had lost their data advised a restoration, which shuts out the one that kept its own. | "No old backup" was true of an empty disk. | Only for data that was moved, or peers that can never come. |
+| 4 | A peer that was refused a name, and took another, stayed at the site of the name's owner. | The site defaults to the name, and was kept. | It follows the name. |
+| 5 | Once a laptop was replaced, its key could not be revoked: the name means the new one. | Peers were given only by name. | A key may be given. |
+| 6 | `voters` with an absent ship said "Agreed", and nothing showed that its seat was waiting. | Named voters were not in the API. | `voters` shows them. |
+| 7 | `voters ada` was said to let one of two remove the other. After a restart it does not. | The guide. | It says so. |
+| 8 | `restore-council` left out its warning about peers that heard more, just when voters were missing. The guide blamed forks on living councils alone. | Wording. | Both say it. |
+| 9 | A start without any key gave no advice, and `join` in the old folder suggested `--find-again`. `doctor` spoke of a lost key when it was sound. | Wording. | Mended. |
+| 10 | A forked peer was also listed as out of contact, with advice to check the link. | Two waits for one peer. | One. |
+| 11 | `policy --warn-after 10d` advised setting `--warn-after`. | Wording. | Mended. |
+| 12 | A peer that wrongly restored the council, and retired the voters as advised, never says that it has forked from them. They do. | A retired key is not believed, and retiring is how the notice is ended. | Open, and a stated limit. |
+
+**Suspicions left.** After a restoration, `reach` went back from `another-site` to `this-peer`, and said so until the next checkpoint, since a claim makes links forget
+what they delivered. It errs on the safe side. Naming one absent voter shrinks the council to its leader before that one is back. While an idle
+council is stuck on a voter's restart, only the voters say so. `remove` and `retire` of a revoked peer say that they were done, and change nothing. The
+fuzzer takes most causes that need a person, such as a fork or a lost cut, to be true without looking, and cannot judge the wording of any.
+
+**What held,** by reading: the checks on motions, petitions and their repeats, seating, confirmation, the policy's limit, fork detection and the write-off.

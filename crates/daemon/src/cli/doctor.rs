@@ -92,8 +92,8 @@ impl Doctor {
         } else if diagnosis.damage.iter().all(|damage| damage.is_mendable) {
             format!("Nothing is lost of the {documents}. The next start mends this. The disk may be wearing out.")
         } else {
-            "A start keeps all that is sound, fetches the rest from other peers, and reports what nobody has. \
-             Without its key the peer cannot start. --salvage FOLDER writes out all the text that can be read."
+            "If it has its key, a start keeps all that is sound, fetches the rest from other peers, and reports what nobody has. \
+             --salvage FOLDER writes out all the text that can be read."
                 .into()
         });
         lines.extend(diagnosis.set_aside.iter().map(|old| format!("An earlier start set {} aside.", old.display())));

@@ -20,7 +20,7 @@ pub async fn list(peer: &Client, format: Format) -> Result<()> {
 pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
     let document: Document = peer.get(&document_path(doc)).await.with_context(|| format!("cannot read {doc}"))?;
     if !document.confirmed {
-        eprintln!("note: this peer has not been in contact since its start, so the text may be old");
+        eprintln!("note: this peer has not caught up with another since its start, so the text may be old");
     }
     print(&document.text)
 }

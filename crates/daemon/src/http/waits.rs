@@ -158,7 +158,7 @@ fn advice(remedy: Remedy, them: &str) -> String {
             format!("{connect}. Only if that can never be, an operator should run `driftline restore-council`.")
         }
         Remedy::ConnectOrVouch => format!(
-            "{connect}. If no voter was given an old backup, an operator can run `driftline restore-council` instead."
+            "{connect}. If that can never be, or if the data was only moved, an operator can run `driftline restore-council`."
         ),
         Remedy::ConnectToFleet => "It goes on once there is contact with the rest of the fleet.".into(),
         Remedy::AskThem => format!("Run `driftline status` on {them} to see what holds it up there."),

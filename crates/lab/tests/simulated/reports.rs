@@ -5,6 +5,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::Standing;
+use std::time::Duration;
 
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
 pub fn fleet_with_a_vessel(text: &str) -> (Fleet, [usize; 4]) {
@@ -179,5 +180,86 @@ fn what_a_peer_saw_on_catching_up_is_reported_though_the_markers_go_before_a_shi
     fleet.start(ship);
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, ship), [("".into(), AlreadyGone)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_that_is_removed_again_reports_once_a_shipmate_has_brought_it_up_to_its_return() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.settle();
+
+    fleet.isolate(&[1]);
+    fleet.connect(&[1, mate]);
+    assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Removed)));
+    fleet.start(ship);
+    fleet.connect(&[1, ship, mate]);
+    fleet.settle();
+    assert_eq!(fleet.state(ship), Some(State::Removed));
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
+    fleet.assert_promises_kept();
+}
+
+/// Nobody claims the insert, since it lives on elsewhere.
+#[test]
+fn the_fleets_delete_does_not_pass_for_a_shipmates_because_damage_stranded_it() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.splice(ship, 0..0, "Log of the Petrel. ");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.connect(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    fleet.flip_a_bit(ship, "Log of the Petrel. ");
+    fleet.heal();
+    fleet.settle();
+
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_report_does_not_become_exact_when_damage_has_it_made_again_after_cleanup() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    fleet.splice(ship, 0..0, "Log of the Petrel. ");
+    fleet.delete(ship, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    fleet.run_for(Duration::from_secs(2));
+    assert!(outcomes(&mut fleet, ship).contains(&("".into(), AlreadyGone)));
+
+    fleet.flip_a_bit(ship, "Log of the Petrel. ");
+    fleet.keep_away(None);
+    fleet.heal();
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    assert_eq!(fleet.markers(base), 0);
+    fleet.start(ship);
+    fleet.settle();
+    assert!(outcomes(&mut fleet, ship).contains(&("".into(), AlreadyGone)));
     fleet.assert_promises_kept();
 }

@@ -88,8 +88,9 @@ impl Library {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         for mut report in self.store.load_all::<Report>(REPORTS) {
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
-            if report.outcome == Outcome::Refused && self.progress.newest.cut.covers(report.ids) {
-                report.outcome = self.outcomes.of(report.ids);
+            let ids = self.renames.current(report.ids);
+            if report.outcome == Outcome::Refused && self.progress.newest.cut.covers(ids) {
+                report.outcome = self.outcomes.of(ids);
             }
             let place = *places.entry(report.ids.start).or_insert(reports.len());
             let Some(earlier) = reports.get_mut(place) else {

@@ -40,6 +40,8 @@ pub struct Thresholds {
     pub many_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
+    /// A base of more than this, on a thin link, goes on from where it was if its transfer is cut short.
+    pub resumable_bytes: usize,
     /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its siding.
@@ -88,6 +90,7 @@ impl Thresholds {
         preview_markers: 3_000,
         many_markers: 250_000,
         piece_bytes: 2_500,
+        resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
         siding_bytes: 2_500,
         hurried_docs: 8,
@@ -103,6 +106,7 @@ impl Thresholds {
         preview_markers: 0,
         many_markers: 8,
         piece_bytes: 40,
+        resumable_bytes: 40,
         batch_bytes: 60,
         siding_bytes: 1,
         hurried_docs: 1,

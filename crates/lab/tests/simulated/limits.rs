@@ -108,8 +108,7 @@ fn a_paste_that_takes_minutes_to_cross_arrives_though_claims_keep_coming() {
     fleet.insert_after(SHORE, "Day", "?");
     fleet.settle();
 
-    let rng = &mut SmallRng::seed_from_u64(1);
-    let paste = String::from_iter((0..500_000).map(|_| rng.random_range('a'..='z')));
+    let paste = long_text();
     fleet.append(SHIP, &paste);
     // The paste takes over five minutes, and every three another castaway comes back with a claim.
     for &castaway in &castaways {
@@ -118,4 +117,44 @@ fn a_paste_that_takes_minutes_to_cross_arrives_though_claims_keep_coming() {
     }
     assert!(fleet.text(SHORE).ends_with(&paste));
     fleet.assert_promises_kept();
+}
+
+/// Text that takes over five minutes to cross at 8 kbit/s.
+fn long_text() -> String {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    String::from_iter((0..500_000).map(|_| rng.random_range('a'..='z')))
+}
+
+/// An empty ship is on for two minutes at a time, and the shore writes to the document whenever it is off.
+fn a_long_base_arrives_though(switch_off: impl Fn(&mut Fleet)) {
+    let text = long_text();
+    let mut fleet = founded(Plan { documents: vec![(Fleet::LOG.to_owned(), text.clone())], ..bases_and_ship(8) });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    fleet.restore(SHIP, &Backup::default());
+    for _ in 0..8 {
+        fleet.start(SHIP);
+        fleet.run_for(Duration::from_secs(120));
+        switch_off(&mut fleet);
+        fleet.append(SHORE, " Night.");
+        fleet.run_for(Duration::from_secs(600));
+    }
+    fleet.start(SHIP);
+    fleet.run_for(Duration::from_secs(60));
+    assert!(fleet.read(SHIP, Fleet::LOG).is_some_and(|reading| reading.text == text + &" Night.".repeat(8)));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_long_base_reaches_a_laptop_that_keeps_being_shut() {
+    a_long_base_arrives_though(|fleet| fleet.pause(SHIP));
+}
+
+#[test]
+fn a_long_base_reaches_a_laptop_that_keeps_losing_power() {
+    a_long_base_arrives_though(|fleet| fleet.crash(SHIP, Crash::PowerLoss));
+}
+
+#[test]
+fn a_long_base_reaches_a_laptop_that_keeps_being_stopped() {
+    a_long_base_arrives_though(|fleet| fleet.stop(SHIP));
 }

@@ -19,6 +19,7 @@ impl Library {
     pub(super) fn read_give_ups(&mut self, ledger: &Ledger) {
         for (index, claim) in ledger.claims_after(self.progress.read) {
             let Some(doc) = claim.given_up.map(|name| self.intern(&name)) else { continue };
+            self.resumption.given_up_at = index;
             // Only a peer that has lost its place in the ledger can have a later base.
             if self.entry(doc).base.at < index {
                 self.give_up(doc, &ledger.newest().cut);

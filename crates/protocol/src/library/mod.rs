@@ -26,6 +26,7 @@ mod reissue;
 mod renames;
 mod reports;
 mod requests;
+mod resumption;
 mod salvage;
 mod shed;
 mod stranded;
@@ -45,6 +46,7 @@ pub use install::Installing;
 pub use journal::{Arrival, Replay};
 pub use net_change::{Form, NetChange};
 pub use preview::Haste;
+pub use resumption::Fingerprint;
 pub use salvage::readable_changes;
 pub use transcript::Transcript;
 
@@ -101,6 +103,7 @@ pub struct Library {
     previews: BTreeMap<DocId, preview::Preview>,
     images: net_change::Images,
     codings: Vec<net_change::Coding>,
+    resumption: resumption::Resumption,
     stranded: BTreeMap<DocId, Stranded>,
     receipts: Receipts,
 
@@ -150,6 +153,7 @@ impl Library {
             unfinished: unfinished::Unfinished::load(&mut store),
             deferral: deferral::Deferral::load(&mut store),
             unreported: unreported::Unreported::load(&mut store),
+            resumption: resumption::Resumption::load(&mut store, now),
             have: Version::clone(&progress.held.cut),
             store,
             outputs: Vec::new(),

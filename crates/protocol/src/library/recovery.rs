@@ -62,6 +62,7 @@ impl Library {
             match DocId(slot.number) {
                 doc if slot.kind == Kind::Base && self.is_listed(doc) => _ = self.read_base(doc, |_| Some(())),
                 _ if slot.kind == Kind::Dates => self.save_dates_in(slot.number as usize),
+                _ if slot.kind == Kind::Partial => self.delete_partial(slot.number),
                 _ => _ = self.store.read(slot),
             }
         }

@@ -252,6 +252,7 @@ impl Peer {
     /// Carries on with whatever was waiting for a chore.
     fn resume(&mut self) {
         self.library.review_codings();
+        self.library.review_resumption();
         while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
             self.hear_all(id);
         }

@@ -11,7 +11,7 @@ use super::transfer::{Cargo, Transfer};
 use super::{Freshness, Surroundings};
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
-use crate::library::Library;
+use crate::library::{Fingerprint, Library};
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -27,6 +27,8 @@ pub struct Holdings {
     pub previews: BTreeMap<DocId, Preview>,
     /// Documents that only a whole base will do for, each with the oldest checkpoint that it may be at.
     pub lost: BTreeMap<DocId, Index>,
+    /// How many bytes it has of bases whose transfers were cut short.
+    pub partial: BTreeMap<Fingerprint, u32>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.

@@ -74,13 +74,13 @@ impl Link {
                     self.intake.stage = Stage::Fed;
                 }
             }
-            Message::Base { lane, doc, since, at, purged, form, len } => {
+            Message::Base { lane, doc, since, at, purged, form, len, resumable } => {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
                     let change = NetChange { since, at, purged, form, bytes: Default::default() };
                     let doc = intern(library, doc)?;
                     library.note_edited(doc, self.dates.edited(doc, library));
-                    self.intake.begin_base(library.now, lane, doc, change, len)?;
+                    self.intake.begin_base(lane, doc, change, len, resumable, library)?;
                 }
             }
             Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, library)?,
@@ -174,7 +174,7 @@ impl Link {
     }
 
     fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
-        if let Some((doc, change)) = self.intake.add_piece(lane, bytes)? {
+        if let Some((doc, change)) = self.intake.add_piece(lane, bytes, library)? {
             if !change.is_within(&library.thresholds.limits) {
                 return Err(Garbage);
             }
@@ -185,9 +185,9 @@ impl Link {
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, library: &mut Library) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, ahead, previews, lost, .. } = subscription;
+        let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
         let held = self.resolve(held)?;
-        let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, ..Holdings::default() };
+        let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
         theirs.ahead.extend(self.resolve_all(ahead, library)?);
         for (doc, at) in self.resolve_all(previews, library)? {
             let (index, base) = (at.index, theirs.ahead.insert(doc, at));
@@ -199,6 +199,7 @@ impl Link {
         self.note_read(read);
         self.custody.forget();
         self.custody.hear(library.me(), &theirs.have);
+        self.feed.take().into_iter().for_each(|feed| feed.end(library));
         self.feed = Some(Feed::new(serial, read, theirs, library, &self.wanted));
         Ok(())
     }

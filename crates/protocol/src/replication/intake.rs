@@ -1,10 +1,10 @@
 //! The receiving end of a feed.
 
 use super::Garbage;
-use super::message::Lane;
+use super::message::{Lane, Resumable};
 use super::repeat::LastIgnored;
 use crate::change::DocId;
-use crate::library::{Installing, Library, NetChange};
+use crate::library::{Fingerprint, Installing, Library, NetChange};
 use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -62,6 +62,7 @@ struct Arriving {
     doc: DocId,
     change: NetChange,
     final_len: usize,
+    resumable: Option<Resumable>,
     began: Time,
 }
 
@@ -144,13 +145,23 @@ impl Intake {
 
     pub fn begin_base(
         &mut self,
-        now: Time,
         lane: Lane,
         doc: DocId,
-        change: NetChange,
+        mut change: NetChange,
         len: u32,
+        resumable: Option<Resumable>,
+        library: &mut Library,
     ) -> Result<(), Garbage> {
-        self.arriving[lane as usize] = Some(Arriving { doc, change, final_len: len as usize, began: now });
+        if let Some(Resumable { fingerprint, skipped }) = resumable.filter(|resumable| resumable.skipped > 0) {
+            let Some(bytes) = library.partial_base(fingerprint, skipped as usize) else {
+                // The next subscription does not name it.
+                self.reset();
+                return Ok(());
+            };
+            change.bytes = bytes.into();
+        }
+        let arriving = Arriving { doc, change, final_len: len as usize, resumable, began: library.now };
+        self.arriving[lane as usize] = Some(arriving);
         if len <= MAX_BASE_BYTES { Ok(()) } else { Err(Garbage) }
     }
 
@@ -160,9 +171,14 @@ impl Intake {
     }
 
     /// Returns the base if this piece completes it.
-    pub fn add_piece(&mut self, lane: Lane, piece: &[u8]) -> Result<Option<(DocId, NetChange)>, Garbage> {
+    pub fn add_piece(
+        &mut self,
+        lane: Lane,
+        piece: &[u8],
+        library: &mut Library,
+    ) -> Result<Option<(DocId, NetChange)>, Garbage> {
         let arriving = &mut self.arriving[lane as usize];
-        let Arriving { change, final_len: len, .. } = arriving.as_mut().ok_or(Garbage)?;
+        let Arriving { change, final_len: len, resumable, .. } = arriving.as_mut().ok_or(Garbage)?;
         let bytes = Arc::make_mut(&mut change.bytes);
         if bytes.len() + piece.len() > *len {
             return Err(Garbage);
@@ -173,6 +189,20 @@ impl Intake {
         }
         bytes.extend_from_slice(piece);
         let complete = change.bytes.len() >= *len;
+        match *resumable {
+            Some(Resumable { fingerprint, .. }) if !complete => {
+                library.keep_partial_base(fingerprint, change.at.index, &change.bytes);
+            }
+            Some(Resumable { fingerprint, skipped }) => {
+                library.forget_partial_base(fingerprint);
+                // A damaged log may have lost some of the first part.
+                if skipped > 0 && Fingerprint::of(&change.bytes) != fingerprint {
+                    self.reset();
+                    return Ok(None);
+                }
+            }
+            None => {}
+        }
         Ok(arriving.take_if(|_| complete).map(|base| (base.doc, base.change)))
     }
 }

@@ -97,6 +97,7 @@ impl Link {
     }
 
     pub fn close(self, library: &mut Library) {
+        self.feed.into_iter().for_each(|feed| feed.end(library));
         self.wanted.into_iter().for_each(|doc| library.want(doc, false));
     }
 
@@ -336,6 +337,7 @@ impl Link {
             ahead: self.by_checkpoint(library, Library::ahead),
             previews: self.by_checkpoint(library, Library::preview),
             lost: library.lost_docs().map(|doc| (library.name(doc).to_string(), library.least_base(doc))).collect(),
+            partial: library.partial_bases(),
         };
         self.send(&Message::Subscribe(subscription), cx);
         cx.library.hiding_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));

@@ -4,9 +4,10 @@ use super::Backlog;
 use crate::change::Index;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
-use crate::library::Form;
+use crate::library::{Fingerprint, Form};
 use driftline_text::Span;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
 pub const CHANGES: u8 = 0xff;
@@ -24,6 +25,14 @@ pub enum Mention {
 pub enum Lane {
     Wanted,
     Ordinary,
+}
+
+/// Said of a base that is worth keeping as it arrives.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Resumable {
+    pub fingerprint: Fingerprint,
+    /// The receiver has said that it has this many of its bytes, and the pieces begin after them.
+    pub skipped: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +82,7 @@ pub enum Message<'a> {
         purged: Mention,
         form: Form,
         len: u32,
+        resumable: Option<Resumable>,
     },
     Piece {
         lane: Lane,
@@ -126,4 +136,6 @@ pub struct Subscription {
     pub previews: Vec<(Mention, Vec<String>)>,
     /// The documents that only a whole base will do for, such as those whose own is damaged, and how new it must be.
     pub lost: Vec<(String, Index)>,
+    /// The bases whose transfers were cut short, and how many bytes of each had come.
+    pub partial: BTreeMap<Fingerprint, u32>,
 }

@@ -1,14 +1,13 @@
 //! Paying off owed documents, a piece at a time.
 
 use super::feed::{Feed, Turn};
-use super::message::{Lane, Message};
+use super::message::{Lane, Message, Resumable};
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
-use crate::library::{Haste, NetChange, Replay};
+use crate::library::{Fingerprint, Haste, Library, NetChange, Replay};
 use crate::time::Time;
 use driftline_text::Version;
 use std::cmp::Reverse;
-use std::sync::Arc;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
 const DOCS_PER_TURN: usize = 32;
@@ -16,7 +15,7 @@ const DOCS_PER_TURN: usize = 32;
 const PATIENCE: usize = 30;
 
 pub enum Cargo {
-    Base { bytes: Arc<Vec<u8>>, sent: usize, preview: bool, began: Time },
+    Base { change: Box<NetChange>, fingerprint: Option<Fingerprint>, sent: usize, began: Time },
     Changes(Replay),
 }
 
@@ -51,6 +50,34 @@ impl Feed {
             Cargo::Changes(_) => None,
         };
         self.transfers.iter().flatten().filter_map(began).min()
+    }
+
+    /// Its link has ended, or the neighbour has subscribed afresh.
+    pub fn end(self, library: &mut Library) {
+        for Transfer { doc, cargo, .. } in self.transfers.into_iter().flatten() {
+            if let Cargo::Base { change, fingerprint: Some(fingerprint), .. } = cargo {
+                library.keep_interrupted_base(doc, fingerprint, *change);
+            }
+        }
+    }
+
+    /// For a copy that holds `level`. Rather than the newest, one that has partly arrived, if that reaches `least`.
+    fn net_change(
+        &self,
+        doc: DocId,
+        level: &Checkpoint,
+        least: Index,
+        haste: Haste,
+        turn: &mut Turn,
+    ) -> Option<NetChange> {
+        let suits = |fingerprint, change: &NetChange| {
+            self.theirs.partial.contains_key(&fingerprint)
+                && [Index(0), level.index].contains(&change.since.index)
+                && change.at.index >= least
+                && (haste != Haste::None || !change.form.is_preview())
+        };
+        let interrupted = turn.cx.library.take_interrupted_base(doc, suits);
+        interrupted.or_else(|| turn.net_change(doc, level, &self.theirs.have, haste))
     }
 
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
@@ -115,8 +142,7 @@ impl Feed {
         if self.owes_whole(doc, library) {
             let least = self.theirs.lost[&doc].max(self.whole_level(doc).index);
             let able = library.level(doc).index >= least && library.is_whole(doc);
-            let change =
-                able.then(|| turn.net_change(doc, &Checkpoint::default(), &self.theirs.have, Haste::None)).flatten();
+            let change = able.then(|| self.net_change(doc, &Checkpoint::default(), least, Haste::None, turn)).flatten();
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
@@ -139,7 +165,7 @@ impl Feed {
             (true, false) => Haste::Some,
             (true, true) => Haste::Much,
         };
-        let change = turn.net_change(doc, self.whole_level(doc), &self.theirs.have, haste);
+        let change = self.net_change(doc, self.whole_level(doc), Index(level.index.0 + 1), haste, turn);
         let is_newcomer = self.theirs.held.index == Index(0);
         let change = change.or_else(|| turn.cx.library.missing(doc).filter(|_| is_newcomer));
         self.begin_base(lane, doc, change, turn)
@@ -157,21 +183,26 @@ impl Feed {
         }
         let library = &mut *turn.cx.library;
         let able = library.level(doc).index >= needed && library.is_whole(doc);
-        let change =
-            able.then(|| turn.net_change(doc, self.whole_level(doc), &self.theirs.have, Haste::None)).flatten();
+        let change = able.then(|| self.net_change(doc, self.whole_level(doc), needed, Haste::None, turn)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 
     fn begin_base(&mut self, lane: Lane, doc: DocId, change: Option<NetChange>, turn: &mut Turn) -> Option<Transfer> {
-        let Some(NetChange { since, at: level, purged, form, bytes }) = change else {
+        let Some(change) = change else {
             self.parked.push(doc);
             return None;
         };
         turn.outbox.date(doc, turn.cx);
-        let [since, at, purged] = [&since, &level, &purged].map(|checkpoint| turn.outbox.mention(checkpoint));
+        let [since, at, purged] =
+            [&change.since, &change.at, &change.purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.library.name(doc).clone();
-        turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len: bytes.len() as u32 });
-        let cargo = Cargo::Base { bytes, sent: 0, preview: form.is_preview(), began: turn.cx.now };
+        let (form, level, len) = (change.form, change.at.clone(), change.bytes.len() as u32);
+        let is_long = turn.outbox.thin && change.bytes.len() > turn.cx.library.thresholds.resumable_bytes;
+        let fingerprint = is_long.then(|| Fingerprint::of(&change.bytes));
+        let skipped = fingerprint.and_then(|it| self.theirs.partial.remove(&it)).filter(|&it| it < len).unwrap_or(0);
+        let resumable = fingerprint.map(|fingerprint| Resumable { fingerprint, skipped });
+        turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len, resumable });
+        let cargo = Cargo::Base { change: Box::new(change), fingerprint, sent: skipped as usize, began: turn.cx.now };
         Some(Transfer { doc, cargo, level })
     }
 
@@ -179,13 +210,14 @@ impl Feed {
     fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
         let (doc, piece_bytes) = (transfer.doc, turn.cx.library.thresholds.piece_bytes);
         match &mut transfer.cargo {
-            Cargo::Base { bytes, sent, preview, .. } => {
+            Cargo::Base { change, sent, .. } => {
+                let bytes = &change.bytes;
                 let piece = &bytes[*sent..bytes.len().min(*sent + piece_bytes)];
                 turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();
                 if *sent == bytes.len() {
                     self.theirs.lost.remove(&doc);
-                    self.note_base(doc, &transfer.level, *preview);
+                    self.note_base(doc, &transfer.level, change.form.is_preview());
                     return Some(doc);
                 }
             }

@@ -27,6 +27,8 @@ pub enum Kind {
     Losses,
     /// A returned peer's own changes that never died, until it can say what became of them.
     Unreported,
+    /// What has come so far of a large base.
+    Partial,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

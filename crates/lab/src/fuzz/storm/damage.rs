@@ -15,7 +15,7 @@ const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
 
 /// Most bytes are in a few slots, so the others are aimed at.
-const TARGETS: [Kind; 11] = [
+const TARGETS: [Kind; 12] = [
     Kind::Base,
     Kind::Base,
     Kind::Journal,
@@ -27,6 +27,7 @@ const TARGETS: [Kind; 11] = [
     Kind::Reports,
     Kind::Unreported,
     Kind::Dates,
+    Kind::Partial,
 ];
 
 impl Storm {

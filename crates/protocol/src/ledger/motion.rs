@@ -143,8 +143,8 @@ impl Tickets {
 
 impl Ledger {
     pub fn tickets(&self) -> Tickets {
-        let unexpired = self.settings.value.tickets.iter().filter(|ticket| self.wall() <= ticket.expires);
-        Tickets(unexpired.map(|ticket| ticket.hash).collect())
+        let is_good = |ticket: &&Ticket| self.wall() <= ticket.expires && self.stands_behind(ticket);
+        Tickets(self.settings.value.tickets.iter().filter(is_good).map(|ticket| ticket.hash).collect())
     }
 
     /// What became of one of `peer`'s motions, if its last decision says.
@@ -263,11 +263,14 @@ impl Ledger {
         self.ticket(invitation).is_some()
     }
 
-    /// A ticket is only as good as the operator who issued it.
     fn ticket(&self, invitation: &Invitation) -> Option<usize> {
         let hash = digest(&invitation.0);
-        let honoured = |by| self.roster.get(by).is_some_and(|by| by.standing != Standing::Revoked);
-        self.settings.value.tickets.iter().position(|ticket| ticket.hash == hash && honoured(ticket.by))
+        self.settings.value.tickets.iter().position(|ticket| ticket.hash == hash && self.stands_behind(ticket))
+    }
+
+    /// A ticket is only as good as the operator who issued it.
+    fn stands_behind(&self, ticket: &Ticket) -> bool {
+        self.roster.get(ticket.by).is_some_and(|by| by.standing != Standing::Revoked)
     }
 
     /// Carries out a motion that has passed `check`. Asking for what is already so succeeds, and changes nothing.

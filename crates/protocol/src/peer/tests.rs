@@ -177,3 +177,34 @@ fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_re
     let admitted = |peer: usize| site.peers[peer].me().map(|me| (me.is_member(), me.epoch > 1));
     assert_eq!([newcomer, 1, ROGUE].map(admitted), [Some((true, true)), Some((true, true)), Some((false, true))]);
 }
+
+#[test]
+fn a_revoked_key_that_keeps_asking_to_return_adds_nothing_to_the_ledger() {
+    let mut site = Site::new(0);
+    site.revoke_the_rogue();
+    let before = site.peers[0].library.read();
+    for _ in 0..20 {
+        let Peer { links, network, .. } = &mut site.peers[ROGUE];
+        let request_to_return = vec![2];
+        network.send(links[0].id(), request_to_return);
+        site.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(site.peers[0].library.read(), before);
+}
+
+#[test]
+fn a_revoked_operators_ticket_holds_no_newcomers_place() {
+    let mut site = Site::new(0);
+    let [stolen, invitation] = [Invitation([6; 16]), Invitation([7; 16])];
+    let invite =
+        |invitation| Motion::Invite { invitation, uses: 1, expires: Duration::from_secs(3600), operator: false };
+    site.peers[ROGUE].submit(site.now, RequestId(1), invite(stolen));
+    site.peers[0].submit(site.now, RequestId(1), invite(invitation));
+    site.run_for(Duration::from_secs(30));
+    site.revoke_the_rogue();
+    (0..40).for_each(|_| _ = site.add_newcomer(Some(stolen)));
+    site.run_for(Duration::from_secs(30));
+    let newcomer = site.add_newcomer(Some(invitation));
+    site.run_for(Duration::from_secs(60));
+    assert!(site.peers[newcomer].me().is_some());
+}

@@ -226,7 +226,10 @@ impl Engine {
         for (arrived, event) in events {
             let time = self.clock.time(arrived);
             match (event, self.host.working()) {
-                (Event::Packet { from, bytes }, Ok(peer)) => peer.handle_packet(time, from, &bytes),
+                (Event::Packet { from, bytes }, Ok(peer)) => {
+                    peer.handle_packet(time, from, &bytes);
+                    peer.take_newcomer().into_iter().for_each(|key| self.wire.transport.note_invited(key));
+                }
                 (Event::Reset { from }, Ok(peer)) => peer.handle_reset(time, from),
                 (Event::Mismatch { address }, _) => {
                     if self.mismatch.is_none_or(|(_, at)| now - at > MISMATCH_MEMORY / 2) {

@@ -5,6 +5,7 @@
 
 use super::tuning::Patience;
 use driftline_protocol::identity::Key;
+use std::net::{IpAddr, Ipv6Addr};
 use std::time::Instant;
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
@@ -16,6 +17,8 @@ pub struct Connection {
     pub key: Option<Key>,
     /// Whether that is proved, so that packets may flow.
     pub established: bool,
+    /// Its key has shown a good ticket.
+    pub is_invited: bool,
     settled: bool,
     pub started: Instant,
     /// When it was established, or last brought a packet.
@@ -30,7 +33,26 @@ pub struct Connection {
 impl Connection {
     pub fn new(now: Instant, quic: quinn_proto::Connection, key: Option<Key>) -> Connection {
         let (established, settled, [started, heard, used, timers_ran]) = (false, false, [now; 4]);
-        Connection { quic, key, established, settled, started, heard, used, unanswered: None, timers_ran }
+        Connection {
+            quic,
+            key,
+            established,
+            is_invited: false,
+            settled,
+            started,
+            heard,
+            used,
+            unanswered: None,
+            timers_ran,
+        }
+    }
+
+    /// The other end's address, without the part that a host can choose for itself.
+    pub fn host(&self) -> IpAddr {
+        match self.quic.remote_address().ip().to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        }
     }
 
     pub fn is_settled(&mut self) -> bool {

@@ -28,7 +28,7 @@ use tuning::Patience;
 
 /// Keys that the roster lacks may connect, to join. Beyond this many, one is forgotten.
 const MAX_STRANGERS: usize = 64;
-/// Beyond the first, callers must prove their address. Beyond the second they are ignored.
+/// Beyond the first, callers must prove their address. Beyond the second, one is forgotten.
 const HANDSHAKES_BEFORE_RETRY: usize = 64;
 const MAX_HANDSHAKES: usize = 256;
 /// Both ends may dial at once, and must not each forget the connection that the other keeps.
@@ -112,6 +112,11 @@ impl Transport {
     pub fn set_book(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
         self.book.replace(addresses);
         self.dials.retain(|key, _| self.book.knows(key));
+    }
+
+    /// This stranger has shown a good ticket, so no other stranger takes its place.
+    pub fn note_invited(&mut self, key: Key) {
+        self.connections.values_mut().filter(|it| it.key == Some(key)).for_each(|it| it.is_invited = true);
     }
 
     pub fn send(&mut self, now: Instant, to: Key, bytes: Vec<u8>) {
@@ -213,16 +218,14 @@ impl Transport {
     }
 
     fn accept(&mut self, now: Instant, incoming: Incoming) {
-        let handshakes = self.handles(|other| other.key.is_none()).len();
-        if handshakes >= MAX_HANDSHAKES {
-            return self.endpoint.ignore(incoming);
-        }
-        if handshakes >= HANDSHAKES_BEFORE_RETRY && !incoming.remote_address_validated() {
+        let handshakes = self.handles(|other| other.key.is_none());
+        if handshakes.len() >= HANDSHAKES_BEFORE_RETRY && !incoming.remote_address_validated() {
             return match self.endpoint.retry(incoming, &mut self.buffer) {
                 Ok(transmit) => self.emit(transmit),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
             };
         }
+        self.thin_out(handshakes, MAX_HANDSHAKES - 1);
         let address = incoming.remote_address();
         match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
             Ok((handle, quic)) => self.add(now, handle, Connection::new(now, quic, None)),
@@ -292,19 +295,21 @@ impl Transport {
         self.keep_at_most(0, |other| other.key == Some(key) && !other.established);
         self.keep_at_most(MAX_CONNECTIONS_PER_KEY - 1, |other| other.key == Some(key));
         if !self.book.knows(&key) {
-            self.make_space_for_stranger();
+            let strangers = self.handles(|other| other.key.is_some_and(|key| !self.book.knows(&key)));
+            self.thin_out(strangers, MAX_STRANGERS - 1);
         }
     }
 
-    /// Forgets the quietest at the address that has the most. Keys cost nothing, so by quietness alone one host could
-    /// push out every newcomer.
-    fn make_space_for_stranger(&mut self) {
-        let strangers = self.handles(|other| other.key.is_some_and(|key| !self.book.knows(&key)));
-        let host = |handle: &ConnectionHandle| self.connections[handle].quic.remote_address().ip();
-        let crowd = |handle: &ConnectionHandle| strangers.iter().filter(|other| host(other) == host(handle)).count();
-        let mut by_claim = strangers.clone();
-        by_claim.sort_by_cached_key(|handle| (crowd(handle), std::cmp::Reverse(self.connections[handle].heard)));
-        by_claim.into_iter().skip(MAX_STRANGERS - 1).for_each(|handle| self.forget(handle));
+    /// Forgets those beyond the limit: the uninvited first, and of those the quietest at the host that has the most. Keys cost
+    /// nothing, so by quietness alone one host could push out every newcomer.
+    fn thin_out(&mut self, mut handles: Vec<ConnectionHandle>, limit: usize) {
+        let mut crowds = HashMap::<_, usize>::new();
+        handles.iter().for_each(|handle| *crowds.entry(self.connections[handle].host()).or_default() += 1);
+        handles.sort_by_cached_key(|handle| {
+            let connection = &self.connections[handle];
+            (!connection.is_invited, crowds[&connection.host()], std::cmp::Reverse(connection.heard))
+        });
+        handles.into_iter().skip(limit).for_each(|handle| self.forget(handle));
     }
 
     fn report(&mut self, handle: ConnectionHandle, connection: &Connection, reason: &ConnectionError) {

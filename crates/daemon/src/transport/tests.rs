@@ -76,7 +76,9 @@ impl Sky {
             }
             self.now += STEP;
             while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
-                self.ends[usize::from(to.port() - 1000)].handle_datagram(self.now, address(from), &bytes);
+                if let Some(end) = self.ends.get_mut(usize::from(to.port() - 1000)) {
+                    end.handle_datagram(self.now, address(from), &bytes);
+                }
             }
             for (transport, events) in self.ends.iter_mut().zip(&mut self.events) {
                 transport.advance(self.now);
@@ -214,6 +216,37 @@ fn strangers_at_one_host_do_not_push_out_a_quiet_newcomer_at_another() {
     (3..200).for_each(|stranger| sky.send(stranger, 0, 20));
     sky.run(30.0);
     assert!(sky.ends[0].routes.contains_key(&key(2)));
+}
+
+#[test]
+fn strangers_at_its_own_host_do_not_push_out_a_newcomer_that_has_shown_its_ticket() {
+    let mut sky = Sky::new(200);
+    sky.seconds_to_deliver(3, 0);
+    sky.ends[0].note_invited(key(3));
+    (4..200).for_each(|stranger| sky.send(stranger, 0, 20));
+    sky.run(30.0);
+    assert!(sky.ends[0].routes.contains_key(&key(3)));
+}
+
+#[test]
+fn handshakes_that_one_host_never_finishes_keep_nobody_else_out() {
+    let mut sky = Sky::new(3);
+    let host = |port: u16| SocketAddr::from(([127, 0, 0, 1], 2000 + port));
+    for port in 0..2 * MAX_HANDSHAKES as u16 {
+        // It answers a retry, and then says no more.
+        let mut stranger = start(9, WIRE_FORMAT);
+        stranger.send(sky.now, key(0), vec![0]);
+        let mut hello = stranger.next_datagram();
+        while let Some((_, bytes)) = hello.take() {
+            sky.ends[0].handle_datagram(sky.now, host(port), &bytes);
+            for (_, retry) in std::iter::from_fn(|| sky.ends[0].next_datagram()).filter(|it| it.1[0] >> 4 & 3 == 3) {
+                stranger.handle_datagram(sky.now, address(0), &retry);
+                hello = stranger.next_datagram();
+            }
+        }
+    }
+    assert_eq!(sky.ends[0].connections.len(), MAX_HANDSHAKES);
+    assert!(sky.seconds_to_deliver(2, 0) <= 6.0);
 }
 
 #[test]

@@ -27,6 +27,8 @@ enum Kind {
 #[derive(Default)]
 pub struct Guests {
     tickets: Tickets,
+    /// The key whose knock has just shown a good ticket.
+    newcomer: Option<Key>,
     /// No guest that is neither trusted nor invited gets a place before this.
     next_uninvited_at: Time,
 }
@@ -35,6 +37,17 @@ impl Network {
     /// Call it whenever the ledger changes.
     pub fn set_tickets(&mut self, tickets: Tickets) {
         self.guests.tickets = tickets;
+    }
+
+    pub(super) fn note_invitation(&mut self, key: Key, invitation: Option<Invitation>) {
+        if invitation.is_some() && self.kind_of_guest(&key, invitation) == Kind::Invited {
+            self.guests.newcomer = Some(key);
+        }
+    }
+
+    /// The sender of the last packet, if that showed a good ticket. A transport with few places should keep its connection.
+    pub fn take_newcomer(&mut self) -> Option<Key> {
+        self.guests.newcomer.take()
     }
 
     fn kind_of_guest(&self, key: &Key, invitation: Option<Invitation>) -> Kind {

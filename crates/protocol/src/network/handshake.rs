@@ -52,7 +52,8 @@ struct Joiner {
 impl Network {
     pub(super) fn handle_call(&mut self, now: Time, from: Key, call: Call) {
         match call {
-            Call::Knock { sent_micros, tree, epoch, adrift } => {
+            Call::Knock { sent_micros, tree, epoch, adrift, invitation } => {
+                self.note_invitation(from, invitation);
                 self.answer(now, from, sent_micros, tree, epoch, adrift)
             }
             Call::Answer { sent_micros, offer } => {
@@ -97,7 +98,8 @@ impl Network {
     pub(super) fn knock(&mut self, now: Time, key: Key) {
         let place = self.place();
         let (tree, adrift) = (self.atlas.me().map(|_| place.lineage().tree), place.is_adrift());
-        self.call(key, &Call::Knock { sent_micros: now.micros, tree, epoch: self.atlas.epoch(), adrift });
+        let (epoch, invitation) = (self.atlas.epoch(), self.atlas.invitation());
+        self.call(key, &Call::Knock { sent_micros: now.micros, tree, epoch, adrift, invitation });
     }
 
     fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, epoch: u64, adrift: bool) {

@@ -99,6 +99,8 @@ pub enum Call {
         epoch: u64,
         /// The sender's parent has fallen silent.
         adrift: bool,
+        /// From a peer that its own roster lacks.
+        invitation: Option<Invitation>,
     },
     Answer {
         sent_micros: u64,

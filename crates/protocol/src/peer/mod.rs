@@ -118,6 +118,11 @@ impl Peer {
         self.network.handle_packet(now, from, bytes);
     }
 
+    /// See [`Network::take_newcomer`].
+    pub fn take_newcomer(&mut self) -> Option<Key> {
+        self.network.take_newcomer()
+    }
+
     /// The transport has learned that this neighbour's process is gone.
     pub fn handle_reset(&mut self, now: Time, from: Key) {
         self.network.handle_reset(now, from);

@@ -204,7 +204,9 @@ fn a_revoked_operators_ticket_holds_no_newcomers_place() {
     site.revoke_the_rogue();
     (0..40).for_each(|_| _ = site.add_newcomer(Some(stolen)));
     site.run_for(Duration::from_secs(30));
+    assert_eq!(site.peers[0].take_newcomer(), None);
     let newcomer = site.add_newcomer(Some(invitation));
     site.run_for(Duration::from_secs(60));
     assert!(site.peers[newcomer].me().is_some());
+    assert_eq!(site.peers[0].take_newcomer(), Some(profile(newcomer as u16).key));
 }

@@ -262,7 +262,7 @@ impl Hearing<'_, '_, '_> {
             (Awaited::Mirrored { mirror, .. }, Ok(Reply::Text { text, .. }))
                 if mirror.text().as_ref() == Some(text) => {}
             // An old disk finds out that it is behind only once it has a neighbour, which may be in mid-run.
-            (Awaited::Mirrored { .. }, _) if is_rightly_joining => {}
+            (Awaited::Mirrored { .. }, Err(Rejection::Joining)) if record.has_lost_a_disk() => {}
             (Awaited::Mirrored { doc, .. }, Err(why)) => {
                 record.fail(at, format!("answered a read of {} with {why:?}", world.names[doc]));
             }

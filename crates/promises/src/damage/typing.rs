@@ -78,10 +78,10 @@ impl Typing {
     pub fn is_in_order(&self, texts: &[String], lost: &[char]) -> bool {
         let mut lost: HashSet<char> = lost.iter().copied().collect();
         for run in self.keystrokes.chunks(KEYSTROKES_IN_A_RUN) {
-            // A keystroke and its backspace may be lost together, and leave no trace but in their run.
-            if run.iter().any(|key| lost.contains(&key.glyph) || key.anchor.is_some_and(|it| lost.contains(&it))) {
-                lost.extend(run.iter().map(|key| key.glyph));
-            }
+            // A keystroke and its backspace may be lost together, and leave no trace but in the rest of their run.
+            let is_hit = |key: &Keystroke| lost.contains(&key.glyph) || key.anchor.is_some_and(|it| lost.contains(&it));
+            let first = run.iter().position(is_hit).unwrap_or(run.len());
+            lost.extend(run[first..].iter().map(|key| key.glyph));
         }
         let rest = |text: &String| String::from_iter(text.chars().filter(|glyph| !lost.contains(glyph)));
         texts.iter().map(rest).eq(self.last_texts.iter().map(rest))

@@ -310,7 +310,11 @@ impl<'r> Facts<'r> {
             Source::Read { asked, got } => {
                 !got.confirmed && [asked, view.at].iter().any(|&at| self.is_recovering(view.peer, at))
             }
-            Source::Change { opened, .. } => self.is_recovering(view.peer, opened),
+            // A socket lags, but is up to date with the recovery once it has shown something that was typed after that.
+            Source::Change { opened, previous } => self.recoveries.iter().any(|(peer, during)| {
+                let is_later = |&character: &CharNo| self.origin(character).sent > during.end;
+                *peer == view.peer && during.contains(&opened) && !self.views[previous].text.iter().any(is_later)
+            }),
         }
     }
 

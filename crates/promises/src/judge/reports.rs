@@ -12,9 +12,12 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     for (at, &event) in facts.events.iter().enumerate() {
         let Event::Reports { peer, reports } = event else { continue };
         last.insert(*peer, (at, reports));
-        let mut seen = FxHashSet::default();
+        let (mut seen, mut dropped) = (FxHashSet::default(), FxHashSet::default());
         for report in reports {
             let flaw = match fate_of(facts, report) {
+                _ if report.author.is_some() && !report.text.chars().all(|it| dropped.insert(it)) => {
+                    Some("comes twice")
+                }
                 _ if report.author.is_some() => find_flaw_of_dropped(facts, report),
                 Some(fate) if fate.edit.peer != *peer || fate.is_rejected => Some("is of no edit that it saved"),
                 Some(fate) if !seen.insert(&fate.edit.id) => Some("comes twice"),

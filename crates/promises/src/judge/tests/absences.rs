@@ -65,6 +65,9 @@ fn a_revoked_peer_writes_through_no_shipmate_and_that_one_keeps_the_text() {
     dropped().then(kept("x")).settles().shows(1, "abc").breaks(&[]);
     dropped().settles().shows(1, "abc").breaks(&["reported"]);
     dropped().then(kept("xa")).settles().shows(1, "abc").breaks(&["reports-true"]);
+    let mut twice = kept("x");
+    twice["reports"] = json!([twice["reports"][0], twice["reports"][0]]);
+    dropped().then(twice).settles().shows(1, "abc").breaks(&["reports-true"]);
     story("c[x]", "").settles().shows(1, "abcx").breaks(&["strangers-out"]);
     story("", "b").reports(2, "e1", "refused", "").settles().shows(1, "ac").breaks(&["reports-true"]);
 }

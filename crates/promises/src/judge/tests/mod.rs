@@ -263,6 +263,26 @@ fn a_damaged_peer_may_lack_others_edits_until_it_is_confirmed_and_never_misplace
 }
 
 #[test]
+fn a_socket_that_was_opened_during_a_recovery_is_not_excused_after_it() {
+    let changes = |version: &str, patch: Value| json!({"is": "changed", "peer": 1, "doc": 0, "version": version, "patches": [patch], "id": null});
+    let opened = || {
+        let story =
+            Story::new().then(json!({"is": "disk-damaged", "peer": 1})).then(json!({"is": "owned-up", "peer": 1}));
+        let (asked, got) = (story.now(), json!({"text": "abc", "version": "v", "confirmed": false, "markers": 0}));
+        story
+            .then(json!({"is": "read", "peer": 1, "doc": 0, "asked": asked, "is_live": true, "got": got}))
+            .has_read(1, 4)
+    };
+    let loses_abc = || changes("x", json!([0, 3, ""]));
+    opened().then(loses_abc()).breaks(&[]);
+    opened()
+        .saves(0, "e1", "c[x]", "")
+        .then(changes("w", json!([3, 0, "x"])))
+        .then(loses_abc())
+        .breaks(&["nothing-lost"]);
+}
+
+#[test]
 fn a_lone_voter_on_a_copy_records_no_checkpoint() {
     let reads = |checkpoint| {
         Story::new().has_read(0, 4).has_read(0, checkpoint).then(json!({"is": "was-lone-copy", "peer": 0, "since": 0}))

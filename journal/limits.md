@@ -32,7 +32,7 @@ Six faults, all found by people who read the code for its constants and then bui
 | Option | |
 |---|---|
 | Ignore offers from a newer epoch while attached | Mends `worn` alone. A guest's impatience, a better hub and a lost probe each cut a transfer short too. |
-| Resume by content, on any link | The next parent has another cut, and so other bytes, whenever anyone is typing. It needs cuts and deltas in parts that mean something alone. Not built. |
+| Resume by content, on any link | The next parent has another cut, and so other bytes, whenever anyone is typing. It needs cuts and deltas in parts that mean something alone. Not built, but see [below](#going-on-with-a-base). |
 | **Stay while a transfer is under way, and wait longer the more has been lost** | Chosen. It needs no message, and costs nothing when nothing is long. |
 
 Simulated, one run each. The ship's `return_to_reported`:
@@ -53,6 +53,22 @@ touch, but that is the heart of the safety argument. It keeps the ignored change
 
 *A wrong guess:* we expected claims to keep a paste out for ever. They cannot, quite: the ship's row waits behind its paste, so nothing new dies
 meanwhile. The test needs six castaways whose edits had died before.
+
+## Going on with a base
+
+Staying was not enough. A laptop that wakes subscribes afresh, so that nothing old passes for fresh, and that threw away the base
+that was arriving. So did any restart. In the simulator a base of five minutes never reached a laptop that was on for two at a time.
+
+| Option | |
+|---|---|
+| After a sleep, subscribe only once the base has come | Mends sleep alone. |
+| Carry the transfer over to the new feed | Mends claims too, but no restart, and a feed must take up another's state. |
+| The receiver keeps the bytes, and resumes if the new base has the same hash | One keystroke overnight changes all the bytes. |
+| **That, and the sender keeps the base that it was sending** | Chosen. It is one mechanism for sleep, claims, new links and the receiver's restarts. |
+
+The old base is as safe as one that was long under way: it holds only a cut, which cannot die. A document that was given up or
+written off is the exception, so the sender checks for those. Only bases of over 128 KiB on thin links are kept, which costs 18 bytes on the link
+and one more write of each.
 
 ## Messages
 
@@ -106,6 +122,7 @@ so one in a thousand has them.
 
 ## What is left
 
-A restart of either end still loses a transfer, so a base that takes longer to cross than a laptop stays on never arrives. And a trusted key can still
+A base that takes longer to cross than its *sender* stays on may never arrive, and nor does one change or ledger update that outlasts either end.
+The largest paste takes 50 minutes at 22 kbit/s. And a trusted key can still
 make its neighbour decode thousands of large cuts. An honest subscription has one for each checkpoint that passed while it was catching up, so there
 is no number to refuse at, until cuts no longer grow with age.

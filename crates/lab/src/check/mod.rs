@@ -93,6 +93,7 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     failures.extend(fates.failures(evidence));
     failures.extend(cleanup.failures(evidence));
     failures.extend(reach::failure(evidence));
+    failures.extend(write_off::failure(evidence));
     failures
         .extend(evidence.course.iter().flat_map(|&course| destruction::failures(evidence, &fates.destroyed, course)));
 

@@ -63,7 +63,9 @@ fn fault_of(&Assurance { at, ids, reach, epoch }: &Assurance, author: &Record, e
         Reach::ThisPeer => None,
         Reach::AnotherSite => {
             let mut held = Version::default();
-            let mut elsewhere = evidence.records.iter().filter(|other| other.site != author.site);
+            let is_apart =
+                |other: &Record| other.site != author.site || other.left_its_site.min(author.left_its_site) <= at;
+            let mut elsewhere = evidence.records.iter().filter(|other| other.name != author.name && is_apart(other));
             let is_so = elsewhere.any(|other| {
                 held.merge(&other.arrivals.by(at, ids));
                 held.covers(ids)

@@ -60,6 +60,8 @@ pub struct Record {
     peer: usize,
     pub(super) name: String,
     pub(super) site: String,
+    /// From then on it has been at two sites, and so at another than anyone else.
+    pub(super) left_its_site: Time,
     pub(super) failures: Vec<String>,
     /// For each document, encoded [`Entry`]s.
     pub(super) histories: FxHashMap<Arc<str>, Vec<u8>>,
@@ -81,6 +83,7 @@ pub struct Record {
     /// Removals that it was asked for and confirmed, and the names in all that it was asked for.
     pub(super) removals_agreed: Vec<String>,
     pub(super) removals_asked: Vec<String>,
+    pub was_asked_to_restore: bool,
     /// Both rise.
     pub(super) acknowledged: Vec<(Time, Index)>,
     may_discard: Index,
@@ -109,6 +112,7 @@ impl Record {
             peer,
             name: name.to_owned(),
             site: site.to_owned(),
+            left_its_site: Time::NEVER,
             failures: Vec::new(),
             histories: FxHashMap::default(),
             asked: BTreeMap::new(),
@@ -123,6 +127,7 @@ impl Record {
             on_lost_disks: Version::default(),
             removals_agreed: Vec::new(),
             removals_asked: Vec::new(),
+            was_asked_to_restore: false,
             acknowledged: Vec::new(),
             may_discard: Index(0),
             audits: Vec::new(),
@@ -145,9 +150,8 @@ impl Record {
         }
     }
 
-    /// A record has one site. A peer that has been at two has been at another than anyone else.
-    pub fn moved(&mut self) {
-        self.site = format!("wherever {} has been", self.name);
+    pub fn moved(&mut self, at: Time) {
+        self.left_its_site = self.left_its_site.min(at);
     }
 
     pub fn has_failed(&self) -> bool {

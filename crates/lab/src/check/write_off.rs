@@ -1,7 +1,7 @@
 //! The edits that a write-off gave up. Peers go on counting their ids as held, and they are in nobody's text.
 
-use super::Evidence;
 use super::history::Entry;
+use super::{Evidence, Record};
 use driftline_protocol::api::Kept;
 use driftline_protocol::change::Index;
 use driftline_text::Version;
@@ -26,6 +26,15 @@ pub fn void_in(doc: &str, at: Index, write_offs: &BTreeMap<Index, WriteOff>) -> 
 /// Whether the only copy of `doc` that was left, at some write-off up to here, was one without its markers.
 pub fn lost_its_markers(doc: &str, at: Index, write_offs: &BTreeMap<Index, WriteOff>) -> bool {
     write_offs.range(..=at).any(|(_, write_off)| write_off.docs.get(doc).is_some_and(|kept| kept.was_preview))
+}
+
+/// A write-off excuses what it gave up, so it needs a cause: a disk or a peer that is gone, or an operator who would not wait.
+pub fn failure(evidence: &Evidence) -> Option<String> {
+    let chronicle = evidence.annals.chronicle();
+    let is_a_cause = |record: &Record| record.lost_a_disk || record.damage.is_any || record.was_asked_to_restore;
+    let has_cause = evidence.records.iter().any(is_a_cause) || chronicle.retired.len() + chronicle.revoked.len() > 0;
+    let checkpoint = chronicle.write_offs.keys().next().filter(|_| !has_cause)?;
+    Some(format!("checkpoint {} wrote off a cut, though no disk was lost", checkpoint.0))
 }
 
 /// The ids of every change that is void in the end.

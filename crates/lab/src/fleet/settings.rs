@@ -32,7 +32,7 @@ impl Fleet {
         let profile = &mut host.config.profile;
         (profile.site, profile.up_kbit, profile.down_kbit) = (format!("site-{site}"), kbit, kbit);
         profile.address = Some(format!("{peer}.site-{site}:7420"));
-        host.record.moved();
+        host.record.moved(self.now);
         self.plan.sites[peer] = site;
     }
 

@@ -61,6 +61,7 @@ pub(super) struct Errand {
 impl Host {
     pub fn order(&mut self, now: Time, order: Order) {
         order.removes().iter().for_each(|&peer| self.record.removal_asked(&self.charter.profiles[peer].name));
+        self.record.was_asked_to_restore |= matches!(order, Order::RestoreCouncil);
         self.errands.push(Errand { order, request: None, due: now });
         self.wake_by(now);
     }

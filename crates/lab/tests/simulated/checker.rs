@@ -144,3 +144,9 @@ fn each_edit_that_the_fleet_lacked_has_one_true_report() {
     finds("made no such edit", |case| case.looks[BASE].reports = case.looks[SHIP].reports.clone());
     finds("never revoked", |case| case.looks[SHIP].reports[0].outcome = Outcome::Refused);
 }
+
+#[test]
+fn a_write_off_with_no_cause_is_found() {
+    let write_off = Witness::WrittenOff { checkpoint: Index(999), cut: Default::default(), docs: Default::default() };
+    assert!(failures(|case| case.witness(write_off)).contains("though no disk was lost"));
+}

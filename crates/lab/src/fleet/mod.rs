@@ -63,7 +63,7 @@ pub struct Plan {
 impl Plan {
     pub const USUAL_KBIT: [u32; 4] = [10_000, 9_999, 9_998, 352];
 
-    fn kbit_of(&self, site: usize) -> u32 {
+    pub fn kbit_of(&self, site: usize) -> u32 {
         self.site_kbit[site.min(self.site_kbit.len() - 1)]
     }
 

@@ -102,6 +102,7 @@ impl Library {
             return;
         }
         if kept.is_none() {
+            self.counts.bump("part of a base kept");
             self.store.save(slot, &(fingerprint, at));
         }
         self.store.append(slot, &bytes[kept.unwrap_or(0)..]);
@@ -144,6 +145,7 @@ impl Library {
         let stands = |at: Index| at > self.resumption.given_up_at && self.write_offs(at, self.read()).is_empty();
         let fits = |it: &Interrupted| it.doc == doc && stands(it.change.at.index) && suits(it.fingerprint, &it.change);
         let place = self.resumption.interrupted.iter().position(fits)?;
+        self.counts.bump("interrupted base sent on");
         Some(self.resumption.interrupted.remove(place).change)
     }
 

@@ -2,7 +2,7 @@
 
 use super::Storm;
 use crate::chance::generator;
-use crate::fleet::{Crash, Plan};
+use crate::fleet::{Crash, Fleet, Plan};
 use driftline_text::Splice;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -44,6 +44,42 @@ impl Storm {
         self.fleet.crash(ship, Crash::Kill);
         self.fleet.run_for(CLEANUP_TAKES);
         true
+    }
+
+    /// A ship on a thin link misses some pastes, and is switched off or shut while it catches up. The text moves on meanwhile.
+    pub(super) fn cut_a_base_short(&mut self, ashore: usize) -> bool {
+        let ship = (0..self.invited).max_by_key(|&peer| self.plan.sites[peer]).expect("there is a peer");
+        let is_thin = THIN_KBIT.contains(&self.plan.kbit_of(self.plan.sites[ship]));
+        let is_first = !self.counts.contains_key("fuzz: base cut short");
+        if !is_thin || !is_first || self.plan.sites[ashore] == self.plan.sites[ship] || !self.fleet.is_awake(ship) {
+            return false;
+        }
+        self.fleet.crash(ship, Crash::Kill);
+        let doc = self.documents[0].clone();
+        for _ in 0..3 {
+            let Some(now) = self.fleet.read(ashore, &doc) else { break };
+            let inserted = self.writers.fresh_text(200).into();
+            self.writers.edit(&mut self.fleet, ashore, &now, vec![Splice { position: 0, deleted: 0, inserted }]);
+        }
+        self.fleet.run_for(CLEANUP_TAKES);
+        self.fleet.start(ship);
+        let kept = |fleet: &mut Fleet| fleet.counts().get("part of a base kept").copied();
+        let before = kept(&mut self.fleet);
+        let has_begun = (0..300).any(|_| {
+            self.fleet.run_for(Duration::from_millis(200));
+            kept(&mut self.fleet) > before
+        });
+        if self.rng.random() {
+            self.fleet.crash(ship, Crash::PowerLoss)
+        } else {
+            self.fleet.pause(ship)
+        }
+        self.writers.write(&mut self.rng, &mut self.fleet, ashore, &doc);
+        self.fleet.run_for(CLEANUP_TAKES);
+        if self.rng.random() {
+            self.fleet.start(ship);
+        }
+        has_begun
     }
 
     fn restart_and_write(&mut self, peer: usize, restarts: u32) -> bool {

@@ -72,3 +72,28 @@ council is stuck on a voter's restart, only the voters say so. `remove` and `ret
 fuzzer takes most causes that need a person, such as a fork or a lost cut, to be true without looking, and cannot judge the wording of any.
 
 **What held,** by reading: the checks on motions, petitions and their repeats, seating, confirmation, the policy's limit, fork detection and the write-off.
+
+## Limits, thin links and strangers
+
+An independent reader found 4 faults, each in a scripted test that failed, and none on real peers. Two that were known are mended with them.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A base of five minutes never reached a laptop that was shut every two. | A peer that wakes subscribes afresh, so as to trust nothing old, and that dropped the base. | [A base goes on from where it was.](limits.md#going-on-with-a-base) |
+| The same, if the laptop was switched off (known). | What had come was only in memory. | The same. |
+| One host with no key kept every new caller out, members too. | It held all 256 handshakes, and further ones were ignored. | The most crowded host gives way. An IPv6 /64 is one host. |
+| Strangers at many addresses, or at a newcomer's own, pushed it out (known). | The transport could not tell it from them. | Its first knock shows the ticket. |
+| A revoked key added an entry to every peer's ledger with each byte that it sent. | Its request to return was passed on, and the council recorded the denial. | Its neighbour denies it. |
+| A revoked operator's ticket held every newcomer's place. | The network's list of tickets went by expiry alone. | It goes by the issuer too. |
+
+**Still open,** and stated as limits. A member can stop inserts in a document with a clock right at the ceiling, and again after each entry:
+any rule that lets honest inserts pass it lets the liar pass too. A member or a removed peer can send a costly subscription: an honest
+one has no bound to refuse at. A base may begin again if its sender restarts, and one change or ledger update does with any new link. From
+reading alone, a stranger's greeting can put a wait into `status`. The fuzzer's bases are mostly too short for their senders to be interrupted.
+
+**What held.** By reading: custody, backlogs, dates, `Repeat`, and all that crews send are dropped undecoded from an untrusted key. Renames, give-ups,
+write-offs and uptimes travel only in the ledger, or between members. A voter on a thin link got its base through six claims.
+
+**The checks.** Every rule that had been replaced for these four issues was read against the old one, and six excused too much. They were a
+socket opened during a recovery (for as long as it stayed open), the keystrokes before a lost one in its run, a doubled report of a revoked peer's
+text, `joining` for a newcomer's open document, `reach` before a peer had moved, and a write-off in a fleet that had lost nothing.

@@ -91,5 +91,6 @@ A damaged `birthmark` needs nothing: the peer takes its data for a copy, which i
 
 - **That parity could always be believed.** Parity that has been zeroed says that every page should be zeros, and in a small file it can "mend" them all. Parity
   from another day mends some pages back and not others. So the first is refused, and where only some pages can be mended, redb is first asked whether the file is sound as it is.
+  That was not enough: after a small flush every page can be "mended", and the table went back to that day in silence. It now counts its commits, and the newer of the two wins.
 - **That redb cannot open a file with a zeroed page.** Half of our first trials lost the whole table. That was its debug assertions, which walk the tree. They are now off in tests, as in a release.
 - **That 24 MiB was the safer margin.** A peer with 20 MB of live text on that volume then refused edits for good, with 18 MB free.

@@ -17,8 +17,11 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
 pub const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pieces");
-/// Every blob has one, though it may be empty.
+/// Every blob has one. It ends with the blob's length, since damage that cuts a blob between two blocks fails no checksum.
 pub const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
+/// How many commits there have been. Of a table and a parity that disagree, it says which is the newer.
+const COMMITS: TableDefinition<(), u64> = TableDefinition::new("commits");
+const LENGTH_BYTES: usize = 4;
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
 const CACHE_BYTES: usize = 512 << 10;
@@ -81,6 +84,11 @@ impl Blobs {
         Ok(self)
     }
 
+    pub fn commits(&mut self) -> u64 {
+        let count = self.guarded(|database| count_in(&database.begin_read()?.open_table(COMMITS)?));
+        count.unwrap_or(0)
+    }
+
     pub fn scrub(&mut self, bytes: usize) -> Result<(), DiskError> {
         if self.is_writing() { Ok(()) } else { self.sync().and_then(|()| self.file.scrub(bytes).map_err(failure)) }
     }
@@ -105,6 +113,7 @@ impl Blobs {
                 blob.extend_from_slice(piece?.1.value());
             }
             blob.extend_from_slice(tail.value());
+            take_length(&mut blob).ok_or_else(|| redb::Error::Corrupted("a blob has another length".into()))?;
             Ok(Some(blob.into()))
         })
     }
@@ -206,8 +215,15 @@ fn commit(database: &Database, batch: &Batch) -> Result<usize, redb::Error> {
     // This also commits in two phases. With one, redb takes damage for a torn commit and silently rolls it back.
     writing.set_quick_repair(true);
     let freed = replace(&writing, batch)?;
+    let mut commits = writing.open_table(COMMITS)?;
+    commits.insert((), count_in(&commits)? + 1)?;
+    drop(commits);
     writing.commit()?;
     Ok(freed)
+}
+
+fn count_in(commits: &impl ReadableTable<(), u64>) -> Result<u64, redb::Error> {
+    Ok(commits.get(())?.map_or(0, |count| count.value()))
 }
 
 /// Returns the size of the blobs that were there before.
@@ -227,9 +243,23 @@ fn replace(writing: &redb::WriteTransaction, blobs: &Batch) -> Result<usize, red
             freed += length(old);
             number += 1;
         }
-        freed += length(if blob.is_some() { tails.insert(key, rest)? } else { tails.remove(key)? });
+        let old = match blob {
+            Some(blob) => tails.insert(key, &[rest, &length_of(blob)].concat()[..])?,
+            None => tails.remove(key)?,
+        };
+        freed += length(old).saturating_sub(LENGTH_BYTES);
     }
     Ok(freed)
+}
+
+fn length_of(blob: &[u8]) -> [u8; LENGTH_BYTES] {
+    (blob.len() as u32).to_le_bytes()
+}
+
+/// Takes it off the end of a blob's pieces and tail. None, with nothing taken, if it is wrong.
+pub fn take_length(blob: &mut Vec<u8>) -> Option<()> {
+    let (bytes, length) = blob.split_last_chunk()?;
+    (*length == length_of(bytes)).then_some(bytes.len()).map(|len| blob.truncate(len))
 }
 
 /// The file is sparse, so its length says too much.

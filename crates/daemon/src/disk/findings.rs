@@ -35,6 +35,7 @@ pub fn findings(data: &Path) -> Result<Vec<Finding>, DiskError> {
     let surveyed = Surveyed::open(&path, Writes::InMemory).map_err(failure)?;
     findings.extend(match surveyed.survey.mended_pages() {
         _ if table::open_if_sound(&path, Writes::InMemory)?.is_none() => Some(Finding::Table),
+        _ if table::is_better_as_it_is(&path, &surveyed)? => Some(Finding::Parity),
         0 => (!surveyed.is_parity_as_it_should_be()).then_some(Finding::Parity),
         pages => Some(Finding::MendablePages(pages)),
     });

@@ -44,9 +44,10 @@ impl Surveyed {
         Ok(Surveyed { survey, pages, parity_file })
     }
 
-    /// Only some pages can be mended. If the parity is of another day than the file, that would spoil a sound file.
+    /// The parity may be of another day than the file. To mend some pages would then spoil a sound file, and to mend all
+    /// would take it back to that day.
     pub fn is_in_doubt(&self) -> bool {
-        self.survey.unmended_pages > 0 && self.survey.would_change(&self.pages)
+        self.survey.looks_like_a_commit() || self.survey.unmended_pages > 0 && self.survey.would_change(&self.pages)
     }
 
     pub fn is_parity_as_it_should_be(&self) -> bool {

@@ -3,12 +3,12 @@
 //! redb trusts its own pages, and may panic on a damaged one. A commit on top of one can spoil others, so such a table is
 //! only read. Damaged bytes are handed on as they are, and the protocol's checksums say whose they were.
 
-use super::blobs::{PIECES, TAILS, open_database};
+use super::blobs::{PIECES, TAILS, open_database, take_length};
 use super::protected::ProtectedFile;
 use driftline_protocol::store::{Blob, Kind};
 use redb::{Database, ReadableDatabase, ReadableTable};
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 /// Fails the protocol's checksum.
 const LOST: [u8; 1] = [0];
@@ -61,7 +61,10 @@ impl Remains {
         let tail = self.attempt(|database| {
             Ok(database.begin_read()?.open_table(TAILS)?.get(key)?.map(|tail| tail.value().to_vec()))
         });
-        blob.extend(tail.flatten().unwrap_or(LOST.into()));
+        blob.extend(tail.flatten().unwrap_or_default());
+        if take_length(&mut blob).is_none() {
+            blob.extend(LOST);
+        }
         blob.into()
     }
 
@@ -89,8 +92,12 @@ impl Remains {
 }
 
 impl Drop for Remains {
+    /// redb makes a last commit as it closes. On a damaged page that can panic twice over, which ends the process. It makes
+    /// none while its thread unwinds.
     fn drop(&mut self) {
-        let database = self.database.take();
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
+        let _ = catch_unwind(AssertUnwindSafe(|| {
+            let _database = self.database.take();
+            resume_unwind(Box::new(()))
+        }));
     }
 }

@@ -52,6 +52,11 @@ impl Survey {
         self.mended.len()
     }
 
+    /// As after any commit, the header differs and so does another page.
+    pub fn looks_like_a_commit(&self) -> bool {
+        matches!(self.mended[..], [(0, _), _, ..])
+    }
+
     pub fn would_change(&self, pages: &Pages) -> bool {
         !self.mended.is_empty() || self.pages > pages.count()
     }

@@ -41,14 +41,26 @@ pub fn remains(path: &Path) -> Result<Remains, DiskError> {
 
 fn mended(path: &Path, writes: Writes) -> Result<ProtectedFile, DiskError> {
     let surveyed = Surveyed::open(path, writes).map_err(failure)?;
-    let as_it_is = || Surveyed::open(path, Writes::InMemory).and_then(Surveyed::accept).map_err(failure);
-    if surveyed.is_in_doubt() && Blobs::open(path, as_it_is()?)?.is_some() {
+    if is_better_as_it_is(path, &surveyed)? {
         return surveyed.accept().map_err(failure);
     }
     if let (pages @ 1.., Writes::InPlace) = (surveyed.survey.mended_pages(), writes) {
         tracing::warn!(pages, "mending pages of the table from its parity");
     }
     surveyed.mend().map_err(failure)
+}
+
+/// Whether the table is sound, and mending would not make it newer.
+pub fn is_better_as_it_is(path: &Path, surveyed: &Surveyed) -> Result<bool, DiskError> {
+    if !surveyed.is_in_doubt() {
+        return Ok(false);
+    }
+    let commits_after = |choice: fn(Surveyed) -> io::Result<ProtectedFile>| {
+        let file = Surveyed::open(path, Writes::InMemory).and_then(choice).map_err(failure)?;
+        Blobs::open(path, file).map(|sound| sound.map(|mut blobs| blobs.commits()))
+    };
+    let as_it_is = commits_after(Surveyed::accept)?;
+    Ok(as_it_is.is_some() && as_it_is >= commits_after(Surveyed::mend)?)
 }
 
 /// Until the rename the damaged file stays in use, so after a crash or a full disk the next start does this again.

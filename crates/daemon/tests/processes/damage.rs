@@ -47,6 +47,17 @@ pub fn flip(station: &Station, file: &str, text: &str) {
     places.into_iter().for_each(|at| file.write_all_at(&[text.as_bytes()[0] ^ 1], at).unwrap());
 }
 
+/// A limit on the size of files stands in for the end of the disk.
+pub async fn start_on_a_full_disk(ship: &mut Station) {
+    ship.start_with(|command| {
+        let mut limited = Command::new("sh");
+        limited.args(["-c", r#"ulimit -S -f 8 && exec "$0" "$@" 2>/dev/null"#]);
+        limited.arg(command.get_program()).args(command.get_args());
+        *command = limited;
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_flipped_bit_in_a_receipt_a_neighbours_edit_or_an_own_edit_loses_nothing() {
     for text in [AT_SEA[0].0, ASHORE, AT_SEA[0].1] {
@@ -95,13 +106,7 @@ async fn a_repair_that_meets_a_full_disk_carries_on_later() {
     ship.stop();
     fs::write(ship.folder.data().join("format"), "?").unwrap();
     flip(&ship, "blobs.redb", AT_SEA[0].1);
-    ship.start_with(|command| {
-        let mut limited = Command::new("sh");
-        limited.args(["-c", r#"ulimit -S -f 8 && exec "$0" "$@" 2>/dev/null"#]);
-        limited.arg(command.get_program()).args(command.get_args());
-        *command = limited;
-    })
-    .await;
+    start_on_a_full_disk(&mut ship).await;
     assert!(ship.status().await.problem.unwrap().contains("the disk is full"));
     assert!(ship.read("log").await.unwrap().text.contains(AT_SEA[0].1), "it is read meanwhile");
     prlimit(Some(ship.pid()), Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();

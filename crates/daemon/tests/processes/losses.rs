@@ -1,6 +1,6 @@
 //! Damage that gets past the files' own protection: what a user is told, and what an operator can do.
 
-use crate::damage::flip;
+use crate::damage::{flip, start_on_a_full_disk};
 use crate::station::{Station, fleet, until};
 use std::fs;
 
@@ -30,6 +30,22 @@ async fn a_loss_is_a_problem_until_it_is_dismissed_and_a_retry_takes_effect() {
     shore.shows("Day 1. Recovered. Man overboard. ").await;
     assert!(ship.says("losses --dismiss").contains("1 edit (reading-1)"));
     assert_eq!(ship.status().await.problem, None);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn copying_a_table_out_on_a_full_disk_carries_on_later() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    let [mut ship, shore, _camp] = fleet(["ship", "shore", "camp"], "Day 1. ").await;
+    ship.stop();
+    ship.start_at_sea(["shore", "camp"]).await;
+    ship.append("first-request", "Man overboard. ").await.unwrap();
+    destroy(&mut ship, "first-request");
+    start_on_a_full_disk(&mut ship).await;
+    assert!(ship.status().await.problem.unwrap().contains("the disk is full"));
+    prlimit(Some(ship.pid()), Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
+    shore.shows("Day 1. Man overboard. ").await;
+    assert!(ship.status().await.problem.unwrap().contains("`driftline losses`"));
 }
 
 /// A fleet of one, with an export in `backup`, that has lost the first of two edits after a checkpoint covered it.

@@ -113,6 +113,22 @@ fn parity_from_another_day_does_not_spoil_a_sound_table() {
     assert!(contents(&mut FileDisk::open(&data).unwrap()).unwrap() == model);
 }
 
+#[test]
+fn of_a_table_and_a_parity_that_are_a_small_flush_apart_the_newer_wins() {
+    for is_parity_old in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        let write = |text: &[u8]| FileDisk::open(&data).unwrap().write_blobs(vec![(1, Some(text.to_vec().into()))]);
+        let file = if is_parity_old { parity_of(&data.join(BLOBS)) } else { data.join(BLOBS) };
+        write(b"Day 1.").unwrap();
+        let old = fs::read(&file).unwrap();
+        write(b"Day 2.").unwrap();
+        fs::write(&file, old).unwrap();
+        assert_eq!(findings(&data).unwrap() == [Finding::Parity], is_parity_old);
+        assert_eq!(&FileDisk::open(&data).unwrap().read_blob(1).unwrap().unwrap()[..], b"Day 2.", "{file:?}");
+    }
+}
+
 /// A store with 300 journals in its table, and an entry more for the first in its log.
 fn stored() -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
     let folder = tempfile::tempdir().unwrap();
@@ -163,6 +179,20 @@ fn without_parity_a_damaged_page_costs_few_slots_and_none_unnoticed() {
     }
     losses.sort_unstable();
     assert!(was_copied_out(&data) && losses[losses.len() * 9 / 10] < 30, "{losses:?}");
+}
+
+#[test]
+fn without_parity_no_flipped_bit_among_the_keys_of_a_page_goes_unnoticed() {
+    let (rng, (_folder, data, journals)) = (&mut SmallRng::seed_from_u64(6), stored());
+    let table = data.join(BLOBS);
+    fs::remove_file(parity_of(&table)).unwrap();
+    // A page starts with its keys, and with where its values and children are.
+    for page in used_pages(&table).into_iter().flat_map(|page| [page; 12]) {
+        let at = page + rng.random_range(0..48);
+        flip(&table, at);
+        lost(&mut Store::open(Box::new(ScratchDisk::open(&data).unwrap())).unwrap(), &journals);
+        flip(&table, at);
+    }
 }
 
 #[test]

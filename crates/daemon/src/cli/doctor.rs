@@ -47,7 +47,7 @@ struct Damage {
 impl Doctor {
     pub fn run(&self, folder: &Folder) -> Result<()> {
         let _lock = folder.lock_for_reading()?;
-        let is_peers_folder = !disk::is_data_folder(folder.path());
+        let is_peers_folder = folder.data().is_dir() || !disk::is_data_folder(folder.path());
         let data = if is_peers_folder { folder.data() } else { folder.path().into() };
         let set_aside = disk::set_aside_beside(&folder.data());
         let mut diagnosis = Diagnosis { set_aside, ..Diagnosis::default() };
@@ -61,6 +61,9 @@ impl Doctor {
                 what: format!("The file `{}` is damaged or missing.", file.name),
                 is_mendable: file.spare.is_some(),
             }));
+            let is_named = diagnosis.damage.iter().any(|damage| damage.what.contains("config.toml"));
+            let mistake = folder.settings().err().filter(|_| !is_named);
+            diagnosis.damage.extend(mistake.map(|error| Damage { what: format!("{error:#}"), is_mendable: false }));
         }
         if has_data {
             diagnosis.damage.extend(disk::findings(&data)?.into_iter().map(Damage::from));

@@ -81,8 +81,7 @@ impl Folder {
         ensure!(!self.holds_a_peer() && !has_data, "{shown} already holds a peer; run it, or choose another --dir");
         let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(&self.path);
         made.with_context(|| format!("cannot create {shown}"))?;
-        self.write(KEY, &format!("{}\n", hex(&secret.0)))?;
-        self.renew_spare(KEY)?;
+        self.write_with_spare(KEY, &format!("{}\n", hex(&secret.0)))?;
         self.ensure_token()?;
         self.save_settings(settings)?;
         Ok(secret)
@@ -118,7 +117,7 @@ impl Folder {
 
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
         settings.check()?;
-        self.write(SETTINGS, &settings.commented())
+        self.write_with_spare(SETTINGS, &settings.commented())
     }
 
     pub fn secret(&self) -> Result<Secret> {
@@ -158,7 +157,7 @@ impl Folder {
     }
 
     pub fn save_contacts(&self, contacts: &Contacts) -> Result<()> {
-        self.write(CONTACTS, &serde_json::to_string_pretty(contacts)?)
+        self.write_with_spare(CONTACTS, &serde_json::to_string_pretty(contacts)?)
     }
 
     /// A peer that was killed leaves this behind.

@@ -48,7 +48,12 @@ impl Folder {
         Ok(())
     }
 
-    pub(super) fn renew_spare(&self, name: &str) -> Result<()> {
+    /// An older spare would make any later damage look like an edit.
+    pub(super) fn write_with_spare(&self, name: &str, text: &str) -> Result<()> {
+        self.write(name, text).and_then(|()| self.renew_spare(name))
+    }
+
+    fn renew_spare(&self, name: &str) -> Result<()> {
         let Some(now) = self.as_spare(name).filter(|now| self.spare(name).as_ref() != Some(now)) else { return Ok(()) };
         let json = serde_json::to_string(&now)?;
         self.write(&spare_of(name), &format!("{} {json}", checksum(&json)))
@@ -67,7 +72,8 @@ impl Folder {
             name == KEY && wrong_digits <= MOST_DAMAGED_DIGITS
         };
         let has_rotted = |it: Spare| it.text != now.text && (it.changed == now.changed || is_garbled_key(&it.text));
-        name == KEY && self.secret().is_err() || self.spare(name).is_some_and(has_rotted)
+        let is_nonsense = name == KEY && self.secret().is_err() || name == CONTACTS && self.contacts().is_err();
+        is_nonsense || self.spare(name).is_some_and(has_rotted)
     }
 
     /// The original as it is now. None if that is not text.
@@ -100,7 +106,7 @@ fn checksum(json: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::folder::Settings;
+    use crate::folder::{Contacts, Settings};
 
     fn started() -> (tempfile::TempDir, Folder) {
         let home = tempfile::tempdir().unwrap();
@@ -124,6 +130,19 @@ mod tests {
         fs::remove_file(folder.path.join(KEY)).unwrap();
         folder.restore_from_spares().unwrap();
         assert_eq!(folder.secret().unwrap().key(), key);
+    }
+
+    #[test]
+    fn contacts_come_back_as_the_peer_last_saved_them() {
+        let (_home, folder) = started();
+        let contacts = Contacts { as_of: 7, ..Contacts::default() };
+        folder.save_contacts(&contacts).unwrap();
+        let text = folder.read(CONTACTS).unwrap();
+        for damaged in [text.replacen('{', "z", 1), "\0".repeat(512)] {
+            fs::write(folder.path.join(CONTACTS), damaged).unwrap();
+            folder.restore_from_spares().unwrap();
+            assert_eq!(folder.contacts().unwrap(), contacts);
+        }
     }
 
     #[test]

@@ -54,6 +54,15 @@ async fn it_names_damage_that_the_next_start_mends_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn it_is_not_misled_by_a_file_called_log_and_names_settings_that_stop_a_start() {
+    let ada = stopped().await;
+    fs::write(ada.folder.path().join("log"), "What `driftline run` printed.").unwrap();
+    assert_eq!(ada.says("doctor"), "All is sound: 2 documents.\n");
+    fs::write(ada.folder.path().join("config.toml"), "name < \"ada\"").unwrap();
+    assert!(diagnosis(&ada).contains("config.toml"));
+}
+
+#[tokio::test]
 async fn it_salvages_what_damage_has_left_from_a_folder_with_no_key() {
     let ada = stopped().await;
     for file in ["key", "key.spare", "config.toml", "data/blobs.parity"] {

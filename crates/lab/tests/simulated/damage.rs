@@ -6,13 +6,13 @@ use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::store::{Harm, Kind, Place};
 use std::time::Duration;
 
-const SHORE: [usize; 3] = [0, 1, 2];
-const SHIP: usize = 3;
-const MATE: usize = 4;
-const MOMENT: Duration = Duration::from_secs(5);
+pub const SHORE: [usize; 3] = [0, 1, 2];
+pub const SHIP: usize = 3;
+pub const MATE: usize = 4;
+pub const MOMENT: Duration = Duration::from_secs(5);
 
 /// Three voters ashore, and two peers on a vessel that has just lost its link.
-fn at_sea(text: &str) -> Fleet {
+pub fn at_sea(text: &str) -> Fleet {
     let mut fleet = Fleet::new(Plan::new(&[0, 1, 2, 3, 3], text));
     fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
     fleet.settle();
@@ -21,19 +21,19 @@ fn at_sea(text: &str) -> Fleet {
 }
 
 /// The same, with the mate switched off.
-fn alone_at_sea(text: &str) -> Fleet {
+pub fn alone_at_sea(text: &str) -> Fleet {
     let mut fleet = at_sea(text);
     fleet.stop(MATE);
     fleet
 }
 
-fn come_home(fleet: &mut Fleet, peer: usize) {
+pub fn come_home(fleet: &mut Fleet, peer: usize) {
     fleet.start(peer);
     fleet.heal();
     fleet.settle();
 }
 
-fn restart(fleet: &mut Fleet, peer: usize) {
+pub fn restart(fleet: &mut Fleet, peer: usize) {
     fleet.stop(peer);
     fleet.start(peer);
 }
@@ -42,7 +42,7 @@ fn outcomes(fleet: &mut Fleet, peer: usize) -> Vec<Outcome> {
     fleet.reports(peer).iter().map(|report| report.outcome).collect()
 }
 
-fn lost_edits(fleet: &mut Fleet, peer: usize) -> usize {
+pub fn lost_edits(fleet: &mut Fleet, peer: usize) -> usize {
     fleet.losses(peer).iter().filter(|loss| matches!(loss.what, Lost::Edit { .. })).count()
 }
 

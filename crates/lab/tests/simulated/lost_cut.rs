@@ -21,7 +21,7 @@ fn readings() -> String {
 }
 
 /// Both voters lose their disks once the camp has read of a cut with the readings in it. Only the ship has those.
-fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
+pub fn fleet_whose_cut_is_at_sea() -> (Fleet, [usize; 3]) {
     let (mut fleet, [base, hut, ship, camp]) = Fleet::with_text([0, 1, 2, 3], "wind");
     fleet.agree(base, Order::SetVoters(vec![base, hut]));
     fleet.settle();

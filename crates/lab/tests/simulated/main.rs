@@ -12,6 +12,7 @@ mod fuzzer;
 mod limits;
 mod lost_council;
 mod lost_cut;
+mod mending;
 mod promises;
 mod reach;
 mod reports;

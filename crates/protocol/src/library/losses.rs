@@ -27,15 +27,15 @@ pub struct Losses {
 impl Losses {
     pub fn load(store: &mut Store, now: Time) -> Losses {
         let record = store.try_load(RECORD).inspect_err(|_| store.delete(RECORD));
-        let is_unaudited = record.is_err();
-        let (next_number, edits) = record.ok().flatten().unwrap_or_default();
+        let (next_number, edits, is_unaudited) =
+            record.unwrap_or(Some((0, Version::default(), true))).unwrap_or_default();
         let reports: Vec<Loss> = store.load_each(REPORTS).into_iter().flatten().collect();
         let next_number = reports.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
         Losses { reports, next_number, edits, is_unaudited, started: now }
     }
 
     fn save(&self, store: &mut Store) {
-        store.save(RECORD, &(self.next_number, &self.edits));
+        store.save(RECORD, &(self.next_number, &self.edits, self.is_unaudited));
     }
 }
 
@@ -62,7 +62,10 @@ impl Library {
         self.store.push(REPORTS, &loss);
         self.losses.reports.push(loss);
         self.losses.next_number += 1;
-        self.losses.is_unaudited = true;
+        // The audit waits for a ledger, which may take many starts to come.
+        if !std::mem::replace(&mut self.losses.is_unaudited, true) {
+            self.losses.save(&mut self.store);
+        }
     }
 
     /// For changes that cannot be issued again.
@@ -96,8 +99,8 @@ impl Library {
                 self.report_loss(doc, Lost::Edit { id: receipt.id, ids: receipt.ids });
             }
         }
-        self.losses.save(&mut self.store);
         self.losses.is_unaudited = false;
+        self.losses.save(&mut self.store);
     }
 
     /// Whether an edit that was saved under these ids is gone, so that a retry must take effect.

@@ -48,7 +48,7 @@ pub struct Progress {
 
 impl Progress {
     pub fn load(store: &mut Store) -> Progress {
-        if [HELD, PURGE, READ, DEFERRAL].into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err())
+        if store.numbers(Kind::Progress).into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err())
         {
             Library::forget_progress(store);
         }

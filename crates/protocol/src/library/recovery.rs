@@ -70,6 +70,7 @@ impl Library {
 
     pub(super) fn delete_slots(&mut self, doc: DocId) {
         self.unreported.forget(doc);
+        self.unfinished.forget(&mut self.store, doc);
         OF_A_DOCUMENT.into_iter().for_each(|kind| self.store.delete(kind.slot(doc.0)));
     }
 

@@ -4,7 +4,7 @@ use super::*;
 use crate::api::{Outcome, Rejection, Reply};
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Claim, Ledger};
-use crate::store::{Kind, MemoryDisk};
+use crate::store::{Harm, Kind, MemoryDisk, Place};
 use driftline_text::{Document, Edit, Splice};
 use std::time::Duration;
 
@@ -429,4 +429,16 @@ fn a_date_that_is_saved_after_a_fold_does_not_hide_that_a_crash_undid_the_fold()
     let image = restarted.image(LOG).unwrap().bytes;
     assert_eq!(Document::from_snapshot(image.to_vec()).unwrap().text(), "ice floe");
     assert_eq!(restarted.edited(LOG), shelf.library.wall);
+}
+
+#[test]
+fn a_start_leaves_no_damaged_note_of_progress_for_the_scrub_to_find_again() {
+    let (disk, slot) = (MemoryDisk::new(), Kind::Progress.slot(4));
+    let open =
+        || Library::open(Store::open(Box::new(disk.clone())).unwrap(), &config(), 0, Time::default(), Wall::default());
+    let mut library = open();
+    library.note_caught_up();
+    library.store.commit().unwrap();
+    assert!(disk.damage(Harm::FlipBit, Place::BothCopies(slot), &mut SmallRng::seed_from_u64(0)));
+    assert_eq!(open().store.find_damaged(), []);
 }

@@ -20,6 +20,13 @@ impl Unfinished {
     pub fn load(store: &mut Store) -> Unfinished {
         Unfinished(store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default())
     }
+
+    /// After a restart its number may be another document's, or nobody's.
+    pub fn forget(&mut self, store: &mut Store, doc: DocId) {
+        if self.0.remove(&doc).is_some() {
+            store.save(SLOT, &self.0);
+        }
+    }
 }
 
 impl Library {

@@ -1,6 +1,7 @@
 //! Damage to a disk in memory. Real files have a copy or parity, so this stands for what gets past those.
 
 use super::{MemoryDisk, Platter};
+use crate::store::spare::spare_of;
 use crate::store::{Blob, Slot};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -24,6 +25,8 @@ pub enum Place<'a> {
     Anywhere,
     /// One of its own blobs. Its newest entries may be in a layer or a log instead.
     Slot(Slot),
+    /// The same, and its spare too if it has one.
+    BothCopies(Slot),
     /// Either log, and its copy alike.
     Log,
     /// Wherever these bytes are.
@@ -55,6 +58,11 @@ impl Platter {
             Place::Anywhere => {}
             Place::Slot(slot) => {
                 files.retain(|it| matches!(it.0, File::Blob(key) if Slot::from_key(key) == Some(slot)))
+            }
+            Place::BothCopies(slot) => {
+                let spare = self.blobs.get_key_value(&spare_of(slot.key()));
+                let spot = spare.map(|(&key, blob)| (File::Blob(key), rng.random_range(0..blob.len())));
+                return self.find(Place::Slot(slot), rng).into_iter().chain(spot).collect();
             }
             Place::Log => files.retain(|it| matches!(it.0, File::Log(_))),
             Place::Text(text) => {

@@ -1,0 +1,93 @@
+//! Damage together with other trouble: more damage, a lost cut, or a peer that can never return.
+
+use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
+use crate::lost_cut::fleet_whose_cut_is_at_sea;
+use driftline_lab::fleet::Fleet;
+use driftline_lab::host::Order;
+use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::store::{Harm, Kind, Place};
+
+fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
+    fleet.losses(peer).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(had) if had.starts_with(text)))
+}
+
+#[test]
+fn a_damaged_ship_that_can_never_return_gets_its_sound_edits_back() {
+    for order in [Order::Retire(vec![SHIP]), Order::Revoke(vec![SHIP])] {
+        for (damaged, sound) in [("Day 1", "Day 2.Day 3.Day 4."), ("Day 3", "Day 2.Day 4.")] {
+            let mut fleet = alone_at_sea("Day 1.");
+            for day in 2..=4 {
+                fleet.append(SHIP, &format!("Day {day}."));
+                restart(&mut fleet, SHIP);
+            }
+            fleet.flip_a_bit(SHIP, damaged);
+            fleet.agree(SHORE[0], order.clone());
+            come_home(&mut fleet, SHIP);
+            let refused = fleet.reports(SHIP).into_iter().filter(|report| report.outcome == Outcome::Refused);
+            assert_eq!(String::from_iter(refused.map(|report| report.text)), sound);
+        }
+    }
+}
+
+#[test]
+fn a_lone_voter_that_loses_an_edit_of_its_cut_gets_the_others_back_when_it_gives_up() {
+    let (mut fleet, [ada, ship]) = Fleet::with_text([0, 1], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(ship);
+    for day in 2..=4 {
+        fleet.append(ada, &format!("Day {day}."));
+        fleet.settle();
+    }
+    fleet.flip_a_bit(ada, "Day 3");
+    [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    assert_eq!((fleet.text(ada).as_str(), fleet.damaged(ada).len()), ("Day 1.Day 2.Day 4.", 1));
+    fleet.agree(ada, Order::GiveUp(Fleet::LOG.into()));
+    assert!(fleet.run_until(Fleet::is_at_rest) && has_given_up(&mut fleet, ada, "Day 1.Day 2.Day 4."));
+}
+
+#[test]
+fn giving_up_a_document_that_was_damaged_at_a_write_off_frees_the_fleet() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    let ashore = Vec::from_iter(fleet.peers().filter(|&peer| peer != ship));
+    ashore.iter().for_each(|&peer| fleet.flip_a_bit(peer, "wind"));
+    ashore.iter().for_each(|&peer| fleet.start(peer));
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    come_home(&mut fleet, ship);
+    fleet.agree(base, Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    assert!(fleet.peers().all(|peer| fleet.state(peer) == Some(State::Member)));
+    assert!(has_given_up(&mut fleet, ship, "wind 40 kn"));
+}
+
+#[test]
+fn a_lost_edit_is_named_though_the_peer_restarts_before_it_has_a_ledger_again() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    fleet.flip_a_bit(SHIP, "-41 C");
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.start(SHIP);
+    restart(&mut fleet, SHIP);
+    come_home(&mut fleet, SHIP);
+    assert_eq!(lost_edits(&mut fleet, SHIP), 1);
+    assert_ne!(fleet.append_as(SHIP, "reading-1", "-41 C"), Some(ids));
+}
+
+#[test]
+fn an_unfinished_delete_goes_with_its_document() {
+    let mut fleet = at_sea("Day 1.\n");
+    fleet.append(MATE, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.delete(SHIP, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.stop(MATE);
+    fleet.lose_a_commit(SHIP, "Route is safe");
+    come_home(&mut fleet, SHIP);
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHIP), "Day 1.\n");
+}

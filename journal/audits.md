@@ -97,3 +97,45 @@ write-offs and uptimes travel only in the ledger, or between members. A voter on
 **The checks.** Every rule that had been replaced for these four issues was read against the old one, and six excused too much. They were a
 socket opened during a recovery (for as long as it stayed open), the keystrokes before a lost one in its run, a doubled report of a revoked peer's
 text, `joining` for a newcomer's open document, `reach` before a peer had moved, and a write-off in a fleet that had lost nothing.
+
+## Disks and start-up
+
+An independent reader found 11 faults. Nine are mended, each with a test, and two are stated limits. The first and the two of `doctor` were seen on real peers,
+the next three on real files, and the rest in memory. All but the first, the contacts and those of `doctor` need damage that gets past parity and copies.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| With an older `blobs.parity` beside a sound table, a start undid saved edits, and said nothing. | After a small flush each stripe differs in one page, so all could be "mended". | The table counts its commits, and the newer wins. |
+| One flipped bit cut the end off a journal, and nothing said so. | It was in redb's length of a value, and the cut fell between two blocks. | Each blob ends with its length. |
+| Reading a damaged table ended the process, as `doctor` would. | redb commits as it closes, and panicked twice over. | It is closed without that. |
+| Damaged contacts were taken for an edit, or replaced by older ones. | Their spare was renewed only at a start. | It is written with them, and nonsense is damage. |
+| `doctor` said that a sound peer had lost its table. | A file called `log` made the peer's folder pass for `data`. | It looks for `data` first. |
+| `doctor` said that all was sound, and the peer could not start. | It did not read the settings. | It does. |
+| A lost edit was never named, so its retry would be called saved. | The check of receipts waited for a ledger, and a restart forgot that it was due. | That is on the disk. |
+| A peer panicked at a start. | An unfinished delete outlived its document. | It goes with it. |
+| A start left a damaged note of progress, for which the scrub restarts the peer. | The list of notes to check lacked the newest. | All are checked. |
+| A lone voter that loses an edit of its own cut must give the document up. | Nobody else has a base that new. | Open. Its sound text is in the report. |
+| A document that is damaged on the leader at a write-off keeps everyone else `rejoining`. | They must take every base from it. | Open. Giving it up frees them, and hands each its text. |
+
+The second and third were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
+
+**The checker's rules** were too wide in six ways. All are now narrower.
+
+| It excused | Now |
+|---|---|
+| Text handed back in any report, less what anyone ever deleted | In a report without a name, less what that disk could read a delete of |
+| A loss, by any report about the document, even an older one or one of another edit | A later report, or one that names the edit |
+| Whatever the peer's own decoders could no longer read | A flipped bit may spoil one own edit |
+| An unfinished delete for good, if the lost commit that held its target counted as one that might have held the note | Only a later loss does |
+| Every right neighbour and every needless `moved`, once any disk was damaged | Only once there has been a patchwork |
+| From outside, edits within 1 KiB of damage to the table | Within 128 bytes |
+
+The fuzzer lost a document's name in 3 seeds of 600, so the rule for text handed back hardly ran. It now hits both copies of what is kept twice, and loses one in 43 of 1,500.
+Two excuses remain wider than the promise, and apply only past parity: others' changes that share a block with a damaged one or lean on it, and
+all reports from before a lost commit.
+
+**Suspicions left,** from reading alone. A flipped key in the table can make up a slot that no start mends. A `data` that is a mount point cannot be made anew.
+Settings that are edited under a running peer have no spare until its next start.
+
+**What held.** All 15 scripted faults of the issue, on real peers. The 14 that damage the table or a log, or meet a full disk, hold too with the parity deleted or both logs
+damaged. A damaged ship that is retired or revoked gets its sound edits back. `doctor --salvage` writes out documents whose names clash as paths.

@@ -4,7 +4,7 @@ use super::history::{History, Original};
 use super::survival::Fates;
 use super::{Evidence, LastLook, show};
 use driftline_protocol::api::{Loss, Lost};
-use driftline_text::{Edit, Version};
+use driftline_text::{Edit, Span, Version};
 
 /// What damage has done to a peer's present disk, as a reading of its bytes before and after shows.
 #[derive(Clone, Default)]
@@ -16,6 +16,8 @@ pub struct Damage {
     pub nameless: Version,
     /// The peer's own edits from before damage that may have taken reports, or what they are made from.
     pub unreportable: Version,
+    /// What each blow has spoilt, and the least number that a report of it can have. An older report is about something else.
+    pub blows: Vec<(Version, u64)>,
 }
 
 impl Damage {
@@ -24,6 +26,16 @@ impl Damage {
         let mut excused = self.spoilt.clone();
         excused.merge(&self.nameless);
         excused
+    }
+
+    /// Whether this report owns up to the loss of these ids in this document.
+    fn is_told_by(&self, loss: &Loss, doc: &str, ids: Span) -> bool {
+        let is_about_it = match loss.what {
+            Lost::Edit { ids: named, .. } => return named == ids,
+            Lost::Unknown | Lost::Text(_) => loss.doc.as_ref().is_none_or(|it| it == doc),
+            Lost::Records | Lost::GivenUp(_) => false,
+        };
+        is_about_it && self.blows.iter().any(|(spoilt, least)| spoilt.covers(ids) && loss.number >= *least)
     }
 }
 
@@ -40,11 +52,11 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         for original in
             history.originals.iter().filter(|original| damage.is_any && fates.destroyed.covers(original.ids))
         {
-            let is_about_it = |loss: &Loss| loss.what != Lost::Records && loss.doc.as_ref().is_none_or(|it| it == doc);
-            if damage.spoilt.covers(original.ids) && !look.losses.iter().any(is_about_it) {
+            let is_spoilt = damage.spoilt.covers(original.ids);
+            if is_spoilt && !look.losses.iter().any(|loss| damage.is_told_by(loss, doc, original.ids)) {
                 return Err(format!("{name} lost {} in {doc} to damage, and reports no loss", show(original.ids)));
             }
-            if damage.nameless.covers(original.ids) && !is_handed_back(original, history, look) {
+            if !is_spoilt && damage.nameless.covers(original.ids) && !is_handed_back(original, history, damage, look) {
                 return Err(format!("{name} could read {} in {doc}, and did not hand it back", show(original.ids)));
             }
         }
@@ -52,20 +64,17 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
     Ok(())
 }
 
-/// Whether one report has the characters of each of its inserts, in their order, but for those that some edit deleted.
-fn is_handed_back(original: &Original, history: &History, look: &LastLook) -> bool {
-    let deletes = history.originals.iter().flat_map(|original| &original.entry.edits);
-    let deleted: Version = deletes.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
-    let mut live = Vec::new();
-    for edit in &original.entry.edits {
-        let Edit::Insert { id, text, .. } = edit else { continue };
-        live.push(Vec::from_iter((0..).zip(text.chars()).filter(|&(offset, _)| !deleted.contains(id.plus(offset)))));
-    }
-    let has_it = |text: &str| {
-        live.iter().all(|insert| {
-            let mut rest = text.chars();
-            insert.iter().all(|&(_, character)| rest.any(|it| it == character))
-        })
+/// Whether one report has each of its inserts, in order, but for what that peer could read a delete of.
+fn is_handed_back(original: &Original, history: &History, damage: &Damage, look: &LastLook) -> bool {
+    let readable = history.originals.iter().filter(|original| damage.nameless.covers(original.ids));
+    let deletes = readable.flat_map(|it| &it.entry.edits).filter(|edit| matches!(edit, Edit::Delete { .. }));
+    let deleted: Version = deletes.flat_map(Edit::names).collect();
+    let is_in = |report: &str, edit: &Edit| {
+        let Edit::Insert { id, text, .. } = edit else { return true };
+        let mut live = (0..).zip(text.chars()).filter(|&(offset, _)| !deleted.contains(id.plus(offset)));
+        let mut rest = report.chars();
+        live.all(|(_, character)| rest.any(|found| found == character))
     };
-    look.losses.iter().any(|loss| matches!(&loss.what, Lost::Text(text) if has_it(text)))
+    let has_it = |report: &str| original.entry.edits.iter().all(|edit| is_in(report, edit));
+    look.losses.iter().any(|loss| matches!(loss, Loss { doc: None, what: Lost::Text(text), .. } if has_it(text)))
 }

@@ -63,12 +63,11 @@ impl Case<'_> {
 
         // A peer that has lost a delete's target finishes the delete once that has come back, if it is there to do so.
         let postponed = |at| {
-            let may_wait = |&(peer, record): &(usize, &super::Record)| {
-                let is_present = evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
-                at < evidence.ends || !is_present || record.may_have_forgotten_deletes
-            };
-            let records = evidence.records.iter().enumerate().filter(may_wait);
-            Version::from_iter(records.flat_map(|(_, record)| record.ever_spoilt.spans()))
+            let targets = evidence.records.iter().zip(evidence.looks.iter()).map(|(record, look)| {
+                let is_due = at == evidence.ends && look.as_ref().is_some_and(|look| look.island.is_some());
+                if is_due { &record.forgotten_targets } else { &record.ever_spoilt }
+            });
+            Version::from_iter(targets.flat_map(Version::spans))
         };
         let (mut case, mut due) = (None, Err(String::new()));
         for (at, peer, holds, read, shown, is_preview) in seen {

@@ -99,8 +99,8 @@ pub struct Record {
     pub(super) damage: Damage,
     /// What damage has spoilt on any of its disks.
     pub(super) ever_spoilt: Version,
-    /// It has lost a disk or a commit since then, and with it any note of deletes that it was to finish.
-    pub(super) may_have_forgotten_deletes: bool,
+    /// The part of that from before it lost a disk or a commit, and with it any note of deletes that it was to finish.
+    pub(super) forgotten_targets: Version,
     pub renames: Renames,
     /// Whether it says that it is removed.
     pub is_removed: bool,
@@ -138,7 +138,7 @@ impl Record {
             withdrawn: Version::default(),
             damage: Damage::default(),
             ever_spoilt: Version::default(),
-            may_have_forgotten_deletes: false,
+            forgotten_targets: Version::default(),
             renames: Renames::default(),
             is_removed: false,
         }
@@ -274,9 +274,11 @@ impl Record {
         }
     }
 
-    /// Its disk can no longer give these changes back, or only without the name of their document.
-    pub fn damaged(&mut self, spoilt: &Version, nameless: &Version) {
+    /// Its disk can no longer give these changes back, or only without the name of their document. Its next
+    /// report of a loss will have at least the number `next_loss`.
+    pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
         self.damage.is_any = true;
+        self.damage.blows.push((self.renames.first_ids(spoilt).into_owned(), next_loss));
         self.damage.spoilt.merge(&self.renames.first_ids(spoilt));
         self.damage.nameless.merge(&self.renames.first_ids(nameless));
         let excused = self.damage.excused();
@@ -284,16 +286,26 @@ impl Record {
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
     }
 
-    /// That damage has taken the report in which nameless changes were handed back.
-    pub fn lose_handed_back_text(&mut self) {
+    /// Damage has taken reports of earlier losses, and with them any text that was handed back.
+    pub fn lose_earlier_losses(&mut self, next_loss: u64) {
         self.damage.spoilt.merge(&std::mem::take(&mut self.damage.nameless));
+        self.damage.blows.push((self.damage.spoilt.clone(), next_loss));
     }
 
-    /// That damage may have taken reports too, or the peer's place in the ledger.
+    /// Damage may have taken reports, or the peer's place in the ledger.
     pub fn may_lack_reports(&mut self) {
         self.damage.unreportable.merge(&self.saved);
         (self.returns, self.withdrawn) = Default::default();
-        self.may_have_forgotten_deletes = true;
+    }
+
+    /// Damage may have taken its note of the deletes that it was to finish.
+    pub fn may_forget_deletes(&mut self) {
+        self.forgotten_targets = self.ever_spoilt.clone();
+    }
+
+    /// Whether it saved these ids on its present disk.
+    pub fn remembers(&self, ids: Span) -> bool {
+        self.remembered.covers(ids)
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -336,7 +348,7 @@ impl Record {
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
     pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked, damage }: Backup) {
-        (self.damage, self.may_have_forgotten_deletes) = (damage, true);
+        (self.damage, self.forgotten_targets) = (damage, self.ever_spoilt.clone());
         self.on_lost_disks.merge(&self.entrusted);
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);

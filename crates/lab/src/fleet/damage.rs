@@ -7,6 +7,7 @@ use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Place, Store};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
 
 /// What can be read from a disk.
 struct Survey {
@@ -19,7 +20,9 @@ struct Survey {
     named: Version,
     nameless: Version,
     /// The reports of earlier losses, which may have text that was handed back.
-    losses: Option<Vec<u8>>,
+    losses: Vec<Loss>,
+    /// The ids of each change in `named`.
+    changes: Vec<Span>,
 }
 
 impl Survey {
@@ -31,14 +34,15 @@ impl Survey {
         });
         let mut store = Store::open(Box::new(disk)).expect("no damage keeps a store from opening");
         let (has_loss, damaged) = (store.loss().is_some(), store.find_damaged().iter().map(|slot| slot.kind).collect());
-        let (mut named, mut nameless) = (Version::default(), Version::default());
+        let (mut changes, mut nameless) = (Vec::new(), Version::default());
         for (doc, change) in readable_changes(&mut store) {
-            if doc.is_some() { named.insert(change.span()) } else { nameless.insert(change.span()) }
+            if doc.is_some() { changes.push(change.span()) } else { nameless.insert(change.span()) }
         }
-        let losses = store.try_read(Kind::Losses.slot(0)).ok().flatten().map(Vec::from);
+        let named = changes.iter().copied().collect();
+        let losses = store.load_each(Kind::Losses.slot(0)).into_iter().flatten().collect();
         let entries = store.numbers(Kind::Entry).into_iter().map(|number| Kind::Entry.slot(number));
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses }
+        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes }
     }
 
     fn may_lack_reports(&self) -> bool {
@@ -77,16 +81,29 @@ impl Fleet {
             after.damaged, after.has_loss
         ));
         spoil(disk, self.rng.clone());
-        let spoilt = before.named.without(&after.named).without(&after.nameless);
+        let mut readable = before.named.clone();
+        readable.merge(&before.nameless);
+        let spoilt = readable.without(&after.named).without(&after.nameless);
         self.say(format_args!("that spoils [{}], and leaves nameless [{}]", ids(&spoilt), ids(&after.nameless)));
         self.machines[peer].is_damaged = true;
-        self.machines[peer].host.record.damaged(&spoilt, &after.nameless);
+        let record = &mut self.machines[peer].host.record;
+        // The survey shares the peer's decoders. If they gave up at a hole, it would excuse all that follows.
+        let own = before.changes.iter().filter(|&&ids| spoilt.covers(ids) && record.remembers(ids));
+        let own = BTreeSet::from_iter(own.map(|ids| ids.start)).len();
+        if own > places.len() && harm == Harm::FlipBit && !after.has_loss {
+            record.fail(self.now, format!("cannot read {own} of its own edits, for {} flipped bits", places.len()));
+        }
+        let next_loss = after.losses.last().map_or(0, |loss| loss.number + 1);
         if after.losses != before.losses {
-            self.machines[peer].host.record.lose_handed_back_text();
+            record.lose_earlier_losses(next_loss);
         }
         if after.may_lack_reports() {
-            self.machines[peer].host.record.may_lack_reports();
+            record.may_lack_reports();
         }
+        if after.has_loss || after.damaged.contains(&Kind::Losses) {
+            record.may_forget_deletes();
+        }
+        record.damaged(&spoilt, &after.nameless, next_loss);
         true
     }
 

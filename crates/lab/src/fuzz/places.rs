@@ -28,8 +28,6 @@ pub struct Places {
     /// Characters whose author has since lost its disk, and with it any report.
     untold: FxHashSet<char>,
     deleted: FxHashSet<char>,
-    /// Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
-    pub is_any_disk_damaged: bool,
 }
 
 impl Places {
@@ -84,13 +82,12 @@ impl Places {
         });
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
-        let idle = moved
-            .iter()
-            .filter(|report| !self.is_any_disk_damaged && !has_moved(report, &fleet.texts[&*report.doc], is_gone));
+        // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
+        let has_patchwork = fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
+        let idle =
+            moved.iter().filter(|report| !has_patchwork && !has_moved(report, &fleet.texts[&*report.doc], is_gone));
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
-        for Pair { doc, author, left, right, .. } in
-            self.pairs.iter().filter(|it| it.leads_in || !self.is_any_disk_damaged)
-        {
+        for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| it.leads_in || !has_patchwork) {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
+const ENTRY_BYTES: usize = 128;
 const SECTOR: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -66,9 +67,12 @@ impl Harm {
                 bad_sector = Some((note, file));
             }
         }
+        // Only a log has commits. Elsewhere the margin is for the rest of an entry.
+        let is_log = path.file_name().is_some_and(|name| name.to_string_lossy().contains("log"));
+        let margin = if is_log { commit_bytes } else { ENTRY_BYTES };
         let counts = |&at: &usize| !is_filler(&bytes[at..]);
-        let start = (0..struck.start).rev().filter(counts).nth(commit_bytes).unwrap_or(0);
-        let around = &bytes[start..(struck.end..bytes.len()).filter(counts).nth(commit_bytes).unwrap_or(bytes.len())];
+        let start = (0..struck.start).rev().filter(counts).nth(margin).unwrap_or(0);
+        let around = &bytes[start..(struck.end..bytes.len()).filter(counts).nth(margin).unwrap_or(bytes.len())];
         let hit = around.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|it| it.len_utf8() > 2).collect();
         Ok(Damage { file: path.file_name().unwrap_or_default().to_string_lossy().into(), offset, hit, bad_sector })
     }

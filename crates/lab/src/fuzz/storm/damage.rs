@@ -30,6 +30,10 @@ const TARGETS: [Kind; 12] = [
     Kind::Partial,
 ];
 
+/// Chance would hardly ever hit both copies of these.
+const KEPT_TWICE: [Kind; 8] =
+    [Kind::Entry, Kind::Entry, Kind::Entry, Kind::Head, Kind::Ledger, Kind::Council, Kind::Progress, Kind::Losses];
+
 impl Storm {
     pub(super) fn damage(&mut self, peer: usize) -> bool {
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
@@ -48,7 +52,6 @@ impl Storm {
         });
         if is_done {
             self.fleet.give_up_retries(peer);
-            self.writers.places.is_any_disk_damaged = true;
             if self.fleet.may_lack_reports(peer) {
                 self.writers.forget(peer);
             }
@@ -68,10 +71,14 @@ impl Storm {
     }
 
     fn draw_places(&mut self) -> Vec<Place<'static>> {
-        match self.rng.random_range(0..10) {
+        match self.rng.random_range(0..11) {
             0..3 => vec![Place::Log],
             3..5 => vec![Place::Anywhere],
             5 => vec![Place::Anywhere; self.rng.random_range(2..20)],
+            6 => {
+                let kind = KEPT_TWICE.choose(&mut self.rng).expect("not empty");
+                vec![Place::BothCopies(kind.slot(self.rng.random_range(0..5) * self.rng.random_range(0..2)))]
+            }
             _ => {
                 let kind = TARGETS.choose(&mut self.rng).expect("not empty");
                 vec![Place::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]

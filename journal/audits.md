@@ -100,7 +100,7 @@ text, `joining` for a newcomer's open document, `reach` before a peer had moved,
 
 ## Disks and start-up
 
-An independent reader found 11 faults. Nine are mended, each with a test, and two are stated limits. The first and the two of `doctor` were seen on real peers,
+An independent reader found 12 faults. Ten are mended, each with a test, and two are stated limits. The first and the two of `doctor` were seen on real peers,
 the next three on real files, and the rest in memory. All but the first, the contacts and those of `doctor` need damage that gets past parity and copies.
 
 | Seen | Cause | Fix |
@@ -114,6 +114,7 @@ the next three on real files, and the rest in memory. All but the first, the con
 | A lost edit was never named, so its retry would be called saved. | The check of receipts waited for a ledger, and a restart forgot that it was due. | That is on the disk. |
 | A peer panicked at a start. | An unfinished delete outlived its document. | It goes with it. |
 | A start left a damaged note of progress, for which the scrub restarts the peer. | The list of notes to check lacked the newest. | All are checked. |
+| A peer sent a crewmate the same empty base without end. The new draw below found it. | It had lost its checkpoint, and a large document at checkpoint 0 counted as empty. | It sends no base that is incomplete. |
 | A lone voter that loses an edit of its own cut must give the document up. | Nobody else has a base that new. | Open. Its sound text is in the report. |
 | A document that is damaged on the leader at a write-off keeps everyone else `rejoining`. | They must take every base from it. | Open. Giving it up frees them, and hands each its text. |
 

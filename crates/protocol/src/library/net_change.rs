@@ -177,6 +177,9 @@ impl Library {
 
     /// The document at its level. That is a fold, unless writing a large base again would gain little.
     fn settled_copy(&mut self, doc: DocId) -> Option<Document> {
+        if self.entry(doc).base.is_incomplete {
+            return None;
+        }
         if !self.is_large(doc) || self.entry(doc).base.purged < self.purge_level(doc).index {
             return self.fold(doc).and_then(|()| self.load_base(doc));
         }

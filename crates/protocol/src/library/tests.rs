@@ -442,3 +442,15 @@ fn a_start_leaves_no_damaged_note_of_progress_for_the_scrub_to_find_again() {
     assert!(disk.damage(Harm::FlipBit, Place::BothCopies(slot), &mut SmallRng::seed_from_u64(0)));
     assert_eq!(open().store.find_damaged(), []);
 }
+
+/// It would bring the neighbour no further, and so be sent again without end.
+#[test]
+fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document() {
+    let Shelf { mut library, disk, .. } = Shelf::new();
+    Library::forget_progress(&mut library.store);
+    library.store.commit().unwrap();
+    let mut library =
+        Library::open(Store::open(Box::new(disk)).unwrap(), &config(), 0, Time::default(), Wall::default());
+    library.entry_mut(LOG).base.markers = library.thresholds.many_markers + 1;
+    assert!(library.is_damaged(LOG) && library.image(LOG).is_none());
+}

@@ -75,12 +75,13 @@ fuzzer takes most causes that need a person, such as a fork or a lost cut, to be
 
 ## Limits, thin links and strangers
 
-An independent reader found 4 faults, each in a scripted test that failed, and none on real peers. Two that were known are mended with them.
+An independent reader found 5 faults, each in a scripted test that failed, and none on real peers. Two that were known are mended with them.
 
 | Seen | Cause | Fix |
 |---|---|---|
 | A base of five minutes never reached a laptop that was shut every two. | A peer that wakes subscribes afresh, so as to trust nothing old, and that dropped the base. | [A base goes on from where it was.](limits.md#going-on-with-a-base) |
 | The same, if the laptop was switched off (known). | What had come was only in memory. | The same. |
+| A relay at 2 kbit/s sent nothing to its last neighbour once the others were cut off. The fuzzer found it, with every fleet made thin. | Probes wait for no pacer, and three a second fill that link. | On a very thin uplink they take turns with data. |
 | One host with no key kept every new caller out, members too. | It held all 256 handshakes, and further ones were ignored. | The most crowded host gives way. An IPv6 /64 is one host. |
 | Strangers at many addresses, or at a newcomer's own, pushed it out (known). | The transport could not tell it from them. | Its first knock shows the ticket. |
 | A revoked key added an entry to every peer's ledger with each byte that it sent. | Its request to return was passed on, and the council recorded the denial. | Its neighbour denies it. |

@@ -158,3 +158,19 @@ fn a_long_base_reaches_a_laptop_that_keeps_losing_power() {
 fn a_long_base_reaches_a_laptop_that_keeps_being_stopped() {
     a_long_base_arrives_though(|fleet| fleet.stop(SHIP));
 }
+
+#[test]
+fn probes_for_lost_neighbours_leave_a_thin_uplink_room_for_the_one_that_is_left() {
+    let sites = Vec::from_iter(0..7);
+    let mut fleet = founded(Plan { site_kbit: vec![2], audit_chance: 0.0, ..Plan::new(&sites, "Day 1.") });
+    fleet.settle();
+    for _ in 0..30 {
+        sites.iter().for_each(|&peer| fleet.append(peer, "."));
+        fleet.run_for(Duration::from_secs(1));
+    }
+    fleet.isolate(&[SHORE, SHIP]);
+    fleet.run_for(Duration::from_secs(60));
+    fleet.append(SHORE, " Alone.");
+    fleet.run_for(Duration::from_secs(120));
+    assert!(fleet.text(SHIP).contains(" Alone."));
+}

@@ -30,6 +30,8 @@ const LOCAL_ACK_DELAY: Duration = Duration::from_millis(200);
 const LOCAL_WINDOW_BYTES: u64 = 128 << 10;
 /// A fifth of a second of the link's rate is worth queueing, within these bounds.
 const QUEUE_BYTES: (u64, u64) = (1200, 256 << 10);
+/// The probes of a few stalled links would fill an uplink like this, so there they take turns with the data of the others.
+const VERY_THIN_BYTES_PER_SECOND: u64 = 2_000;
 /// A probe carries bytes that are waiting only if it is cheap to lose: an outage swallows thousands.
 const TAIL_BYTES: u64 = 1200;
 /// A link is swamped once this much waits, or on a thin one, this many seconds' worth.
@@ -305,13 +307,18 @@ impl Session {
         }
     }
 
+    fn probe_at(&self, uplink: &Pacer) -> Time {
+        let takes_turns = self.is_stalled() && !self.local && uplink.bytes_per_second() < VERY_THIN_BYTES_PER_SECOND;
+        if takes_turns { self.pulse.probe_at().max(uplink.free_at()) } else { self.pulse.probe_at() }
+    }
+
     /// When [`Self::next_packet`] has one.
     pub fn packet_at(&self, uplink: &Pacer) -> Time {
-        self.data_at(uplink).min(self.pulse.probe_at()).min(self.inbox.ack_at()).min(self.guard.parity_at())
+        self.data_at(uplink).min(self.probe_at(uplink)).min(self.inbox.ack_at()).min(self.guard.parity_at())
     }
 
     /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes,
-    /// acknowledgements and parities wait for neither.
+    /// acknowledgements and parities wait for neither, unless the uplink is very thin.
     pub fn next_packet(&mut self, now: Time, uplink: &mut Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let unmetered = &mut Traffic::default();
         let traffic = if self.local { unmetered } else { traffic };
@@ -337,7 +344,7 @@ impl Session {
 
     fn next_segment(&mut self, now: Time, uplink: &Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let has_data = now >= self.data_at(uplink);
-        let urgency = self.pulse.take_urgency(now);
+        let urgency = if now >= self.probe_at(uplink) { self.pulse.take_urgency(now) } else { Urgency::Ordinary };
         let is_numbered = has_data || urgency != Urgency::Ordinary;
         if !is_numbered && now < self.inbox.ack_at() {
             return None;

@@ -35,6 +35,19 @@ that was still open, which hid all of these. The first 1,500 seeds had 15 failur
 | A lone voter that has moved says `another-site` of an edit on its own disk. | Its seat still counted for the old site. |
 | Two copies of a folder get nothing done, and neither notices. | [They took each other's link](addresses-and-mistakes.md). |
 
+Longer runs then failed about one seed in 2,000, in these ways.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Two members each say that the other is behind. | Both had answered, and a restarted voter kept the council from recording it. Only that voter could see so. | A blocker gives its own reason, which names the voters. |
+| An advised removal is never decided. | An earlier removal waited for a successor, and a petition is decided in order. A return that would have brought the successor could stand in the same queue. | The sender keeps such a motion out of its petition. |
+| Two copies that have noticed go on changing the roster. | Each overwrote the council's answer to the other, so both motions stayed undecided and were repeated. | A copy that knows retracts its profile. |
+| One copy never gets to use a link, and neither notices. | A parent counted only starts whose link had carried a packet. | Sixteen joins count too. |
+| Two copies under different parents write 140 entries in five minutes, unnoticed. | Each lost its link before it read its own decision, and so had no proof. This was 1 of 1,200 scripted timings. | A start's tokens are consecutive, and eight decisions with other tokens mean a copy. |
+
+The last two are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
+only a notice and a restart.
+
 ## Wrong guesses
 
 - We timed each cause afresh whenever it appeared. A link that flickered then swapped "no quorum" for "under way" twice a

@@ -3,7 +3,7 @@
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Reach;
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{Ledger, Standing};
 use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
 
@@ -105,4 +105,41 @@ fn restarts_are_not_taken_for_copies() {
         fleet.run_for(Duration::from_secs(20));
         assert!(fleet.stated_by(1).iter().all(|wait| wait.cause != Cause::Cloned));
     }
+}
+
+#[test]
+fn a_removal_that_waits_for_a_successor_holds_up_no_later_motion() {
+    let (mut fleet, [voter, ship, wreck]) = with_voters([0, 1, 2], &[0]);
+    fleet.isolate(&[ship, wreck]);
+    fleet.settle();
+    fleet.order(voter, Order::Remove(vec![voter]));
+    fleet.order(voter, Order::Remove(vec![wreck]));
+    assert!(fleet.run_until(|fleet| fleet.standing(voter, wreck) == Some(Standing::Removed)));
+    assert_eq!(fleet.waits(voter, Work::Motion), [(Cause::NoSuccessor, vec![ship])]);
+}
+
+/// Whether a copy of the last peer is noticed, and whether the roster is then left alone.
+fn run_a_copy(sites: [usize; 4], latency_ms: u64, after_ms: u64) -> (bool, bool) {
+    let (mut fleet, [voter, .., ship]) = with_voters(sites, &[0]);
+    fleet.weather.latency = Duration::from_millis(latency_ms);
+    fleet.run_for(Duration::from_millis(after_ms));
+    let copy = fleet.backup(ship);
+    fleet.start_twin(ship, &copy);
+    let [early, late] = [(); 2].map(|()| {
+        fleet.run_for(Duration::from_secs(150));
+        fleet.inspect(voter, |inspector| inspector.ledger().map(Ledger::roster_index))
+    });
+    let is_noticed = fleet.stated_by(ship).iter().any(|wait| wait.cause == Cause::Cloned)
+        || fleet.waits_of_twin().iter().any(|wait| wait.reason.cause == Cause::Cloned);
+    (is_noticed, early == late)
+}
+
+#[test]
+fn copies_that_take_each_others_link_stop_changing_the_roster() {
+    assert_eq!(run_a_copy([0, 1, 2, 3], 350, 36_790), (true, true));
+}
+
+#[test]
+fn copies_that_each_read_only_the_others_decisions_are_noticed() {
+    assert_eq!(run_a_copy([0, 0, 0, 1], 350, 46_280), (true, true));
 }

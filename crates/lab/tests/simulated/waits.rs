@@ -54,3 +54,23 @@ fn a_restarted_voter_names_the_voter_that_it_must_hear_from() {
     fleet.settle();
     assert_eq!(fleet.waits(base, Work::Cleanup), [(Cause::Unconfirmed, vec![ship])]);
 }
+
+#[test]
+fn members_whose_answers_the_council_cannot_record_point_to_the_voters() {
+    let (mut fleet, [base, camp, hut, ship, sledge]) = Fleet::with_text([0, 1, 2, 3, 4], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
+    fleet.settle();
+    fleet.isolate(&[ship, sledge]);
+    fleet.delete(base, "40");
+    fleet.settle();
+    // A majority is in contact, but one of the two has restarted and cannot vote.
+    fleet.stop(base);
+    fleet.stop(camp);
+    fleet.start(camp);
+    fleet.heal();
+    fleet.settle();
+    fleet.check_waits();
+    assert!(!fleet.has_failed());
+    let names_the_voters = |wait: &(Cause, Vec<usize>)| wait.1 == [camp, hut];
+    assert!(fleet.waits(ship, Work::Cleanup).iter().any(names_the_voters));
+}

@@ -8,8 +8,8 @@ use super::message::Message;
 use super::turn::Turn;
 use super::{Denial, Motion, MotionId};
 use crate::change::Index;
-use crate::identity::PeerId;
-use crate::ledger::Petition;
+use crate::identity::{PeerId, PeerSet};
+use crate::ledger::{Ledger, Petition};
 use crate::store::encode;
 use crate::time::Time;
 use std::collections::VecDeque;
@@ -35,6 +35,18 @@ struct Pending {
     read: Index,
 }
 
+impl Pending {
+    /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
+    fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Vec<PeerId> {
+        let expelled = self.motion.expels();
+        let staying = ledger.roster().members().map(|member| member.id).filter(|peer| !expelled.contains(peer));
+        let must_wait = expelled.contains(&me)
+            && staying.clone().all(|peer| !contact.contains(peer))
+            && ledger.check(me, self.on_behalf_of, &self.motion).is_ok();
+        if must_wait { staying.collect() } else { Vec::new() }
+    }
+}
+
 /// The last petition.
 struct Sent {
     /// The leader, and its term.
@@ -56,9 +68,9 @@ impl Motions {
         self.pending.len()
     }
 
-    /// For each motion, the peers that it would take out of the fleet.
-    pub fn expelled(&self) -> impl Iterator<Item = &[PeerId]> {
-        self.pending.iter().map(|pending| pending.motion.expels())
+    /// The possible successors of the first motion that waits for one.
+    pub fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Option<Vec<PeerId>> {
+        self.pending.iter().map(|pending| pending.awaited(ledger, me, contact)).find(|peers| !peers.is_empty())
     }
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
@@ -82,7 +94,10 @@ impl Motions {
             }));
             decision.is_none()
         });
-        if self.pending.is_empty() || !is_member || !turn.has_quorum() {
+        // The council takes a petition in order, so one that would wait for days must not stand before the rest.
+        let is_ready = |pending: &&Pending| pending.awaited(ledger, me, turn.cx.contact).is_empty();
+        let ready: Vec<&Pending> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_PETITION).collect();
+        if ready.is_empty() || !is_member || !turn.has_quorum() {
             return self.sent = None;
         }
 
@@ -100,9 +115,8 @@ impl Motions {
         }
         let mut repeat_at = turn.now + REPEAT;
         if let Some(leader) = to.0 {
-            let motions = self.pending.iter().take(MOTIONS_PER_PETITION);
             let motions =
-                motions.map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
+                ready.iter().map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
             let petition = Petition { from: me, read, motions };
             repeat_at = repeat_at + REPEAT_PER_BYTE * encode(&petition).len() as u32;
             turn.send(leader, Message::Petition(petition));

@@ -159,6 +159,12 @@ impl Ledger {
         self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
     }
 
+    /// Where this peer's last decision stands, and the token of a motion in it.
+    pub(crate) fn last_decision(&self, from: PeerId) -> Option<(Index, u32)> {
+        let decision = self.decisions.value.get(&from)?;
+        Some((decision.index, decision.results.first()?.0))
+    }
+
     /// The peers that a petition would remove, retire or revoke. Voters among them must give up their seats first: removed
     /// peers are cut off from the rest, so removing them outright could cost the council its majority.
     pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {

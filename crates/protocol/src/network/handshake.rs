@@ -160,6 +160,7 @@ impl Network {
         if !may_host || makes_cycle || is_one_too_many {
             return None;
         }
+        self.starts.note_join(from, start);
         let session = SessionId(self.rng.random());
         let id = self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
         let link = self.links.get_mut(id)?;

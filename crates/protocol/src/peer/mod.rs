@@ -219,6 +219,9 @@ impl Peer {
                 let mut link = Link::open(link, key, local, upward, term, &mut cx);
                 link.admit(self.council.ledger(), &self.config, &mut cx);
                 self.links.push(link);
+                if self.has_twin() {
+                    self.keep_profile_current();
+                }
             }
             Event::Down { link } => self.close_link(link),
             Event::Message { link, bytes } => {

@@ -115,7 +115,16 @@ impl Peer {
         self.keep_profile_current();
     }
 
+    /// Whether a parent or the ledger has shown that another process has this peer's key.
+    pub(super) fn has_twin(&self) -> bool {
+        self.network.has_twin() || self.council.has_twin()
+    }
+
     pub(super) fn keep_profile_current(&mut self) {
+        // Each copy overwrites the council's answer to the other, so both would ask again for ever.
+        if self.has_twin() {
+            return self.retract_for(Purpose::Profile);
+        }
         let Some(ledger) = self.council.ledger().filter(|_| !self.is_pending(Purpose::Profile)) else { return };
         let Some(me) = ledger.roster().by_key(&self.config.profile.key).filter(|me| me.is_member()) else { return };
         if let Some(profile) = self.own_profile.correction(&self.config, me, ledger.roster(), ledger.roster_index()) {

@@ -16,7 +16,7 @@ impl Inspector<'_> {
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
         let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forked_from.iter().copied())));
         add(Work::Delivery, fork);
-        add(Work::Delivery, Vec::from_iter(self.0.network.has_twin().then(|| Cause::Cloned.into())));
+        add(Work::Delivery, Vec::from_iter(self.0.has_twin().then(|| Cause::Cloned.into())));
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
             (State::Retired | State::Revoked, _) => {}
             (State::Removed, _) => add(Work::Return, vec![self.why_not_admitted()]),
@@ -31,7 +31,7 @@ impl Inspector<'_> {
                 add(Work::Delivery, self.why_undelivered(ledger));
                 add(Work::Cleanup, self.why_not_clean(ledger));
                 for (work, oldest) in self.0.motions.pending_work() {
-                    let obstacle = self.0.council.obstacle_to_motions();
+                    let obstacle = self.0.council.obstacle_to_removals().filter(|_| work == Work::Motion);
                     add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
                 }
                 add(Work::Profile, Vec::from_iter(self.0.own_profile.obstacle(&self.0.config, ledger.roster())));
@@ -109,17 +109,20 @@ impl Inspector<'_> {
             return Vec::from_iter((library.stranded_count() > 0).then(|| self.why_stranded(ledger)));
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
-        let blockers =
-            ledger.blockers().into_iter().map(|blocker| blocker.peer).filter(|&peer| Some(peer) != self.me());
-        let (behind, silent): (Vec<_>, Vec<_>) = blockers.partition(|&peer| self.0.network.contact().contains(peer));
+        let blockers = ledger.blockers().into_iter().map(|blocker| blocker.peer);
+        let (own, others): (Vec<_>, Vec<_>) = blockers.partition(|&peer| Some(peer) == self.me());
+        let (behind, silent): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|&peer| self.0.network.contact().contains(peer));
         if !silent.is_empty() {
             reasons.push(Cause::Silent.about_peers(roster, silent));
         }
         let shortfall = self.0.council.shortfall().filter(|_| self.catching_up().is_none());
-        let behind = if shortfall.is_some() { Vec::new() } else { behind };
-        reasons.extend(shortfall);
         // With no council to record it, a member that has answered would be taken for one that has not.
-        if !behind.is_empty() && self.0.council.obstacle().is_none() {
+        let is_table_current = shortfall.is_none() && self.0.council.obstacle().is_none();
+        reasons.extend(shortfall);
+        // The others send their operators here, so a blocker speaks for itself, and does not send them on to another.
+        let is_blocker = is_table_current && !own.is_empty();
+        if is_table_current && !is_blocker && !behind.is_empty() {
             reasons.push(Cause::Behind.about_peers(roster, behind));
         }
         let spared = ledger
@@ -127,7 +130,7 @@ impl Inspector<'_> {
             .into_iter()
             .filter(|&peer| Some(peer) != self.me() && !self.0.network.contact().contains(peer));
         reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
-        if reasons.is_empty() {
+        if reasons.is_empty() || is_blocker {
             let holds_all = library.held().index >= ledger.newest().index;
             reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });
         }

@@ -141,3 +141,26 @@ Settings that are edited under a running peer have no spare until its next start
 
 **What held.** All 15 scripted faults of the issue, on real peers. The 14 that damage the table or a log, or meet a full disk, hold too with the parity deleted or both logs
 damaged. A damaged ship that is retired or revoked gets its sound edits back. `doctor --salvage` writes out documents whose names clash as paths.
+
+## Removal, return and reports
+
+An independent reader found 4 faults, all in the simulator or by reading. One came of mending the first.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `exact`, of a delete that the fleet had made already. Two seeds. | A shipmate's claim had forecast `exact`. The author looked only when it let the change go, and by then cleanup had taken the markers. | [One moment](someone-is-always-away.md#one-moment-to-look) at which every returning edit is looked at. |
+| `exact` over an earlier `already-gone`. One seed. | Damage stranded the change, and it was reported afresh. Only `moved` outlasted a later `exact`. | Nothing that was found becomes `exact` again. |
+| `moved`, of an edit that kept its place. | The new look took an anchor that damage had taken, and that a shipmate had yet to bring, for a purged one. | Only what a cut holds can have been purged. |
+| By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. This one has no test. |
+
+Three earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. Two have none: the second look at an
+author's own re-issue, and the look at an edit that was given up and lived on.
+
+**Left open,** as stated limits. A retired or revoked laptop says `exact` of edits that merely arrived. A shipmate that is admitted again
+exchanges nothing with the rest of its crew until they are too.
+
+**Suspicions left,** from reading alone. A document that is damaged just when its peer catches up is looked at later, perhaps after cleanup.
+A member's delete that reaches a removed ship, and that no cut holds yet, counts as the ship's own side. `revoke --site` passes over the
+retired keys of that site. The look at stranded changes reads all such documents in one poll, and was not timed on a large vessel.
+
+**What held,** by reading: the dropping of a thief's text, the deferral of a removed crew, and the order of its links.

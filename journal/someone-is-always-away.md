@@ -60,6 +60,21 @@ One wait was found too: a lone voter with no neighbour left never called a docum
 **Wrong guess:** that whatever a returning peer holds before it reads of its removal was seen on board. A stalled link still has the
 shore's last edits queued, and delivers them ahead of the ledger. The first version of the check excused those, and so passed a planted `exact`.
 
+## One moment to look
+
+Most rows of that table have one root: the peer looked when it happened to let a change go, and by then the markers might have gone.
+But a peer that has been admitted holds up cleanup until it acknowledges a checkpoint from after its admission. So it looks just before
+that, at every edit that the fleet lacked, whether alive or stranded. What it finds of a stranded one is kept with the old copy. No later look
+turns a finding into `exact`.
+
+| Option | |
+|---|---|
+| Say `already-gone` or `moved` whenever the markers have gone | A shipmate that returns a day after the first would be told that of every delete. |
+| Have a carrier claim again if its forecast has come out wrong | In a busy document some forecast is always wrong, and each claim restarts every feed. Not built. |
+| **Look before acknowledging** | Chosen. It sends nothing, and writes only if it finds something. |
+
+It cannot help an author whose edits were carried and cleaned past before its own return. That one has the claim's word, and what the text still shows.
+
 ## Three seeds from a fresh start
 
 Our long runs had mostly begun at seed 0, so they repeated each other. These three came from random starts, and were read at `9923177`.

@@ -263,3 +263,30 @@ fn a_report_does_not_become_exact_when_damage_has_it_made_again_after_cleanup() 
     assert!(outcomes(&mut fleet, ship).contains(&("".into(), AlreadyGone)));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_anchor_that_has_yet_to_arrive_is_not_taken_for_a_deleted_one() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Soundings taken.");
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.flip_a_bit(ship, " Soundings taken.");
+    fleet.start(ship);
+    fleet.connect(&[0, 1, 2, ship]);
+    let held = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().held);
+    let before = held(&mut fleet, base);
+    fleet.run_to_the_moment(|fleet| held(fleet, ship) > before);
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Soundings taken. Ice.");
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Exact)]);
+    fleet.assert_promises_kept();
+}

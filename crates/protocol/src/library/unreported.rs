@@ -14,7 +14,7 @@ use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
 use crate::ledger::{Epoch, Event, Ledger, Member};
 use crate::store::{Kind, Store};
-use driftline_text::{Document, Id, Outcome, OwnSide, Span, Version};
+use driftline_text::{Document, Edit, Id, Outcome, OwnSide, Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -135,9 +135,10 @@ impl Library {
     /// What the rest of the fleet, whose `copy` this is, has done to these changes.
     pub(super) fn judge(&self, doc: DocId, changes: &[Change], own_side: &OwnSide, copy: &Document) -> Vec<Outcome> {
         let mut rivals = copy.rivals(own_side, |id| self.is_ours(id.into()), &self.purge_level(doc).cut);
-        if let Some(stranded) = self.stranded.get(&doc) {
-            rivals.expect(&stranded.ids.without(&self.have).without(&self.level(doc).cut));
-        }
+        let to_come = changes.iter().filter(|change| !self.holds(doc, change.span()));
+        let named = Version::from(Vec::from_iter(to_come.flat_map(|change| &change.edits).flat_map(Edit::names)));
+        // Only what a cut holds can have been purged.
+        rivals.expect(&named.without(&self.level(doc).cut));
         let outcomes =
             |change: &Change| Vec::from_iter(change.edits.iter().map(|edit| rivals.outcome_of(edit, change.span())));
         changes.iter().map(|change| Outcome::of_all(&outcomes(change))).collect()

@@ -44,9 +44,14 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | Two copies that have noticed go on changing the roster. | Each overwrote the council's answer to the other, so both motions stayed undecided and were repeated. | A copy that knows retracts its profile. |
 | One copy never gets to use a link, and neither notices. | A parent counted only starts whose link had carried a packet. | Sixteen joins count too. |
 | Two copies under different parents write 140 entries in five minutes, unnoticed. | Each lost its link before it read its own decision, and so had no proof. This was 1 of 1,200 scripted timings. | A start's tokens are consecutive, and eight decisions with other tokens mean a copy. |
+| A newcomer says for ever that one document is on its way. | Its only neighbour had not read of it, and so never said what it owed. We had mended that for delivery, and not for a join. | It names that neighbour. |
+| A crew is cut off in the middle of its return, and each says that the work is under way. | Each took the other for a source. | With nothing on its way, it names the voters that are out of contact. |
 
-The last two are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
+Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.
+
+Two were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
+on for as long as status takes to call a stall. And it asked whether a member had read of a newcomer before it had started that member.
 
 ## Wrong guesses
 

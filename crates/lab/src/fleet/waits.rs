@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// Whatever has waited for this long must have a true reason.
 pub const LONG_WAIT: Duration = Duration::from_secs(600);
+/// When one cause ends, the work has this long to be done or to give the next. Status calls it a stall after two minutes.
+const HANDOVER: Duration = Duration::from_secs(140);
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 
 /// A wait, as one peer's status gives it.
@@ -53,7 +55,8 @@ impl Fleet {
     /// Leaves the fleet alone for [`LONG_WAIT`], and fails it for whatever waits throughout with no true reason.
     pub fn check_waits(&mut self) {
         let mut watches: Vec<Watch> = self.peers().map(|_| Watch::default()).collect();
-        let (began, mut undone) = (self.now, self.undone());
+        // Each with when it was last explained.
+        let (began, mut undone) = (self.now, Vec::from_iter(self.undone().into_iter().map(|work| (work, None))));
         let mut lasting = Vec::new();
         loop {
             lasting.clear();
@@ -64,15 +67,24 @@ impl Fleet {
                 lasting.extend(timed.map(|(wait, lasted)| (Stated::by(peer, wait), lasted)));
             }
             let still = self.undone();
-            undone.retain(|work| still.contains(work));
-            if self.now - began >= LONG_WAIT {
+            undone.retain(|(work, _)| still.contains(work));
+            for ((peer, work), explained) in &mut undone {
+                if lasting.iter().any(|(wait, _)| wait.peer == *peer && explains(wait, *work)) {
+                    *explained = Some(self.now);
+                }
+            }
+            let mut silent =
+                undone.iter().map(|work| work.1).filter(|&explained| explained != Some(self.now)).peekable();
+            let is_handing_over =
+                silent.peek().is_some() && silent.all(|it| it.is_some_and(|at| self.now - at < HANDOVER));
+            if self.now - began >= LONG_WAIT + if is_handing_over { HANDOVER } else { Duration::ZERO } {
                 break;
             }
             self.run_for(LOOK_EVERY);
         }
         let shown: Vec<Stated> = lasting.iter().map(|(wait, _)| wait.clone()).collect();
-        for (peer, work) in undone {
-            if !shown.iter().any(|wait| wait.peer == peer && explains(wait, work)) {
+        for ((peer, work), explained) in undone {
+            if explained != Some(self.now) {
                 self.fail(peer, format!("has waited for ten minutes, and does not say why: {work:?}"));
             }
         }

@@ -1,7 +1,9 @@
 //! Whatever waits says for what or whom.
 
-use driftline_lab::fleet::{Fleet, Plan};
+use driftline_lab::fleet::{Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::api::State;
+use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::wait::{Cause, Work};
 
 #[test]
@@ -73,4 +75,59 @@ fn members_whose_answers_the_council_cannot_record_point_to_the_voters() {
     assert!(!fleet.has_failed());
     let names_the_voters = |wait: &(Cause, Vec<usize>)| wait.1 == [camp, hut];
     assert!(fleet.waits(ship, Work::Cleanup).iter().any(names_the_voters));
+}
+
+#[test]
+fn a_newcomer_with_no_documents_expects_none_from_a_ship_that_does_not_know_it() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 1], "wind 40 kn") });
+    let [base, ship, newcomer] = [0, 1, 2];
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Invite(newcomer));
+    fleet.start(newcomer);
+    fleet.run_to_the_moment(|fleet| fleet.standing(newcomer, newcomer).is_some());
+    fleet.isolate(&[base]);
+    fleet.connect(&[ship, newcomer]);
+    fleet.settle();
+    assert_eq!(fleet.waits(newcomer, Work::Join), [(Cause::UnknownToNeighbour, vec![ship])]);
+}
+
+#[test]
+fn a_crew_that_is_cut_off_in_the_middle_of_its_return_says_whom_it_needs() {
+    let (mut fleet, [base, ship, mate]) = Fleet::with_text([0, 1, 1], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, "40");
+    fleet.settle();
+    for peer in [ship, mate] {
+        fleet.isolate(&[peer]);
+        fleet.connect(&[base, peer]);
+        fleet.run_to_the_moment(|fleet| fleet.state(peer) == Some(State::Rejoining));
+        fleet.isolate(&[peer]);
+    }
+    fleet.connect(&[ship, mate]);
+    fleet.settle();
+    for peer in [ship, mate] {
+        assert_eq!(fleet.waits(peer, Work::Return), [(Cause::NoQuorum, vec![base])]);
+    }
+}
+
+#[test]
+fn a_wait_that_was_explained_until_its_cause_ended_is_not_called_silent() {
+    let start = || {
+        let policy = Policy { warn_after: LONG_WAIT, remove_after: Some(2 * LONG_WAIT), ..Policy::default() };
+        let mut fleet = Fleet::new(Plan { policy, ..Plan::new(&[0, 1, 2, 3], "wind 40 kn") });
+        fleet.settle();
+        fleet.isolate(&[3]);
+        fleet.delete(0, "40");
+        fleet
+    };
+    let (mut rehearsal, mut fleet) = (start(), start());
+    assert!(rehearsal.run_until(|fleet| fleet.standing(0, 3) == Some(Standing::Removed)));
+    fleet.run_for(rehearsal.elapsed() - fleet.elapsed() - LONG_WAIT);
+    fleet.check_waits();
+    assert!(!fleet.has_failed());
 }

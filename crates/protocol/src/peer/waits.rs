@@ -62,12 +62,18 @@ impl Inspector<'_> {
 
     /// Why it does not hold the newest checkpoint.
     fn why_behind(&self, ledger: &Ledger) -> Reason {
-        match freshness(&self.0.links, &self.0.network) {
-            None => Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger)),
-            Some(_) => self.catching_up().or_else(|| self.0.council.shortfall()).unwrap_or_else(|| {
-                Cause::UnderWay { progress: self.0.library.held().index.0 }.about(self.feeding_neighbours())
-            }),
+        let peer = &*self.0;
+        let heard = peer.links.iter().filter(|link| link.freshness(&peer.network).is_some());
+        if heard.clone().next().is_none() {
+            return Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
+        } else if heard.clone().all(|link| self.is_unknown_to(link)) {
+            return Cause::UnknownToNeighbour.about(heard.map(|link| link.key));
         }
+        // With nothing on its way from the neighbours, it must come from those who made the cut.
+        let reason = self.catching_up().or_else(|| peer.council.shortfall()).or_else(|| peer.council.obstacle());
+        reason.unwrap_or_else(|| {
+            Cause::UnderWay { progress: peer.library.held().index.0 }.about(self.feeding_neighbours())
+        })
     }
 
     fn why_stranded(&self, ledger: &Ledger) -> Reason {
@@ -144,7 +150,8 @@ impl Inspector<'_> {
     }
 
     fn catching_up(&self) -> Option<Reason> {
-        let documents = freshness(&self.0.links, &self.0.network)?.behind();
+        let documents =
+            freshness(self.0.links.iter().filter(|link| !self.is_unknown_to(link)), &self.0.network)?.behind();
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
     }
 
@@ -165,6 +172,13 @@ impl Inspector<'_> {
         }
         let reasons = [Cause::CatchingUp { documents }.about(senders), Cause::BacklogElsewhere.about(relays)];
         reasons.into_iter().filter(|reason| !reason.whom.is_empty()).collect()
+    }
+
+    /// Such a neighbour never says what it owes.
+    fn is_unknown_to(&self, link: &Link) -> bool {
+        let obstacle =
+            self.ledger().zip(self.0.me()).and_then(|(ledger, me)| link.obstacle(ledger.index(), me.admitted));
+        obstacle == Some(Cause::UnknownToNeighbour)
     }
 
     fn feeding_neighbours(&self) -> impl Iterator<Item = Key> {

@@ -59,16 +59,16 @@ impl Storm {
             Remedy::ConnectOrRemove if has_council && self.rng.random() => {
                 self.fleet.order(*peer, Order::Remove(whom.clone()));
             }
-            // One that has not read of this peer believes only the others, so contact with it must be through them.
-            _ if whom
-                .iter()
-                .any(|&other| self.fleet.is_awake(other) && self.fleet.standing(other, *peer).is_none())
-                && matches!(cause, Cause::OutOfContact | Cause::NoQuorum | Cause::Silent | Cause::Unconfirmed) =>
-            {
-                self.bring_together(&Vec::from_iter(0..self.invited));
-            }
             Remedy::Connect | Remedy::ConnectOrRemove | Remedy::ConnectOrRestore | Remedy::ConnectOrVouch => {
                 self.bring_together(&[&[*peer], &whom[..]].concat());
+                // One that has not read of this peer believes only the others, so contact with it must be through them.
+                let is_unaware =
+                    |&other: &usize| self.fleet.is_awake(other) && self.fleet.standing(other, *peer).is_none();
+                if matches!(cause, Cause::OutOfContact | Cause::NoQuorum | Cause::Silent | Cause::Unconfirmed)
+                    && whom.iter().any(is_unaware)
+                {
+                    self.bring_together(&Vec::from_iter(0..self.invited));
+                }
             }
             Remedy::ConnectToFleet | Remedy::ConnectOrGiveUp => self.bring_together(&Vec::from_iter(0..self.invited)),
             Remedy::RestoreCouncil => self.fleet.order(*peer, Order::RestoreCouncil),

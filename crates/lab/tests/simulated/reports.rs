@@ -290,3 +290,20 @@ fn an_anchor_that_has_yet_to_arrive_is_not_taken_for_a_deleted_one() {
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Exact)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_members_delete_is_a_rival_though_it_reached_the_ship_before_any_cut() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.isolate(&[camp]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(camp, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.connect(&[ship, camp]);
+    assert!(fleet.run_until(|fleet| fleet.text(ship) == "Day 1. Ice."));
+    fleet.keep_away(Some(camp));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
+    fleet.assert_promises_kept();
+}

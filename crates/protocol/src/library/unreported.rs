@@ -25,6 +25,8 @@ pub struct Unreported {
     /// This peer's first removal since the last admission that it has read of. The fleet had least of its edits then.
     removal: Option<Epoch>,
     pub last_removal: Option<Epoch>,
+    /// Those who have been out of the fleet at some time since its last removal.
+    absent: BTreeSet<PeerId>,
     /// For a peer that can never return: its ids in a cut that it has reported since this start.
     handed_in: Version,
     /// The admission after which it has looked at its stranded changes, since this start.
@@ -79,6 +81,12 @@ impl Library {
         let admitted = self.progress.admitted;
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
         self.unreported.last_removal = ours.clone().find(|epoch| epoch.event == Event::Removed).cloned();
+        if let Some(removal) = &self.unreported.last_removal {
+            let later = ledger.history().iter().rev().take_while(|epoch| epoch.index >= removal.index);
+            let returned = later.filter(|epoch| epoch.event == Event::Returned).flat_map(|epoch| &epoch.peers);
+            let out = ledger.roster().iter().filter(|peer| !peer.is_member()).map(|peer| &peer.id);
+            self.unreported.absent = returned.chain(out).copied().collect();
+        }
         // A removal may share its entry with the admission before it.
         let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
         self.unreported.removal = since.filter(|epoch| epoch.event == Event::Removed && admitted.0 > 0).last().cloned();
@@ -112,12 +120,14 @@ impl Library {
         self.report_later(doc, changes, own_side);
     }
 
-    /// Of the `changes` that this peer holds: its own, its crew's since that removal, and whatever else no cut has.
+    /// Of the `changes` that this peer holds: its own, its crew's since that removal, and what no cut has of others who were
+    /// out of the fleet too. A member's delete is a rival, however it came aboard.
     pub(super) fn own_side<'a>(&self, changes: impl Iterator<Item = &'a Change>, removal: Option<&Epoch>) -> OwnSide {
         let was_aboard = |span: Span| {
-            let is_crews =
-                |it: &Epoch| it.peers.contains(&PeerId::author_of(span.start.stream)) && !it.held.covers(span);
-            self.is_ours(span) || removal.is_some_and(is_crews) || !self.progress.newest.cut.covers(span)
+            let author = PeerId::author_of(span.start.stream);
+            let is_crews = |it: &Epoch| it.peers.contains(&author) && !it.held.covers(span);
+            let is_absentees = self.unreported.absent.contains(&author) && !self.progress.newest.cut.covers(span);
+            self.is_ours(span) || removal.is_some_and(is_crews) || is_absentees
         };
         changes.filter(|change| was_aboard(change.span())).flat_map(|change| &change.edits).collect()
     }

@@ -46,6 +46,7 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | Two copies under different parents write 140 entries in five minutes, unnoticed. | Each lost its link before it read its own decision, and so had no proof. This was 1 of 1,200 scripted timings. | A start's tokens are consecutive, and eight decisions with other tokens mean a copy. |
 | A newcomer says for ever that one document is on its way. | Its only neighbour had not read of it, and so never said what it owed. We had mended that for delivery, and not for a join. | It names that neighbour. |
 | A crew is cut off in the middle of its return, and each says that the work is under way. | Each took the other for a source. | With nothing on its way, it names the voters that are out of contact. |
+| Rival removals have one voter seated and unseated for ever. | Seating it brought an election. The new leader heard the nearer rival first, and dropped the voter at once, since it had not answered yet. | Only a voter that is out of contact is dropped before the leader has settled. |
 
 Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.

@@ -143,3 +143,17 @@ fn copies_that_take_each_others_link_stop_changing_the_roster() {
 fn copies_that_each_read_only_the_others_decisions_are_noticed() {
     assert_eq!(run_a_copy([0, 0, 0, 1], 350, 46_280), (true, true));
 }
+
+#[test]
+fn a_new_leader_waits_for_the_farther_of_two_rival_operators() {
+    for latency in [350, 700, 1500].map(Duration::from_millis) {
+        let (mut fleet, [camp, hut, ada, bo]) = with_voters([1, 0, 1, 0], &[3]);
+        fleet.weather.latency = latency;
+        fleet.order(ada, Order::Remove(vec![camp, bo]));
+        fleet.run_to_the_moment(|fleet| fleet.voters(bo) != Some(vec![bo]));
+        fleet.order(bo, Order::Remove(vec![camp, hut, ada]));
+        let until = fleet.elapsed() + Duration::from_secs(600);
+        fleet.run_until(|fleet| !fleet.has_errands(ada) || !fleet.has_errands(bo) || fleet.elapsed() > until);
+        assert!(fleet.elapsed() <= until, "neither was agreed at {latency:?}");
+    }
+}

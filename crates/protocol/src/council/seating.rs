@@ -58,7 +58,7 @@ impl Seating<'_> {
         let is_leaving = self.leaving.contains(&voter);
         let spare = if is_leaving {
             // A new leader that has heard only one of two rival petitions might unseat the successor for the other.
-            let is_sure = self.is_settled || !self.able.contains(&voter);
+            let is_sure = self.is_settled || !self.turn.reaches(voter);
             // A council of one has no witness for its disk, so only a removal leads there.
             is_sure && (seats > 2 || (seats == 2 && !has_successor))
         } else if self.is_absent(voter) {

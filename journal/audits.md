@@ -119,7 +119,11 @@ the next three on real files, and the rest in memory. All but the first, the con
 | A lone voter that loses an edit of its own cut must give the document up. | Nobody else has a base that new. | Open. Its sound text is in the report. |
 | A document that is damaged on the leader at a write-off keeps everyone else `rejoining`. | They must take every base from it. | Open. Giving it up frees them, and hands each its text. |
 
-The second and third were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
+Two wrong answers to retries were mended later. After a document was given up, a retry of an edit in the cut was told "saved", since the cut's ids stay held.
+Those receipts now go with the text. To drop only the damaged edits' would need the cut of an old base, which nobody keeps, and edits outside the cut
+were all treated as lost already. And a peer that had lost its checkpoint called its folded edits lost (seed 827030077). What a cut covers now counts as kept.
+
+The second and third in the table were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
 
 **The checker's rules** were too wide in six ways. All are now narrower.
 

@@ -2,7 +2,7 @@
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
 use crate::lost_cut::fleet_whose_cut_is_at_sea;
-use driftline_lab::fleet::Fleet;
+use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::store::{Harm, Kind, Place};
@@ -90,4 +90,47 @@ fn an_unfinished_delete_goes_with_its_document() {
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHIP), "Day 1.\n");
+}
+
+#[test]
+fn a_retry_of_an_edit_that_went_with_a_document_that_was_given_up_takes_effect_once() {
+    let (mut fleet, [ada, ship]) = Fleet::with_text([0, 1], "Day 1.");
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.create(ada, "notes");
+    fleet.settle();
+    fleet.stop(ship);
+    let ids = fleet.append_as(ada, "reading-1", "-41 C");
+    let notes = fleet.read(ada, "notes").unwrap();
+    fleet.append_to(ada, &notes, "Once.");
+    fleet.settle();
+    fleet.flip_a_bit(ada, "-41 C");
+    [ada, ship].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    fleet.agree(ada, Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    fleet.crash(ada, Crash::PowerLoss);
+    come_home(&mut fleet, ada);
+    let again = fleet.append_as(ada, "reading-1", "-41 C");
+    assert!(again.is_some() && again != ids);
+    assert_eq!(fleet.append_as(ada, "reading-1", "-41 C"), again);
+    fleet.retry(ada);
+    fleet.settle();
+    assert_eq!([fleet.text(ship), fleet.read(ship, "notes").unwrap().text], ["-41 C", "Once."]);
+}
+
+#[test]
+fn an_edit_that_a_cut_covers_is_not_called_lost_by_a_peer_that_has_lost_its_checkpoint() {
+    let mut fleet = alone_at_sea("Day 1.\nx");
+    [SHIP, MATE].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    let ids = fleet.append_as(SHIP, "reading-1", "-41 C");
+    // Purging this folds the edit into the base.
+    fleet.delete(SHORE[0], "x");
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    fleet.start(SHIP);
+    fleet.settle();
+    assert_eq!((fleet.append_as(SHIP, "reading-1", "-41 C"), lost_edits(&mut fleet, SHIP)), (ids, 0));
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHIP), "Day 1.\n-41 C");
 }

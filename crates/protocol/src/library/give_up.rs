@@ -9,7 +9,7 @@ use super::entry::BaseFacts;
 use super::journal::Journal;
 use super::{Library, News};
 use crate::api::{Lost, Witness};
-use crate::change::{Change, DocId};
+use crate::change::{Change, DocId, Index};
 use crate::ledger::Ledger;
 use crate::store::Kind;
 use driftline_text::Version;
@@ -32,6 +32,11 @@ impl Library {
             self.counts.bump("document given up");
             let text = self.visible_copy(doc).map_or_else(|| self.salvage_text(doc, Vec::new()), |copy| copy.text());
             self.report_loss(Some(doc), Lost::GivenUp(text));
+        }
+        // The cut's ids stay held, so no audit would find those edits gone. But a peer that has lost its place in the
+        // ledger may be reading this again, and have receipts for the new text.
+        if self.progress.read > Index(0) {
+            self.receipts.cancel(&mut self.store, doc, &self.renames.all_original(cut.clone()));
         }
         let ids = self.changes(doc, |_| true).iter().map(Change::span).collect::<Version>().without(cut);
         self.have = self.have.without(&ids);

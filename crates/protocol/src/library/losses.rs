@@ -126,8 +126,11 @@ impl Library {
         ids
     }
 
+    /// What a cut covers is the fleet's, and comes back with its checkpoint.
     fn has_anywhere(&self, doc: Option<DocId>, ids: Span) -> bool {
         let ids = self.current_ids(ids);
-        self.is_stranded(ids) || doc.map_or(self.have.touches(ids), |doc| self.holds(doc, ids))
+        self.is_stranded(ids)
+            || self.progress.newest.cut.touches(ids)
+            || doc.map_or(self.have.touches(ids), |doc| self.holds(doc, ids))
     }
 }

@@ -104,6 +104,19 @@ impl Receipts {
         self.index(number, &receipt);
     }
 
+    /// Drops one document's receipts for these ids, so that a retry takes effect.
+    pub fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+        let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
+        self.look_afresh();
+        for slot in self.bundles.iter().map(|bundle| Kind::Receipts.slot(bundle.number)) {
+            let filed = store.load_all::<Receipt>(slot);
+            if filed.iter().any(is_void) {
+                store.delete(slot);
+                filed.iter().filter(|receipt| !is_void(receipt)).for_each(|receipt| store.push(slot, receipt));
+            }
+        }
+    }
+
     /// Drops those that are a day old and whose edits lie in `cut`, where they can never need a report.
     pub fn expire(&mut self, store: &mut Store, now: Time, cut: &Version) {
         let now = self.running_seconds(now);

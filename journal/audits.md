@@ -148,13 +148,15 @@ damaged. A damaged ship that is retired or revoked gets its sound edits back. `d
 
 ## Removal, return and reports
 
-An independent reader found 4 faults, all in the simulator or by reading. One came of mending the first.
+An independent reader found 5 faults, all in the simulator or by reading, and one wrong check. One fault came of mending the first.
 
 | Seen | Cause | Fix |
 |---|---|---|
 | `exact`, of a delete that the fleet had made already. Two seeds. | A shipmate's claim had forecast `exact`. The author looked only when it let the change go, and by then cleanup had taken the markers. | [One moment](someone-is-always-away.md#one-moment-to-look) at which every returning edit is looked at. |
 | `exact` over an earlier `already-gone`. One seed. | Damage stranded the change, and it was reported afresh. Only `moved` outlasted a later `exact`. | Nothing that was found becomes `exact` again. |
 | `moved`, of an edit that kept its place. | The new look took an anchor that damage had taken, and that a shipmate had yet to bring, for a purged one. | Only what a cut holds can have been purged. |
+| `exact`, though a member had deleted the text first. | That delete had reached the removed ship before any cut held it, and so passed for a shipmate's. | The own side is only those who were out of the fleet too. |
+| The fuzzer failed a true `moved`. | A re-issue had given the insert a new anchor, which another peer deleted during a second removal. No text had shown the two together. | The check follows the anchors of re-issues. |
 | By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. This one has no test. |
 
 Three earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. Two have none: the second look at an
@@ -164,7 +166,7 @@ author's own re-issue, and the look at an edit that was given up and lived on.
 exchanges nothing with the rest of its crew until they are too.
 
 **Suspicions left,** from reading alone. A document that is damaged just when its peer catches up is looked at later, perhaps after cleanup.
-A member's delete that reaches a removed ship, and that no cut holds yet, counts as the ship's own side. `revoke --site` passes over the
+`revoke --site` passes over the
 retired keys of that site. The look at stranded changes reads all such documents in one poll, and was not timed on a large vessel.
 
 **What held,** by reading: the dropping of a thief's text, the deferral of a removed crew, and the order of its links.

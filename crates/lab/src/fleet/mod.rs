@@ -3,6 +3,7 @@
 //! It looks at each peer far more closely than a scenario can afford to: after every poll. Peers are numbers, in the
 //! order in which they were given. Time passes only in [`Fleet::run_for`] and in the calls that say that they wait.
 
+mod anchors;
 mod client;
 mod damage;
 mod faults;
@@ -122,6 +123,7 @@ pub struct Fleet {
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
     vanished: Version,
+    pub(crate) anchors: anchors::Anchors,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
     /// Every text that a peer would have shown, by document.
@@ -182,6 +184,7 @@ impl Fleet {
             packets_sent: 0,
             epochs_read: 0,
             vanished: Version::default(),
+            anchors: anchors::Anchors::default(),
             changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
             texts: BTreeMap::new(),
             charter,

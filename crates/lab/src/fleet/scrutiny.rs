@@ -142,7 +142,11 @@ impl Fleet {
         for output in outputs {
             let Output::Witness(witness) = output else { continue };
             match witness {
-                Witness::Issued { doc, change, .. } => self.changes.entry(doc.clone()).or_default().push(change.span()),
+                Witness::Issued { doc, change, .. } => {
+                    self.changes.entry(doc.clone()).or_default().push(change.span());
+                    self.anchors.issued(change);
+                }
+                Witness::Reissued { change, .. } => self.anchors.reissued(change),
                 Witness::Grew { doc } | Witness::Discarded { doc, .. } => _ = changed.insert(doc),
                 Witness::Withdrawn { doc, ids } => {
                     changed.insert(doc);
@@ -158,10 +162,7 @@ impl Fleet {
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
                 Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Witness::Reissued { .. }
-                | Witness::Renamed(_)
-                | Witness::WrittenOff { .. }
-                | Witness::MayDiscard { .. } => {}
+                Witness::Renamed(_) | Witness::WrittenOff { .. } | Witness::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();

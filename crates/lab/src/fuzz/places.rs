@@ -82,6 +82,7 @@ impl Places {
         });
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
+        moved.retain(|report| !fleet.anchors.has_lost_one(report.ids));
         // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         let has_patchwork = fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
         let idle =

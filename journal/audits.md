@@ -123,7 +123,15 @@ Two wrong answers to retries were mended later. After a document was given up, a
 Those receipts now go with the text. To drop only the damaged edits' would need the cut of an old base, which nobody keeps, and edits outside the cut
 were all treated as lost already. And a peer that had lost its checkpoint called its folded edits lost (seed 827030077). What a cut covers now counts as kept.
 
-The second and third in the table were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
+Fresh seeds then found three more, each with two pieces of damage:
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Reports of losses were gone, and nothing said so (27737054). | One copy had vanished and the other was unreadable, which read as an empty slot. | That is a hole. |
+| Sound edits were lost after both heads were damaged under a running peer (27744837). | A flush emptied the older log before the new head was durable, and a power cut followed. | It checks the head first, and if that is damaged, waits for the new one. |
+| A peer waited for good for a document that its parent had got back (27735502). | Saying "missing" counted as having sent the base. | It stays owed. |
+
+The second and third in the first table were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
 
 **The checker's rules** were too wide in six ways. All are now narrower.
 

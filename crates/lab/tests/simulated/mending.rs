@@ -2,7 +2,7 @@
 
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
 use crate::lost_cut::fleet_whose_cut_is_at_sea;
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::store::{Harm, Kind, Place};
@@ -133,4 +133,20 @@ fn an_edit_that_a_cut_covers_is_not_called_lost_by_a_peer_that_has_lost_its_chec
     assert_eq!((fleet.append_as(SHIP, "reading-1", "-41 C"), lost_edits(&mut fleet, SHIP)), (ids, 0));
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHIP), "Day 1.\n-41 C");
+}
+
+#[test]
+fn a_peer_that_was_told_to_do_without_a_document_gets_it_once_its_neighbour_is_mended() {
+    for (peer, neighbour) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        for text in ["Day 1", "thin"] {
+            let documents = vec![(Fleet::LOG.into(), "Day 1.".into()), ("ice".into(), "thin".into())];
+            let mut fleet = Fleet::new(Plan { audit_chance: 0.0, documents, ..Plan::new(&[0, 1, 2], "") });
+            fleet.run_for(MOMENT);
+            fleet.stop(peer);
+            assert!(fleet.damage(peer, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
+            assert!(fleet.damage(neighbour, Harm::FlipBit, &[Place::Text(text.as_bytes())]));
+            come_home(&mut fleet, peer);
+            assert!(fleet.damaged(peer).is_empty(), "peer {peer} lacks {text:?}, which {neighbour} had lost");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use super::feed::{Feed, Turn};
 use super::message::{Lane, Message, Resumable};
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
-use crate::library::{Fingerprint, Haste, Library, NetChange, Replay};
+use crate::library::{Fingerprint, Form, Haste, Library, NetChange, Replay};
 use crate::time::Time;
 use driftline_text::Version;
 use std::cmp::Reverse;
@@ -216,7 +216,9 @@ impl Feed {
                 turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();
                 if *sent == bytes.len() {
-                    self.theirs.lost.remove(&doc);
+                    if change.form != Form::Missing {
+                        self.theirs.lost.remove(&doc);
+                    }
                     self.note_base(doc, &transfer.level, change.form.is_preview());
                     return Some(doc);
                 }

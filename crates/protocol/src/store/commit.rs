@@ -85,6 +85,10 @@ impl Store {
         // An empty frame vouches for the last one, which the other log's frames cannot do.
         self.sync_frame()?;
         self.disk.sync_blobs()?;
+        if !matches!(self.try_read(HEAD), Ok(Some(_))) {
+            // No layer can be read without a head, so the other log must stay until there is a new one.
+            return self.flush_and_wait();
+        }
         self.empty_log(1 - self.log)?;
         self.write_blobs()
     }

@@ -3,6 +3,7 @@
 //! A flush writes both, far apart in the table. Reads use only the first, and a start puts back whichever is damaged.
 
 use super::blobs::Change;
+use super::entries::Holds;
 use super::{Cursor, Entries, Part, Slot, Store};
 
 /// The top bit of a slot's kind.
@@ -39,6 +40,9 @@ impl Store {
             if let Some(better) = better.filter(|_| lengths[0] != lengths[1]) {
                 self.unflushed.insert(key, Change::Replaced(better));
                 self.flush_wanted = true;
+            } else if self.blobs.extents(key) == 0 {
+                // Its spare is damaged, and shows that there was something to lose.
+                self.entries_to_append_to(key).add(Holds::Hole, &[]);
             }
         }
     }

@@ -194,3 +194,31 @@ fn the_scrub_finds_damage_that_nobody_reads_a_little_at_a_time() {
     });
     assert_eq!(Vec::from_iter(steps), [vec![], vec![damaged[1]], vec![], vec![damaged[0]]]);
 }
+
+#[test]
+fn a_slot_that_has_lost_one_copy_and_cannot_read_the_other_is_damaged_and_not_empty() {
+    let (disk, slot) = (MemoryDisk::new(), Kind::Losses.slot(0));
+    let mut store = open(&disk).unwrap();
+    store.append(slot, b"handed back");
+    flush(&mut store);
+    assert!(disk.damage(Harm::Vanish, Place::Slot(slot), &mut rng()));
+    disk.flip_bit(spare_of(slot.key()), &mut rng());
+    assert_eq!(open(&disk).unwrap().find_damaged(), [slot]);
+}
+
+#[test]
+fn the_older_log_is_kept_until_a_sound_head_stands_for_it() {
+    let (mut disk, journals) = (MemoryDisk::new(), [0, 1, 2].map(|number| Kind::Journal.slot(number)));
+    let mut store = open(&disk).unwrap();
+    store.commit().unwrap();
+    store.flush_after(1, 0);
+    journals.into_iter().for_each(|slot| store.append(slot, b"wind"));
+    store.commit().unwrap();
+    disk.sync_blobs().unwrap();
+    assert!(disk.damage(Harm::FlipBit, Place::BothCopies(HEAD), &mut rng()));
+    store.append(Kind::Journal.slot(3), b"fog and ice");
+    store.commit().unwrap();
+    disk.lose_power();
+    let mut store = open(&disk).unwrap();
+    assert_eq!((store.loss(), journals.map(|slot| shown(&mut store, slot))), (None, ["wind"; 3].map(String::from)));
+}

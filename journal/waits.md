@@ -47,12 +47,16 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | A newcomer says for ever that one document is on its way. | Its only neighbour had not read of it, and so never said what it owed. We had mended that for delivery, and not for a join. | It names that neighbour. |
 | A crew is cut off in the middle of its return, and each says that the work is under way. | Each took the other for a source. | With nothing on its way, it names the voters that are out of contact. |
 | Rival removals have one voter seated and unseated for ever. | Seating it brought an election. The new leader heard the nearer rival first, and dropped the voter at once, since it had not answered yet. | Only a voter that is out of contact is dropped before the leader has settled. |
+| Two voters elect nobody for ten minutes. | They were 2.1 s apart, and stood 2 s apart, so they split the vote 25 times running. | The gap doubles with each failure. In 20 simulated elections at 3.5 s apart, the worst wait for a motion fell from 1,600 s to 66 s. At 7 s apart a campaign still times out for ever. |
 
 Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.
 
-Two were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
+Three were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
 on for as long as status takes to call a stall. And it asked whether a member had read of a newcomer before it had started that member.
+And it gave two copies five minutes from their start to leave the roster alone, though a copy of the tree's root took longer than
+that to reach the council once. The five minutes now count from the first change. Until one of them is stopped, such a copy brings an
+election about twice a minute, which we have not mended.
 
 ## Wrong guesses
 

@@ -157,3 +157,18 @@ fn a_new_leader_waits_for_the_farther_of_two_rival_operators() {
         assert!(fleet.elapsed() <= until, "neither was agreed at {latency:?}");
     }
 }
+
+#[test]
+fn two_voters_far_apart_do_not_split_the_vote_again_and_again() {
+    let (mut fleet, [base, camp, hut]) = with_voters([0, 1, 2], &[0]);
+    fleet.weather.latency = Duration::from_millis(1400);
+    for _ in 0..10 {
+        fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));
+        fleet.run_for(Duration::from_secs(600));
+        fleet.agree(base, Order::SetVoters(vec![camp, hut]));
+        fleet.run_for(Duration::from_secs(30));
+        fleet.order(base, Order::Invite(base));
+        fleet.run_for(Duration::from_secs(120));
+        assert!(!fleet.has_errands(base));
+    }
+}

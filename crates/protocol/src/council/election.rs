@@ -21,7 +21,8 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 /// How long a nudge, or a ledger that is not yet stable, counts as work.
 const BUSY_FOR: Duration = Duration::from_secs(45);
 
-/// Voters stand in the ledger's order, this far apart, so that the best connected usually wins unopposed.
+/// Voters stand in the ledger's order, this far apart, so that the best connected usually wins unopposed. It doubles
+/// with each failure, or two that are farther apart than this would split the vote again and again.
 const RANK_GAP: Duration = Duration::from_secs(2);
 
 /// Two round trips on a slow link. It doubles with each failure.
@@ -108,6 +109,7 @@ impl Election {
         let rank = ahead.filter(|&&voter| turn.reaches(voter)).count() as u32;
         let alone = turn.ledger.voters().len() == 1;
         let jitter = if alone { 0 } else { turn.rng.random_range(100..500 << self.failures.min(MAX_DOUBLINGS)) };
-        turn.now + (RANK_GAP + turn.cx.lag) * rank + Duration::from_millis(jitter)
+        let gap = RANK_GAP * (1 << self.failures.min(MAX_DOUBLINGS));
+        turn.now + (gap + turn.cx.lag) * rank + Duration::from_millis(jitter)
     }
 }

@@ -1,8 +1,9 @@
 //! The draws that need no bad luck: nights, renames, moves, changes of policy, and copied folders.
 
 use super::Storm;
-use crate::fleet::LONG_WAIT;
+use crate::fleet::{Fleet, LONG_WAIT};
 use crate::host::Order;
+use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Policy};
 use driftline_protocol::wait::Cause;
 use rand::Rng;
@@ -63,14 +64,16 @@ impl Storm {
             return false;
         }
         let copy = self.fleet.backup(peer);
+        let mut roster = RosterWatch::new(&mut self.fleet, via);
         self.fleet.start_twin(peer, &copy);
-        let [early, late] = [(); 2].map(|()| {
-            self.fleet.run_for(LONG_WAIT / 2);
-            self.fleet.inspect(via, |inspector| inspector.ledger().map(Ledger::roster_index))
-        });
+        let deadline = self.fleet.elapsed() + LONG_WAIT;
+        roster.watch_until(&mut self.fleet, deadline);
         let is_noticed = self.fleet.stated_by(peer).iter().any(|wait| wait.cause == Cause::Cloned)
             || self.fleet.waits_of_twin().iter().any(|wait| wait.reason.cause == Cause::Cloned);
-        if !is_noticed || early != late {
+        // A copy of the tree's root can take minutes to reach the council at all, so this counts from the first change.
+        let first = roster.changes.first().copied().unwrap_or_default();
+        roster.watch_until(&mut self.fleet, first + LONG_WAIT);
+        if !is_noticed || roster.changes.last().is_some_and(|&last| last - first >= LONG_WAIT / 2) {
             let what = if is_noticed { "the two keep changing the roster" } else { "neither says so" };
             self.fleet.fail(peer, format!("has a clone, and {what}"));
         }
@@ -101,4 +104,31 @@ impl Storm {
             self.fleet.start(peer);
         }
     }
+}
+
+/// When one peer's roster has changed.
+struct RosterWatch {
+    via: usize,
+    index: Option<Index>,
+    changes: Vec<Duration>,
+}
+
+impl RosterWatch {
+    fn new(fleet: &mut Fleet, via: usize) -> RosterWatch {
+        RosterWatch { via, index: roster_index(fleet, via), changes: Vec::new() }
+    }
+
+    fn watch_until(&mut self, fleet: &mut Fleet, until: Duration) {
+        while fleet.elapsed() < until {
+            fleet.run_for(Duration::from_secs(5));
+            let index = roster_index(fleet, self.via);
+            if std::mem::replace(&mut self.index, index) != index {
+                self.changes.push(fleet.elapsed());
+            }
+        }
+    }
+}
+
+fn roster_index(fleet: &mut Fleet, via: usize) -> Option<Index> {
+    fleet.inspect(via, |inspector| inspector.ledger().map(Ledger::roster_index)).flatten()
 }

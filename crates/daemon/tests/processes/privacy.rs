@@ -48,9 +48,10 @@ fn first_to_speak(listener: &TcpListener) -> TcpStream {
 
 /// Stands between a command and its peer. The command must notice, and keep its token.
 fn pass_on(mut client: TcpStream, peer: SocketAddr, command: Child, token: &str) {
-    let (mut peer, mut bytes) = (TcpStream::connect(peer).unwrap(), [0; 4096]);
+    let (mut peer, mut bytes, mut heard) = (TcpStream::connect(peer).unwrap(), [0; 4096], Vec::new());
     while let Ok(len @ 1..) = client.read(&mut bytes) {
-        assert!(!String::from_utf8_lossy(&bytes[..len]).contains(token));
+        heard.extend(&bytes[..len]);
+        assert!(!String::from_utf8_lossy(&heard).contains(token));
         peer.write_all(&bytes[..len]).unwrap();
         let len = peer.read(&mut bytes).unwrap();
         client.write_all(&bytes[..len]).unwrap();

@@ -58,6 +58,12 @@ And it gave two copies five minutes from their start to leave the roster alone, 
 that to reach the council once. The five minutes now count from the first change. Until one of them is stopped, such a copy brings an
 election about twice a minute, which we have not mended.
 
+One silent wait was for nothing at all. Tidying passes a damaged document by, and looks again only at the next checkpoint. A
+repair that arrived after the last one, with its markers, kept them for ever, and status saw nothing left to wait for. A repair
+now brings a look of its own. In another seed the fleet never came to rest, and was right not to: a voter's ledger was damaged while
+it ran, the council shrank to it, and at its next start it asked for a restore. The fuzzer's operator only heeded that
+from one that had been the only voter when it was damaged.
+
 ## Wrong guesses
 
 - We timed each cause afresh whenever it appeared. A link that flickered then swapped "no quorum" for "under way" twice a

@@ -114,6 +114,10 @@ impl Fleet {
         self.machines[peer].host.disk.damage(Harm::FlipBit, Place::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
+    pub fn was_damaged(&self, peer: usize) -> bool {
+        self.machines[peer].is_damaged
+    }
+
     /// Whether damage may have taken some of the peer's reports, or an edit that it would have reported on.
     pub fn may_lack_reports(&self, peer: usize) -> bool {
         !self.machines[peer].host.record.has_every_report()

@@ -150,3 +150,40 @@ fn a_peer_that_was_told_to_do_without_a_document_gets_it_once_its_neighbour_is_m
         }
     }
 }
+
+#[test]
+fn a_document_that_is_repaired_after_the_last_checkpoint_loses_its_markers() {
+    let readings = String::from_iter((0..20_000u64).map(|n| format!("{} ", n.pow(3) % 99_991)));
+    let plan = Plan { site_kbit: vec![10_000, 16], ..Plan::new(&[0, 1], &format!("wind 40 kn {readings}")) };
+    let (mut fleet, ada) = (Fleet::new(plan), 0);
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.delete(ada, "40 kn");
+    let newest = |fleet: &mut Fleet| fleet.inspect(ada, |it| it.ledger().unwrap().newest().cut.clone());
+    let before = newest(&mut fleet);
+    fleet.run_to_the_moment(|fleet| newest(fleet) != before);
+    // The delete becomes stable while a base that still has its markers is crossing the thin link.
+    fleet.flip_a_bit(ada, "wind");
+    fleet.start(ada);
+    assert!(fleet.read(ada, Fleet::LOG).is_none());
+    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("base by snapshot")));
+    assert!(fleet.markers(ada) > 0, "the base came purged");
+    assert!(fleet.run_until(|fleet| fleet.markers(ada) == 0));
+}
+
+#[test]
+fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_restore() {
+    let (mut fleet, [ada, bo, camp, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
+    fleet.agree(ada, Order::SetVoters(vec![ada, bo, camp]));
+    fleet.isolate(&[ship]);
+    fleet.agree(ada, Order::Remove(vec![ship]));
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.stop(ada);
+    assert!(fleet.damage(ada, Harm::Unreadable, &[Place::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.start(ada);
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.needs_restoring(ada)));
+    fleet.agree(ada, Order::RestoreCouncil);
+    assert!(fleet.run_until(Fleet::is_at_rest));
+}

@@ -140,6 +140,10 @@ impl Library {
             self.shed_views();
         }
         let snapshot = self.adopt(doc, Cow::Borrowed(&base), facts, journal);
+        if self.is_damaged(doc) {
+            // Tidying has passed it by, and no further checkpoint need come.
+            self.tidy_after_checkpoint();
+        }
         let entry = self.entry_mut(doc);
         (entry.exists, entry.damaged) = (true, false);
         self.store.put_large(Kind::Base.slot(doc.0), snapshot);

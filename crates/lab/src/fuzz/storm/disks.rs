@@ -75,6 +75,11 @@ impl Storm {
         read.is_some() && others.into_iter().any(|other| self.fleet.holds_all_it_has_read(other) == read)
     }
 
+    /// Damage to a running peer may show only at its next start, by when the council can have shrunk to that peer.
+    pub(super) fn has_damaged_lone_voter(&mut self) -> bool {
+        (0..self.invited).any(|peer| self.fleet.was_damaged(peer) && self.fleet.needs_restoring(peer))
+    }
+
     /// As the manual says: the operator lets the peer catch up first, and acts only if its status asks for that.
     pub(super) fn restore_council(&mut self) {
         self.fleet.settle();

@@ -235,7 +235,7 @@ impl Storm {
         let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest();
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
-        if std::mem::take(&mut self.council_lost_its_disk) {
+        if std::mem::take(&mut self.council_lost_its_disk) || self.has_damaged_lone_voter() {
             self.fleet.keep_away(None);
             self.restore_council();
         }

@@ -72,3 +72,12 @@ Later runs of 100,000 seeds found two more, both because a lone voter's cut is h
   checker saw only a missing report, but had that peer never returned, cleanup would have stopped for good. Waiting for the
   newest checkpoint before any voter leaves would slow every change of voters under load. So the ledger remembers the last
   cut that was made alone, and a voter that is not absent leaves only once another member has acknowledged that.
+
+## A disk that can be told that it is old
+
+One seed in some 100,000 still forked. The backup was from a council of three, so it was not the impossible case, and it came
+back without a trace. A removed peer then passed it a ledger in which it was the only voter and everyone else was removed.
+It trusted its birthmark, gave the removed a minute, and went on, though one of them had returned and read further.
+
+But it had the evidence: a neighbour had brought it entries that it had decided alone, and that its log lacked. Such a voter now
+counts its disk as empty. It goes on by itself if every peer answers, and otherwise waits for an operator.

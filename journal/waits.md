@@ -52,8 +52,9 @@ Longer runs then failed about one seed in 2,000, in these ways.
 Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.
 
-Three were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
+Four were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
 on for as long as status takes to call a stall. And it asked whether a member had read of a newcomer before it had started that member.
+It took motions that were refused and put again for one that waited; it now follows each request.
 And it gave two copies five minutes from their start to leave the roster alone, though a copy of the tree's root took longer than
 that to reach the council once. The five minutes now count from the first change. Until one of them is stopped, such a copy brings an
 election about twice a minute, which we have not mended.

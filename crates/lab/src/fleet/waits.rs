@@ -2,7 +2,7 @@
 
 use super::Fleet;
 use crate::host::Charter;
-use driftline_protocol::api::State;
+use driftline_protocol::api::{RequestId, State};
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::wait::{Cause, Remedy, Wait, Watch, Work};
 use driftline_text::Version;
@@ -37,6 +37,8 @@ enum Undone {
     Delivery {
         from: usize,
     },
+    /// One that is refused and put again is another.
+    Motion(RequestId),
     Other(Work),
 }
 
@@ -109,8 +111,9 @@ impl Fleet {
                 (Work::Join, health.state == State::Joining),
                 (Work::Return, matches!(health.state, State::Removed | State::Rejoining)),
                 (Work::Cleanup, is_member && health.markers > 0),
-                (Work::Motion, is_member && self.machines[*peer].host.has_undecided_motion()),
             ];
+            let motions = self.machines[*peer].host.undecided_motions().filter(|_| is_member);
+            undone.extend(motions.map(|request| (*peer, Undone::Motion(request))));
             undone.extend(works.iter().filter(|work| work.1).map(|work| (*peer, Undone::Other(work.0))));
             let lacks = |theirs: &Version| is_member && !have.includes(theirs);
             for (from, ..) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held)) {
@@ -168,6 +171,7 @@ impl Fleet {
 
 fn explains(wait: &Stated, undone: Undone) -> bool {
     match undone {
+        Undone::Motion(_) => wait.work == Work::Motion,
         Undone::Other(work) => wait.work == work,
         Undone::Delivery { from } if wait.cause == Cause::OutOfContact => wait.whom.contains(&from),
         Undone::Delivery { .. } => wait.work == Work::Delivery,

@@ -70,8 +70,8 @@ impl Host {
         !self.errands.is_empty()
     }
 
-    pub fn has_undecided_motion(&self) -> bool {
-        self.errands.iter().any(|errand| errand.request.is_some())
+    pub fn undecided_motions(&self) -> impl Iterator<Item = RequestId> {
+        self.errands.iter().filter_map(|errand| errand.request)
     }
 
     /// Stops asking for what `unwanted` picks. It may be agreed all the same. Returns those orders.

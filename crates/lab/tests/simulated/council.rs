@@ -214,3 +214,34 @@ fn voters_that_are_rolled_back_together_wait_for_a_contact_that_their_roster_lac
     assert_eq!(has_read(&mut fleet, base), read);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn the_only_voter_that_is_told_of_its_own_decisions_does_not_give_up_on_removed_peers() {
+    let (mut fleet, [ship, base, hut]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    let backup = fleet.backup(base);
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[hut]);
+    fleet.order(base, Order::Remove(vec![ship, hut]));
+    fleet.run_to_the_moment(|fleet| fleet.standing(ship, ship) == Some(Standing::Removed));
+    fleet.isolate(&[ship]);
+    fleet.stop(ship);
+    fleet.connect(&[base, hut]);
+    fleet.append(base, ", ice");
+    fleet.settle();
+
+    fleet.restore(base, &backup);
+    fleet.isolate(&[hut]);
+    fleet.connect(&[base, ship]);
+    [base, ship].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert_eq!(fleet.standing(base, hut), Some(Standing::Removed));
+    assert!(fleet.needs_restoring(base));
+
+    fleet.heal();
+    fleet.settle();
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.settle();
+    assert_eq!([ship, base, hut].map(|peer| fleet.text(peer)), ["wind 40 kn, ice"; 3]);
+    fleet.assert_promises_kept();
+}

@@ -160,6 +160,13 @@ impl Seat {
         if std::mem::replace(&mut self.seen, position) == position {
             return;
         }
+        // A neighbour has brought what this voter decided alone, so its disk has gone back, and is worth no more than an
+        // empty one. What it decided later still may be with a peer that this ledger calls removed.
+        let is_own = turn.ledger.voters() == [turn.me] && turn.ledger.leader() == Some(turn.me);
+        let log = self.consensus.log();
+        if is_own && position > log.last() && !log.is_foreign(turn.birthmark) {
+            self.consensus.rewrite(|log| log.birthmark = None);
+        }
         self.consensus.follow(turn.ledger);
         self.note_role(turn);
         self.waiting.follow(turn);

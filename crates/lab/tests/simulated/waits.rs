@@ -131,3 +131,17 @@ fn a_wait_that_was_explained_until_its_cause_ended_is_not_called_silent() {
     fleet.check_waits();
     assert!(!fleet.has_failed());
 }
+
+#[test]
+fn a_restarted_lone_voter_names_no_removed_peer_while_a_member_is_silent() {
+    let (mut fleet, [base, ship, wreck]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.stop(wreck);
+    fleet.agree(base, Order::Remove(vec![wreck]));
+    fleet.isolate(&[ship]);
+    fleet.stop(base);
+    fleet.start(base);
+    fleet.settle();
+    assert_eq!(fleet.waits(base, Work::Council), [(Cause::Unconfirmed, vec![ship])]);
+}

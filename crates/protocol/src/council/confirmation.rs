@@ -177,6 +177,10 @@ impl Confirmation {
 
     fn unanswered(&self, turn: &Turn, witnesses: &[PeerId]) -> Reason {
         let silent = witnesses.iter().copied().filter(|witness| !self.answers.contains_key(witness));
+        // Removed peers only get a minute, so bringing them into contact ends no wait for a member.
+        let is_member = |peer: &PeerId| turn.ledger.roster().is_member(*peer);
+        let awaits_members = silent.clone().any(|peer| is_member(&peer));
+        let silent = silent.filter(|peer| is_member(peer) || !awaits_members);
         let voters = turn.ledger.voters();
         let asks_everyone = voters.len() > 1 && witnesses.iter().any(|witness| !voters.contains(witness));
         if asks_everyone { Cause::CopiedDisks } else { Cause::Unconfirmed }.about_peers(turn.ledger.roster(), silent)

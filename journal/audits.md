@@ -156,7 +156,7 @@ damaged. A damaged ship that is retired or revoked gets its sound edits back. `d
 
 ## Removal, return and reports
 
-An independent reader found 5 faults, all in the simulator or by reading, and one wrong check. One fault came of mending the first.
+An independent reader found 6 faults, all in the simulator or by reading, and three wrong checks. One fault came of mending the first.
 
 | Seen | Cause | Fix |
 |---|---|---|
@@ -165,6 +165,8 @@ An independent reader found 5 faults, all in the simulator or by reading, and on
 | `moved`, of an edit that kept its place. | The new look took an anchor that damage had taken, and that a shipmate had yet to bring, for a purged one. | Only what a cut holds can have been purged. |
 | `exact`, though a member had deleted the text first. | That delete had reached the removed ship before any cut held it, and so passed for a shipmate's. | The own side is only those who were out of the fleet too. |
 | The fuzzer failed a true `moved`. | A re-issue had given the insert a new anchor, which another peer deleted during a second removal. No text had shown the two together. | The check follows the anchors of re-issues. |
+| `moved`, after a second removal, though only the author had deleted the anchor. | That delete was stranded and purged before the look, and so was not known as its own. | Each admission notes the own side of every document that is still owed a look. Only a seed showed it, and it has no script. |
+| The check failed two true reports. | The last holder of a damaged edit was away. And cleanup had passed a peer that was removed again, before its crew brought it up to date. | It waits for that holder, and knows that those markers are gone. |
 | By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. This one has no test. |
 
 Three earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. Two have none: the second look at an

@@ -366,7 +366,11 @@ impl Record {
     }
 
     /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
-    pub fn has_read(&mut self, read: Index) {
+    pub fn has_read(&mut self, read: Index, stable: Index) {
+        // Cleanup has passed such a return without it, so it was removed again before it had caught up.
+        let acknowledged = self.newest_acknowledged();
+        let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
+        passed.for_each(|back| back.cut = Version::default());
         for back in self.returns.iter_mut().filter(|back| back.at > read) {
             back.held.merge(&self.entrusted);
         }

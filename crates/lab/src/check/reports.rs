@@ -127,6 +127,13 @@ impl Case<'_> {
             Outcome::Refused => None,
             // It was true when it was made.
             _ if self.fates.destroyed.covers(original.ids) && record.ever_spoilt.covers(original.ids) => None,
+            // Its last holder may be the one that is away. This is judged again once that is back.
+            _ if self.evidence.someone_is_away
+                && !self.fates.held.covers(original.ids)
+                && record.ever_spoilt.covers(original.ids) =>
+            {
+                None
+            }
             _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
             Outcome::Moved if is_as_made && !lost_an_anchor(edits, &deleted.by_others) => {
                 Some("though it was never issued again, and nobody else deleted its anchor")

@@ -179,8 +179,8 @@ impl Fleet {
         }
         if !outputs.is_empty() {
             host.entrust_all();
-            let read = host.inspect(|inspector| inspector.ledger().map(|ledger| ledger.index()));
-            read.flatten().into_iter().for_each(|read| host.record.has_read(read));
+            let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().index)));
+            read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(read, stable));
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

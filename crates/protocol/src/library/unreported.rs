@@ -106,7 +106,9 @@ impl Library {
 
     fn keep_all_for_reports(&mut self, wanted: impl Fn(Span) -> bool) {
         let has_ours = |tips: &[Id]| tips.iter().any(|&tip| self.is_ours(tip.into()));
-        for doc in self.docs_where(|entry| has_ours(&entry.journal.tips)).collect::<Vec<_>>() {
+        // One that is still owed a look may have stranded deletes, which belong to its own side.
+        let docs = self.docs_where(|entry| has_ours(&entry.journal.tips)).chain(self.unreported.docs.iter().copied());
+        for doc in docs.collect::<BTreeSet<_>>() {
             self.keep_for_reports(doc, &wanted);
         }
     }

@@ -131,6 +131,10 @@ Fresh seeds then found three more, each with two pieces of damage:
 | Sound edits were lost after both heads were damaged under a running peer (27744837). | A flush emptied the older log before the new head was durable, and a power cut followed. | It checks the head first, and if that is damaged, waits for the new one. |
 | A peer waited for good for a document that its parent had got back (27735502). | Saying "missing" counted as having sent the base. | It stays owed. |
 
+A lost cut was never written off (1953902904), because two gateways asked each other for a link every 25 s and both refused. A late repeat then made
+a link for a moment, so the leader was never starved for long. A random pause after a refusal did not part them, since the next round of knocks came later than that.
+Now the lower key gives way.
+
 The second and third in the first table were found by putting back a test that had been replaced by a weaker one: twelve flipped bits among the keys of each page, not one in every other page.
 
 **The checker's rules** were too wide in six ways. All are now narrower.

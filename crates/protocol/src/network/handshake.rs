@@ -150,8 +150,9 @@ impl Network {
         }
         self.refresh_branch(now);
         let peer = self.atlas.member(&from).map(|member| member.id);
-        let makes_cycle = self.place().lineage().is_cycle_for(peer)
-            || self.joining.as_ref().is_some_and(|joining| joining.key == from);
+        // Of two that ask each other, the lower key gives way. If both refused, they might meet again at every round of knocks.
+        let has_priority = self.joining.as_ref().is_some_and(|joining| joining.key == from && *self.atlas.key() > from);
+        let makes_cycle = self.place().lineage().is_cycle_for(peer) || has_priority;
         let is_one_too_many = match peer {
             Some(_) => end.site != self.end.site && !insists && self.is_full(),
             None => !self.make_space_for_guest(now, &from, invitation),
@@ -160,6 +161,7 @@ impl Network {
         if !may_host || makes_cycle || is_one_too_many {
             return None;
         }
+        self.joining.take_if(|joining| joining.key == from);
         self.starts.note_join(from, start);
         let session = SessionId(self.rng.random());
         let id = self.open_link(now, from, false, nonce, self.terms(session, false, end, rtt));
@@ -292,7 +294,7 @@ impl Network {
         Some(link)
     }
 
-    /// For a random while, so that two peers that chose each other do not do so again.
+    /// For a random while, so that peers that were turned away together do not come back together.
     pub(super) fn shun(&mut self, now: Time, key: Key) {
         self.offers.shun(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
         self.think_at = now;
@@ -328,5 +330,28 @@ mod tests {
             pass(now, &mut parent, 8, &mut child);
             assert_eq!(child.parent.is_some(), !is_removed);
         }
+    }
+
+    #[test]
+    fn of_two_peers_that_ask_each_other_at_once_one_is_welcomed() {
+        let (mut now, ledger) = (Time::default(), found(10));
+        let [mut ada, mut bo] = [8, 9].map(|number| Network::new(&Config::new(profile(number)), 1, now));
+        [&mut ada, &mut bo].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+        let exchange = |now, ada: &mut Network, bo: &mut Network| {
+            let mut on_their_way = Vec::new();
+            bo.transmit(now, |to, bytes| on_their_way.extend((to == profile(8).key).then_some(bytes)));
+            ada.transmit(now, |_, bytes| bo.handle_packet(now, profile(8).key, &bytes));
+            on_their_way.iter().for_each(|bytes| ada.handle_packet(now, profile(9).key, bytes));
+        };
+        while bo.joining.is_none() {
+            now = now + Duration::from_millis(10);
+            exchange(now, &mut ada, &mut bo);
+            bo.advance(now);
+        }
+        let Joining { offer, rtt, .. } = bo.joining.as_ref().unwrap();
+        ada.join(now, profile(9).key, offer.clone(), *rtt, Role::Parent);
+        ada.pursue_join(now);
+        (0..2).for_each(|_| exchange(now, &mut ada, &mut bo));
+        assert_ne!(ada.parent.is_some(), bo.parent.is_some());
     }
 }

@@ -49,6 +49,7 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | Rival removals have one voter seated and unseated for ever. | Seating it brought an election. The new leader heard the nearer rival first, and dropped the voter at once, since it had not answered yet. | Only a voter that is out of contact is dropped before the leader has settled. |
 | Two voters elect nobody for ten minutes. | They were 2.1 s apart, and stood 2 s apart, so they split the vote 25 times running. | The gap doubles with each failure. In 20 simulated elections at 3.5 s apart, the worst wait for a motion fell from 1,600 s to 66 s. At 7 s apart a campaign still times out for ever. |
 | A restarted lone voter goes on naming a peer that has been connected to it. | That peer was removed, and so could not answer, and need not. | It names the silent members alone. |
+| A voter cannot be removed while a named voter is away. | The absent one kept its seat, and those who would stay were no majority. | It gives up its seat for the removal, and takes it again when it is back. |
 
 Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.

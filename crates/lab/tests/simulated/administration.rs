@@ -172,3 +172,13 @@ fn two_voters_far_apart_do_not_split_the_vote_again_and_again() {
         assert!(!fleet.has_errands(base));
     }
 }
+
+#[test]
+fn a_named_voter_that_is_away_does_not_keep_another_from_being_removed() {
+    let (mut fleet, [base, camp, ship]) = with_voters([0, 1, 2], &[0, 1, 2]);
+    fleet.stop(ship);
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.start(ship);
+    assert!(fleet.run_until(|fleet| fleet.voters(base).is_some_and(|voters| voters.len() == 3)));
+}

@@ -40,6 +40,10 @@ impl Seating<'_> {
         let mut outgoing: Vec<PeerId> = voters.iter().copied().filter(|voter| !wanted.contains(voter)).collect();
         // The leader goes last, because its going takes an election.
         outgoing.sort_by_key(|&voter| (voter == self.turn.me, self.able.contains(&voter)));
+        // A named voter keeps its seat while it is away, unless that leaves no majority for another's removal.
+        if self.is_settled && incoming.is_none() && voters.iter().any(|voter| self.leaving.contains(voter)) {
+            outgoing.extend(voters.iter().filter(|&&voter| wanted.contains(&voter) && self.is_absent(voter)));
+        }
 
         let mut next = voters.to_vec();
         if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming.is_some()))

@@ -123,13 +123,14 @@ Two wrong answers to retries were mended later. After a document was given up, a
 Those receipts now go with the text. To drop only the damaged edits' would need the cut of an old base, which nobody keeps, and edits outside the cut
 were all treated as lost already. And a peer that had lost its checkpoint called its folded edits lost (seed 827030077). What a cut covers now counts as kept.
 
-Fresh seeds then found three more, each with two pieces of damage:
+Fresh seeds then found four more, each of damage together with other trouble:
 
 | Seen | Cause | Fix |
 |---|---|---|
 | Reports of losses were gone, and nothing said so (27737054). | One copy had vanished and the other was unreadable, which read as an empty slot. | That is a hole. |
 | Sound edits were lost after both heads were damaged under a running peer (27744837). | A flush emptied the older log before the new head was durable, and a power cut followed. | It checks the head first, and if that is damaged, waits for the new one. |
 | A peer waited for good for a document that its parent had got back (27735502). | Saying "missing" counted as having sent the base. | It stays owed. |
+| A revoked ship never reported the edits that a shipmate had brought home (3289093570). | It waited for its damaged document, which nobody would send it. | It reports without. |
 
 A lost cut was never written off (1953902904), because two gateways asked each other for a link every 25 s and both refused. A late repeat then made
 a link for a moment, so the leader was never starved for long. A random pause after a refusal did not part them, since the next round of knocks came later than that.

@@ -187,3 +187,22 @@ fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_resto
     fleet.agree(ada, Order::RestoreCouncil);
     assert!(fleet.run_until(Fleet::is_at_rest));
 }
+
+#[test]
+fn a_damaged_ship_that_can_never_return_reports_the_edits_that_its_mate_brought_home() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.agree(SHORE[0], Order::Remove(vec![SHIP]));
+    for day in 2..=3 {
+        fleet.append(SHIP, &format!("Day {day}."));
+        fleet.run_for(MOMENT);
+        restart(&mut fleet, SHIP);
+    }
+    fleet.settle();
+    fleet.flip_a_bit(SHIP, "Day 3");
+    come_home(&mut fleet, MATE);
+    fleet.agree(SHORE[0], Order::Revoke(vec![SHIP]));
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHORE[0]), "Day 1.Day 2.Day 3.");
+    let reports = fleet.reports(SHIP);
+    assert!(reports.iter().any(|report| report.text == "Day 2." && report.outcome == Outcome::Exact), "{reports:?}");
+}

@@ -188,14 +188,21 @@ impl Library {
         let reports = if due.is_empty() { Vec::new() } else { self.reports() };
         let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
         for doc in due {
-            let Some(copy) = self.fleet_copy(doc) else { continue };
+            let copy = self.fleet_copy(doc);
+            if copy.is_none() && !me.standing.is_final() {
+                continue;
+            }
             let (mut changes, mut own_side) = (Vec::new(), OwnSide::default());
             for batch in self.store.load_all::<Batch>(Kind::Unreported.slot(doc.0)) {
                 // Those that have died since are reported as stranded changes are.
                 changes.extend(batch.changes.into_iter().filter(|change| self.holds(doc, change.span())));
                 own_side.merge(batch.own_side);
             }
-            let outcomes = self.judge(doc, &changes, &own_side, &copy);
+            let (outcomes, copy) = match copy {
+                Some(copy) => (self.judge(doc, &changes, &own_side, &copy), copy),
+                // Nobody will mend its damage, and it has seen nothing of what the fleet did around them.
+                None => (vec![Outcome::Exact; changes.len()], self.visible_copy(doc).unwrap_or_default()),
+            };
             let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));
             // A second look can only add to what is known, since the markers that the first one saw may have gone.
             let is_known = |span| reported.touches(span) || self.outcomes.is_claimed(span);

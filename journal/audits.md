@@ -161,7 +161,7 @@ damaged. A damaged ship that is retired or revoked gets its sound edits back. `d
 
 ## Removal, return and reports
 
-An independent reader found 6 faults, all in the simulator or by reading, and three wrong checks. One fault came of mending the first.
+An independent reader found 7 faults, all in the simulator or by reading, and three wrong checks. One fault came of mending the first.
 
 | Seen | Cause | Fix |
 |---|---|---|
@@ -172,6 +172,7 @@ An independent reader found 6 faults, all in the simulator or by reading, and th
 | The fuzzer failed a true `moved`. | A re-issue had given the insert a new anchor, which another peer deleted during a second removal. No text had shown the two together. | The check follows the anchors of re-issues. |
 | `moved`, after a second removal, though only the author had deleted the anchor. | That delete was stranded and purged before the look, and so was not known as its own. | Each admission notes the own side of every document that is still owed a look. Only a seed showed it, and it has no script. |
 | The check failed two true reports. | The last holder of a damaged edit was away. And cleanup had passed a peer that was removed again, before its crew brought it up to date. | It waits for that holder, and knows that those markers are gone. |
+| A revoked laptop never reported edits that a shipmate had delivered. | It waited for its damaged document to be mended, which nobody would do. | It reports without the document. |
 | By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. This one has no test. |
 
 Three earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. Two have none: the second look at an

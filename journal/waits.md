@@ -67,6 +67,9 @@ now brings a look of its own. In another seed the fleet never came to rest, and 
 it ran, the council shrank to it, and at its next start it asked for a restore. The fuzzer's operator only heeded that
 from one that had been the only voter when it was damaged.
 
+One fork was the simulated operator's. It restored a lone voter's copy at once, while a peer that had joined since was cut off.
+The advice says to let the copy catch up first, and now it does. A real operator who skips that step forks the fleet too.
+
 ## Wrong guesses
 
 - We timed each cause afresh whenever it appeared. A link that flickered then swapped "no quorum" for "under way" twice a

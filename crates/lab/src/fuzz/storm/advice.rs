@@ -71,7 +71,14 @@ impl Storm {
                 }
             }
             Remedy::ConnectToFleet | Remedy::ConnectOrGiveUp => self.bring_together(&Vec::from_iter(0..self.invited)),
-            Remedy::RestoreCouncil => self.fleet.order(*peer, Order::RestoreCouncil),
+            // The advice is to let it catch up with the others, and to restore only if the notice stays.
+            Remedy::RestoreCouncil => {
+                self.bring_together(&Vec::from_iter(0..self.invited));
+                self.fleet.settle();
+                if self.fleet.needs_restoring(*peer) {
+                    self.fleet.order(*peer, Order::RestoreCouncil);
+                }
+            }
             Remedy::Rename => self.give_a_new_name(*peer),
             Remedy::JoinAgain => {
                 let operator = self

@@ -84,3 +84,12 @@ A peer sees only its own state. If the voters are in contact and do not decide, 
 them. Sending their reason along would take a message that we have not added. A newcomer that has a parent says only "no contact" of a member
 that has not read of it, though a direct link would not help. The advice to restore a council that is
 out of contact is never followed by the fuzzer, since the old one might be alive.
+
+Three kinds of seed were still open when we stopped, each seen once in some 150,000. They are read from traces, and not yet scripted.
+
+- With every link at 2 kbit/s, two voters take the lead from each other while routed messages are dropped. Then the ledger stands
+  still, even with all in contact, and cleanup and a return wait with no true reason. This is the worst of the three.
+- A removed peer changes every 22 s between two sponsors, neither of which gets a decision. Each drops the request with the link, long before it
+  would show a stall, so "ask them" leads nowhere.
+- A peer that was retired unawares, and is not the root of its group, does not find the fleet when a link to it comes back. It goes on
+  advising that link.

@@ -32,7 +32,7 @@ promises: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises
 	$(TARGET)/release/driftline-promises run $(TARGET)/release/driftline --seeds 200 --jobs $$(nproc) \
 		--report $(TARGET)/promises.json --keep $(TARGET)/promises
-	crates/promises/planted/catch
+	rigs/promises/planted/catch
 
 # These seeds begin with an old disk, a crash at each step of a rejoin, and a fault of every peer at once.
 promises-short: toolchain

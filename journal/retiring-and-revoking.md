@@ -39,7 +39,7 @@ other's edits name. That looked rare, but the fuzzer has it in one seed of eight
 Removed peers are no part of the tree. We first meant to let one be another's parent. But a crew in contact with a member that has no
 council would all attach to that member, and exchange nothing. So the link to a shipmate is a second one.
 
-**What the model caught.** With the deferral added, `crates/model` gave a history of 15 steps in which a removed peer is admitted again,
+**What the model caught.** With the deferral added, `rigs/model` gave a history of 15 steps in which a removed peer is admitted again,
 and its vote is counted before it has read that. It had read the newest advance of stable, as `fresh-votes` asks, but had not
 withdrawn. No seed had shown this. A vote now says how far its peer has *withdrawn*.
 

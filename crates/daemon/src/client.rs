@@ -1,11 +1,11 @@
 //! A client of a peer's HTTP API.
 
-use crate::folder::Folder;
 use crate::http::proof::knows_token;
-use crate::problem::Problem;
 use anyhow::{Context, Result};
 use axum::http::{Method, Request, Uri, header};
 use bytes::Bytes;
+use driftline_node::folder::Folder;
+use driftline_node::problem::Problem;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy;

@@ -1,5 +1,5 @@
 #[global_allocator]
-static HEAP: driftline::heap::Counting = driftline::heap::Counting;
+static HEAP: driftline_node::heap::Counting = driftline_node::heap::Counting;
 
 fn main() -> std::process::ExitCode {
     driftline::cli::main()

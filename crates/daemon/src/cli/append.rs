@@ -2,11 +2,11 @@
 //! the peer or a bad byte.
 
 use crate::client::{Client, NoPeer, document_path};
-use crate::folder::Folder;
 use crate::http::documents::{Append, Created, Saved};
-use crate::problem::Problem;
-use crate::{hex, random};
 use anyhow::{Context, Result};
+use driftline_node::folder::Folder;
+use driftline_node::problem::Problem;
+use driftline_node::{hex, random};
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;

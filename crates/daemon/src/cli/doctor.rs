@@ -3,11 +3,11 @@
 use super::Format;
 use super::files::Paths;
 use super::words::{count, harmless};
-use crate::Folder;
-use crate::disk::{self, Finding, ScratchDisk};
 use anyhow::{Context, Result, ensure};
 use cap_std::fs::{Dir, OpenOptions};
 use clap::Args;
+use driftline_node::Folder;
+use driftline_node::disk::{self, Finding, ScratchDisk};
 use driftline_protocol::store::{Kind, Loss};
 use driftline_protocol::{Examination, Salvaged};
 use serde::Serialize;

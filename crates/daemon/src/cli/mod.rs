@@ -11,12 +11,13 @@ mod setup;
 mod status;
 pub mod words;
 
+use crate::Client;
 use crate::demo::Demo;
 use crate::http::search;
 use crate::http::sign_in::SignInCode;
-use crate::{Client, Folder};
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
+use driftline_node::Folder;
 use serde::Serialize;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;

@@ -1,11 +1,11 @@
 //! `run`.
 
-use crate::engine::Engine;
-use crate::folder::{Folder, Running};
 use crate::http::{self, Guard, Limits};
-use crate::testimony::Writer;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use driftline_node::engine::Engine;
+use driftline_node::folder::{Folder, Running};
+use driftline_node::testimony::Writer;
 use rustix::process::{Signal, getpid, kill_process};
 use std::io::IsTerminal;
 use std::path::PathBuf;

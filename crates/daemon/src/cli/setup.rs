@@ -1,11 +1,11 @@
 //! `init` and `join`.
 
 use super::say;
-use crate::folder::Contacts;
-use crate::ticket::Ticket;
-use crate::{Folder, Settings, found_fleet};
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
+use driftline_node::folder::Contacts;
+use driftline_node::ticket::Ticket;
+use driftline_node::{Folder, Settings, found_fleet};
 use driftline_protocol::ledger::Policy;
 use std::net::SocketAddr;
 

@@ -1,6 +1,6 @@
 //! Numbers, times and tables for people.
 
-use crate::engine::system_wall;
+use driftline_node::engine::system_wall;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use std::time::{Duration, SystemTime};
 

@@ -1,13 +1,13 @@
 //! Serves the guided page, and the API by which it works the links. It is guarded as a peer's is.
 
 use super::fleet::{Fleet, SiteView, Verb};
-use crate::Settings;
 use crate::http::{Guard, admit, page};
-use crate::problem::Problem;
 use axum::extract::{Path, State};
 use axum::http::{Method, Uri};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use driftline_node::Settings;
+use driftline_node::problem::Problem;
 use serde::Serialize;
 use std::sync::Arc;
 

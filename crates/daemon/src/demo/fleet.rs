@@ -1,12 +1,13 @@
 //! The demo's twelve peers at four sites, and what can be done to a site.
 
 use super::samples;
+use crate::Client;
 use crate::http::status::Status;
 use crate::local::{Process, Scratch};
-use crate::problem::{Code, Problem};
-use crate::{Client, Settings, found_fleet};
 use anyhow::{Result, ensure};
 use driftline_links::{Emulator, Fabric, LinkSpec};
+use driftline_node::problem::{Code, Problem};
+use driftline_node::{Settings, found_fleet};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::Policy;
 use serde::{Deserialize, Serialize};
@@ -72,7 +73,7 @@ impl Fleet {
     /// The peers run until the second result is dropped. They let the page at `origin` call them.
     pub async fn start(clock_scale: f64, origin: &str) -> Result<(Fleet, (Vec<Process>, Scratch))> {
         let scratch = Scratch::new(&std::env::temp_dir(), "driftline-demo-")?;
-        let emulator = Emulator::start(Fabric::new(u64::from_le_bytes(crate::random())), clock_scale, 1)?;
+        let emulator = Emulator::start(Fabric::new(u64::from_le_bytes(driftline_node::random())), clock_scale, 1)?;
         let members = seat_members(&emulator, scratch.path(), origin)?;
         found_fleet(&members, samples::documents(), Policy::NEVER_REMOVE)?;
         let program = std::env::current_exe()?;

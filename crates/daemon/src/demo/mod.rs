@@ -43,7 +43,8 @@ impl Demo {
             (Err(_), None) => listen(0).await?,
             (bound, _) => bound.context("cannot serve the guided page; choose another --port")?,
         };
-        let (url, token) = (format!("http://{}", listener.local_addr()?), crate::hex(&crate::random::<16>()));
+        let (url, token) =
+            (format!("http://{}", listener.local_addr()?), driftline_node::hex(&driftline_node::random::<16>()));
         let (fleet, _processes) = Fleet::start(self.clock_scale.into(), &url).await?;
         let fleet = Arc::new(fleet);
         let serve = serve(listener, control::router(fleet.clone(), &token)?, Limits::USUAL);

@@ -1,6 +1,6 @@
 //! Whom cleanup waits for. The ledger names silent members, but only while there is a council to write it.
 
-use crate::engine::Scene;
+use driftline_node::engine::Scene;
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{Blocker, Ledger};
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! Reading and editing documents.
 
 use super::{Answer, App, Body};
-use crate::ids::{Ids, Patch, Version};
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use driftline_node::ids::{Ids, Patch, Version};
 use driftline_protocol::api::{Outcome, Reach, Reply, Request};
 use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};

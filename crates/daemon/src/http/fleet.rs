@@ -1,10 +1,10 @@
 //! The fleet, as this peer knows it.
 
 use super::{Answer, App, cleanup};
-use crate::engine::Scene;
-use crate::hex;
-use crate::problem::Problem;
 use axum::{Json, extract::State};
+use driftline_node::engine::Scene;
+use driftline_node::hex;
+use driftline_node::problem::Problem;
 use driftline_protocol::api::Rejection;
 use driftline_protocol::ledger::{self, Event, Ledger, Standing};
 use driftline_protocol::wait::Work;

@@ -3,13 +3,13 @@
 use super::proof::{CHALLENGE, Ends, PROOF, proof};
 use super::server::Seat;
 use super::sign_in::Codes;
-use crate::folder::Settings;
-use crate::problem::{Code, Problem};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use driftline_node::folder::Settings;
+use driftline_node::problem::{Code, Problem};
 use std::net::IpAddr;
 use std::sync::Arc;
 use subtle::ConstantTimeEq;

@@ -2,11 +2,11 @@
 
 use super::fleet::{self, Link, Traffic};
 use super::{App, cleanup, status::Status};
-use crate::engine::Scene;
-use crate::problem::Problem;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use driftline_node::engine::Scene;
+use driftline_node::problem::Problem;
 use driftline_protocol::api::Reach;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;

@@ -19,12 +19,12 @@ pub mod waits;
 pub use guard::{Guard, admit};
 pub use server::{Limits, serve};
 
-use crate::engine::Handle;
-use crate::problem::{Code, Problem};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware, routing::get};
+use driftline_node::engine::Handle;
+use driftline_node::problem::{Code, Problem};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use utoipa::OpenApi;

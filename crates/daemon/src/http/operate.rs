@@ -3,13 +3,13 @@
 use super::fleet::{Cost, Policy, ledger};
 use super::waits::waits;
 use super::{Answer, App, Body, cleanup};
-use crate::engine::Scene;
-use crate::folder::Contact;
-use crate::problem::{Code, Problem};
-use crate::ticket::Ticket;
-use crate::{hex, random};
 use axum::Json;
 use axum::extract::{Query, State};
+use driftline_node::engine::Scene;
+use driftline_node::folder::Contact;
+use driftline_node::problem::{Code, Problem};
+use driftline_node::ticket::Ticket;
+use driftline_node::{hex, random};
 use driftline_protocol::identity::{Invitation, PeerId};
 use driftline_protocol::ledger::{Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};

@@ -1,8 +1,8 @@
 //! The page's files, which are built into the binary if `web/dist` was there.
 
-use crate::problem::Code;
 use axum::http::{Method, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
+use driftline_node::problem::Code;
 
 #[derive(rust_embed::Embed)]
 #[folder = "../../web/dist"]

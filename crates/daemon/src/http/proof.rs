@@ -4,8 +4,8 @@
 //! challenge, which only a holder of the token can answer. The answer covers both ends of the connection, so an
 //! impostor cannot fetch it from the peer over a connection of its own.
 
-use crate::{hex, random};
 use axum::http::HeaderName;
+use driftline_node::{hex, random};
 use std::io;
 use std::net::SocketAddr;
 use subtle::ConstantTimeEq;

@@ -2,10 +2,10 @@
 //! other threads turn those into text and match it.
 
 use super::{Answer, App};
-use crate::engine::Scene;
-use crate::problem::{Code, Problem};
 use axum::Json;
 use axum::extract::{Query, State};
+use driftline_node::engine::Scene;
+use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Transcript;
 use driftline_protocol::api::Rejection;
 use regex::{Regex, RegexBuilder};

@@ -4,8 +4,8 @@
 //! has a short while in all, and it gives up its seat to any newcomer. So strangers cannot lock the owner out.
 
 use super::proof::Ends;
-use crate::problem::Code;
 use axum::Router;
+use driftline_node::problem::Code;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};

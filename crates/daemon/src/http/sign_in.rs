@@ -1,9 +1,9 @@
 //! Signing the page in. A link is seen by the browser's history, so it carries a code that works once.
 
 use super::{Answer, App, Body};
-use crate::problem::Code;
-use crate::{hex, random};
 use axum::{Json, extract::State};
+use driftline_node::problem::Code;
+use driftline_node::{hex, random};
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};

@@ -3,12 +3,12 @@
 use super::documents::Named;
 use super::server::Seat;
 use super::{App, MAX_REQUEST_BYTES};
-use crate::engine::{FollowerId, Handle, Inbox, Messages, Outbox};
-use crate::live::{FromClient, Wish};
-use crate::problem::{Code, Problem};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
+use driftline_node::engine::{FollowerId, Handle, Inbox, Messages, Outbox};
+use driftline_node::live::{FromClient, Wish};
+use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Request;
 use futures_util::stream::SplitStream;
 use futures_util::{FutureExt, Sink, SinkExt, StreamExt};

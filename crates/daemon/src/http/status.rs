@@ -2,11 +2,11 @@
 
 use super::waits::{Wait, waits};
 use super::{Answer, App, Body, cleanup, losses};
-use crate::engine::{Sample, Scene};
-use crate::ids::Ids;
-use crate::{heap, hex};
 use axum::Json;
 use axum::extract::{self, Query};
+use driftline_node::engine::{Sample, Scene};
+use driftline_node::ids::Ids;
+use driftline_node::{heap, hex};
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::wait::Remedy;

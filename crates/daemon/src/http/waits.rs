@@ -1,7 +1,7 @@
 //! The protocol's waits, in words. The command line and the page show these sentences as they are.
 
 use crate::cli::words::{count, list};
-use crate::engine::Scene;
+use driftline_node::engine::Scene;
 use driftline_protocol::identity::Key;
 use driftline_protocol::wait::{Cause, Reason, Remedy, Work};
 use serde::{Deserialize, Serialize};

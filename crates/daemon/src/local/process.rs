@@ -1,7 +1,8 @@
 //! One `driftline run`.
 
-use crate::{Client, Folder};
+use crate::Client;
 use anyhow::{Context, Result, ensure};
+use driftline_node::Folder;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;

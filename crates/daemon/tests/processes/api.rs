@@ -1,7 +1,7 @@
 use crate::station::{Station, code, fleet};
 use driftline::http::documents::{Authors, Saved};
-use driftline::ids::Ids;
-use driftline::problem::Code;
+use driftline_node::ids::Ids;
+use driftline_node::problem::Code;
 use driftline_protocol::api::State;
 use driftline_text::Span;
 use serde_json::{Value, json};

@@ -1,7 +1,7 @@
 use crate::station::{Station, fleet};
 use driftline::Client;
 use driftline::http::documents::Saved;
-use driftline::problem::Problem;
+use driftline_node::problem::Problem;
 use driftline_powercut::Watch;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -87,7 +87,7 @@ async fn an_unreadable_sector_loses_nothing() {
     let [mut ship, shore, _camp] = ship_at_sea().await;
     ship.stop();
     let (shim, source) =
-        (ship.path("bad_disk.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../promises/src/fleet/bad_disk.rs"));
+        (ship.path("bad_disk.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/promises/src/fleet/bad_disk.rs"));
     let mut rustc = Command::new(std::env::var("RUSTC").unwrap_or("rustc".into()));
     assert!(rustc.args([source, "--edition=2024", "--crate-type=cdylib", "-o"]).arg(&shim).status().unwrap().success());
     let (file, places) = places_of(&ship, "blobs.redb", AT_SEA[0].1);

@@ -4,7 +4,7 @@ use crate::station::{code, until};
 use driftline::Client;
 use driftline::client::document_path;
 use driftline::http::documents::{Document, Report, Saved};
-use driftline::problem::Code;
+use driftline_node::problem::Code;
 use driftline_protocol::api::Outcome;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

@@ -1,6 +1,6 @@
 use crate::station::{code, fleet, until};
 use driftline::http::documents::Saved;
-use driftline::problem::Code;
+use driftline_node::problem::Code;
 use futures_util::future::join_all;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::SmallRng};

@@ -89,7 +89,7 @@ async fn it_salvages_a_table_that_was_set_aside_and_that_redb_cannot_open() {
     ada.start().await;
     ada.shows(MANUAL).await;
     ada.stop();
-    let [old] = &driftline::disk::set_aside_beside(&ada.folder.data())[..] else { panic!("one table is kept") };
+    let [old] = &driftline_node::disk::set_aside_beside(&ada.folder.data())[..] else { panic!("one table is kept") };
     assert!(ada.says("doctor --salvage out").contains("aside"));
     assert_eq!(salvaged(&ada, "log"), MANUAL);
     let kept = format!("lost+found/{}/blobs.redb.fragments", old.file_name().unwrap().display());

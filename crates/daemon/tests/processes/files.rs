@@ -14,7 +14,7 @@ use std::process::{Command, Stdio};
 async fn write(station: &Station, doc: &str, text: &str) {
     let (client, path) = (station.client(), document_path(doc));
     client.put::<Created>(&path, &()).await.unwrap();
-    let id = driftline::hex(&driftline::random::<8>());
+    let id = driftline_node::hex(&driftline_node::random::<8>());
     client.post::<Saved>(&format!("{path}/append"), &json!({"id": id, "text": text})).await.unwrap();
 }
 

@@ -1,7 +1,7 @@
 use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::{Report, Saved};
 use driftline::http::fleet::Fleet;
-use driftline::problem::Code;
+use driftline_node::problem::Code;
 use driftline_protocol::api::{Outcome, Reach, State};
 use serde_json::json;
 use std::fs;

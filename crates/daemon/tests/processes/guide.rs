@@ -1,8 +1,8 @@
 //! Where the operator's guide, carried out word for word, once led astray.
 
 use crate::station::{Station, fleet};
-use driftline::Settings;
 use driftline::http::fleet::Fleet;
+use driftline_node::Settings;
 use driftline_protocol::ledger::Standing;
 use std::fs;
 

@@ -1,6 +1,6 @@
 use crate::api::Socket;
 use crate::station::{Station, fleet};
-use driftline::transport::{Event, Secret, Transport, WIRE_FORMAT};
+use driftline_node::transport::{Event, Secret, Transport, WIRE_FORMAT};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};

@@ -1,8 +1,8 @@
 //! Wrong addresses, copied folders, taken names and the wrong ticket.
 
 use crate::station::{Station, fleet, until};
-use driftline::Settings;
 use driftline::http::fleet::{Fleet, Member};
+use driftline_node::Settings;
 use driftline_protocol::wait::Remedy;
 use std::process::Command;
 

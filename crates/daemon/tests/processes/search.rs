@@ -1,7 +1,7 @@
 use crate::station::{Station, code, found, until};
 use driftline::http::documents::{Progress, Saved};
 use driftline::http::search::Found;
-use driftline::problem::Code;
+use driftline_node::problem::Code;
 use serde_json::json;
 use std::fs;
 

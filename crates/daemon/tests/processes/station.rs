@@ -1,10 +1,11 @@
 //! One peer's folder and process.
 
+use driftline::Client;
 use driftline::client::document_path;
 use driftline::http::documents::{Created, Document, Saved};
 use driftline::http::status::Status;
-use driftline::problem::{Code, Problem};
-use driftline::{Client, Folder, Settings, found_fleet};
+use driftline_node::problem::{Code, Problem};
+use driftline_node::{Folder, Settings, found_fleet};
 use driftline_protocol::ledger::Policy;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;

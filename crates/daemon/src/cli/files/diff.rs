@@ -3,7 +3,7 @@
 //! It never goes below the word. Letters that two words happen to share are not the same letters, and a colleague's
 //! edit beside them would end up in the middle of the new word.
 
-use crate::ids::Patch;
+use driftline_node::ids::Patch;
 use imara_diff::{Algorithm, Diff, InternedInput};
 use std::ops::Range;
 use unicode_segmentation::UnicodeSegmentation;

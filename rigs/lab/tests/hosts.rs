@@ -51,10 +51,10 @@ fn three_hosts_pass_though_one_is_cut_short_and_one_destroyed() {
         command.args(words.split(' ')).current_dir(folder);
         command
     };
-    let [a, b] = driftline::random();
+    let [a, b] = driftline_node::random();
     let hosts = [1, 2, 3].map(|host| format!("127.{}.{b}.{host}:7400", 1 + a % 250)).join(",");
-    let start = driftline::since_1970().as_secs() + 4;
-    let wait_until = |seconds| sleep(Duration::from_secs(start + seconds).saturating_sub(driftline::since_1970()));
+    let start = driftline_node::since_1970().as_secs() + 4;
+    let wait_until = |seconds| sleep(Duration::from_secs(start + seconds).saturating_sub(driftline_node::since_1970()));
     let begin = |host: usize| {
         let words = format!("host scenario.toml --hosts {hosts} --index {host} --start {start} --dir {host} --notes .");
         Runner(lab(&words).spawn().unwrap())

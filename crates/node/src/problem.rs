@@ -1,9 +1,8 @@
 //! Why a request changed nothing, as an RFC 9457 problem document.
 
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
 use driftline_protocol::api::Rejection;
 use driftline_protocol::store::DiskError;
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -79,7 +78,7 @@ pub struct Problem {
 }
 
 impl Problem {
-    /// For an error from a [`Client`](crate::Client). None if the peer gave no answer.
+    /// For an error from an HTTP client. None if the peer gave no answer.
     pub fn code_of(error: &anyhow::Error) -> Option<Code> {
         error.downcast_ref::<Problem>().map(|problem| problem.code)
     }
@@ -117,8 +116,10 @@ impl From<&DiskError> for Problem {
     }
 }
 
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
+#[cfg(feature = "axum")]
+impl axum::response::IntoResponse for Problem {
+    fn into_response(self) -> axum::response::Response {
+        use http::header;
         let challenge = (self.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let kind = [(header::CONTENT_TYPE, "application/problem+json")];
         (self.code.status(), challenge, kind, axum::Json(self)).into_response()

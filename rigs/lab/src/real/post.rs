@@ -76,7 +76,7 @@ impl Office {
         let socket = std::net::UdpSocket::bind(own).with_context(|| format!("cannot listen on {own}"))?;
         socket.set_nonblocking(true)?;
         let routes = addresses.iter().map(|_| Route::default()).collect();
-        Ok(Some(Office { socket, addresses, routes, serial: driftline::since_1970().as_micros() as u64 }))
+        Ok(Some(Office { socket, addresses, routes, serial: driftline_node::since_1970().as_micros() as u64 }))
     }
 
     fn hear(&mut self, bytes: &[u8], source: SocketAddr, deliver: impl Fn(Letter)) {

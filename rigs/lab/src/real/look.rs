@@ -9,7 +9,7 @@ use driftline::client::document_path;
 use driftline::http::documents::{self, Document, Listed, Progress};
 use driftline::http::fleet::Fleet;
 use driftline::http::status::{Holdings, Memory, Status};
-use driftline::ids::Ids;
+use driftline_node::ids::Ids;
 use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Event;

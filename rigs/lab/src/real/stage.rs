@@ -8,10 +8,11 @@ use crate::paths::Paths;
 use crate::scenario::{Layout, Scenario};
 use crate::timeline::Timeline;
 use anyhow::{Context, Result, ensure};
-use driftline::folder::found_in;
-use driftline::transport::Secret;
-use driftline::{Client, Folder, Settings};
+use driftline::Client;
 use driftline_links::Emulator;
+use driftline_node::folder::found_in;
+use driftline_node::transport::Secret;
+use driftline_node::{Folder, Settings};
 use driftline_protocol::Founding;
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::time::Wall;
@@ -66,7 +67,7 @@ impl Stage<'_> {
 
         // A peer keeps its address through restarts, so each gets a loopback address to itself, on a port below those
         // that the kernel hands out. Chance keeps two runs on one machine apart.
-        let [network, port @ ..]: [u8; 3] = driftline::random();
+        let [network, port @ ..]: [u8; 3] = driftline_node::random();
         let first = Ipv4Addr::new(127, 1 + network % 250, 0, 1).to_bits();
         let port = 10_000 + u16::from_le_bytes(port) % 20_000;
         let listen = |peer| (peer, (Ipv4Addr::from_bits(first + peer as u32), port).into());

@@ -5,9 +5,9 @@
 use super::clerk::Clerk;
 use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
-use driftline::ids::Version;
-use driftline::live::{FromClient, Wish};
-use driftline::problem::Code;
+use driftline_node::ids::Version;
+use driftline_node::live::{FromClient, Wish};
+use driftline_node::problem::Code;
 use driftline_protocol::api::Rejection;
 use driftline_protocol::time::Time;
 use driftline_text::Splice;

@@ -33,7 +33,7 @@ impl Testimony {
 }
 
 #[derive(Clone)]
-pub(crate) struct Writer(Arc<File>);
+pub struct Writer(Arc<File>);
 
 impl Writer {
     pub fn open(path: &Path) -> io::Result<Writer> {

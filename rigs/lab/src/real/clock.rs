@@ -13,7 +13,7 @@ pub struct Clock {
 impl Clock {
     /// `start` is counted from 1970, and may have passed.
     pub fn starting_at(start: Duration, scale: f64) -> Clock {
-        let (instant, now) = (Instant::now(), driftline::since_1970());
+        let (instant, now) = (Instant::now(), driftline_node::since_1970());
         let start_unix_micros = start.as_micros() as u64;
         Clock { start: instant + start.saturating_sub(now) - now.saturating_sub(start), start_unix_micros, scale }
     }

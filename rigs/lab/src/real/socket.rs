@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use driftline::Client;
-use driftline::live::{FromClient, FromPeer};
+use driftline_node::live::{FromClient, FromPeer};
 use futures_util::{SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;

@@ -21,7 +21,7 @@ connection, and nothing does to an idle one. At 600 members that is some 40 MB.
 
 A peer that knocks on a forgotten connection gets a reset and dials again, as after a restart.
 
-**That was not all of it.** In [the next three days](../docs/scale.md#three-days-on-120-machines), at twice the load, the largest
+**That was not all of it.** In [the next three days](runs-at-scale.md#three-days-on-120-machines), at twice the load, the largest
 hub still grew to about 90 MiB in the first day, and its peak was the same 122, while the fleet was split. It then stayed level,
 where it had gone on rising. Two other hubs had 18 to 26 MB of heap, with 220 to 410 connections under load. Those are in use:
 ships stall every few real seconds on that clock, and each time their peers knock. The largest is the hub of

@@ -33,7 +33,7 @@ So the real delays are an upper bound, and the simulator's a lower one, since th
 showed one real fault, which `slow-disk-slow-link.md` describes.
 
 On a machine that ran nothing else, three runs of the baseline had `delay_p99` of 4.15, 4.28 and 4.38 s, and passed with
-the scenario's own `settle`. Compare later versions with [those](../docs/performance.md#old-beside-new).
+the scenario's own `settle`. Compare later versions with [those](runs-of-the-peak.md).
 
 ## The run before it
 

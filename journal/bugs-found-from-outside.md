@@ -1,7 +1,7 @@
 # Bugs found from outside
 
 [The check](../docs/promises.md) was written from the documents alone, once real peers ran. Its first five runs
-already broke a promise. [Every run is listed.](../docs/promise-runs.md)
+already broke a promise. [Every run is listed.](runs-of-the-outside-check.md)
 
 ## In the system
 

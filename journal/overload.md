@@ -59,7 +59,7 @@ from the last checkpoint held, so whatever had been folded since came as a base.
 
 The second column also has [shorter journals](short-entries.md). An earlier build without them made 3 changes of parent, and had 101 s.
 With a partition, an outage and both hubs losing power, at 24 edits/s, moves fell from 5,891 to 88, and `all_p99` from 80 to 19 min.
-[The full three days then passed at 16](../docs/scale.md#three-days-on-120-machines). In the simulator `peak-short` has 2.3 s before and after,
+[The full three days then passed at 16](runs-at-scale.md#three-days-on-120-machines). In the simulator `peak-short` has 2.3 s before and after,
 and the network's failover times are the same to the hundredth of a second with the lag and without.
 
 **The council had the same fault.** With the links holding, a harsher run went on holding elections, and at one time made 2 checkpoints where 75 were
@@ -104,7 +104,7 @@ are owed. That fits the size and the shape, but is arithmetic and not a profile.
   behind for the last three hours, and 40,152 edits were never saved. They caught up once the edits ended, and passed. A third of the time then
   went on their own users' edits: carrying them over what a lagging client had not seen, and building views again.
 - **Cleanup waits for the slowest member**, which counts as in contact. So `memory_multiple` fails on a busy document: 24 and
-  228 in [two runs](../docs/scale.md#headroom), which have not been repeated. The markers go once the fleet has caught up.
+  228 in [two runs](runs-at-scale.md#headroom), which have not been repeated. The markers go once the fleet has caught up.
 - **Both kinds of memory above.** A silent link could keep one old checkpoint for all that it owes, and so at most one cut.
 - **A hub codes each change once for each child**, and a transfer still begins again after a move.
 - One link was dropped for garbage as a partition healed, in one run of twelve. We think that it named a checkpoint older than the eight that a link remembers.

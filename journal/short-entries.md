@@ -19,7 +19,7 @@ flush of 8 MB every half minute. Nearly all of it grows with the size of a recor
 ## What it gave
 
 **Real**, 600 processes, in a surge of 4,000 edits a second. One run each, of different scenarios, so take the second column as a guide.
-[Performance](../docs/performance.md#old-beside-new) has runs in turns.
+[Performance](runs-of-the-peak.md) has runs in turns.
 
 | | Before (d1a2c47) | After |
 |---|--:|--:|

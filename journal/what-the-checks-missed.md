@@ -53,7 +53,7 @@ only one.
 ## Damage: trials, since a record cannot say what a byte held
 
 A run of the outside check has a handful of damaged disks, and the claim is about every byte. So `driftline-promises damage` prepares a
-ship once, and puts it back for each trial, which then takes about a second. [The distributions](../docs/promise-runs.md#a-damaged-ship)
+ship once, and puts it back for each trial, which then takes about a second. [The distributions](runs-of-the-outside-check.md#a-damaged-ship)
 are with the other runs.
 
 - It knows no file format. Each keystroke is a character of its own, so it looks for those in the bytes that it is about to harm.

@@ -53,6 +53,19 @@ fn passages_typed_forward_stay_whole_and_those_typed_backward_do_not() {
     assert_eq!(merged("cba", "321", 0), "[1a2b3c]");
 }
 
+/// A stated limit: see docs/limits.md.
+#[test]
+fn a_heading_added_above_its_paragraph_can_be_parted_from_it() {
+    let start = Document::new().insert(id(1, 0), 0, "[]").unwrap();
+    let write = |stream, heading: &str, paragraph: &str| {
+        let mut document = holding(&[&start]);
+        let first = document.insert(id(stream, 0), 1, paragraph).unwrap();
+        [first, document.insert(id(stream, paragraph.len() as u64), 1, heading).unwrap()]
+    };
+    let ([a, b], [c, d]) = (write(2, "ICE ", "thin "), write(3, "SEA ", "calm "));
+    assert_eq!(holding(&[&start, &a, &b, &c, &d]).text(), "[SEA ICE calm thin ]");
+}
+
 #[test]
 fn typing_keeps_consecutive_keys_while_others_type_elsewhere() {
     let mut document = Document::new();

@@ -1,6 +1,6 @@
 # Every run of the check from outside
 
-All on real processes, as [promises.md](promises.md) describes: 7,523 runs and 74,062,544 saved edits, of which 148 runs failed.
+All on real processes, as [promises.md](../docs/promises.md) describes: 7,523 runs and 74,062,544 saved edits, of which 148 runs failed.
 
 **At `3f6ffeb`, 340 runs with 3,603,341 saved edits broke no promise.** 180 of them were heavy, and six long.
 The runs of batch 61 are not among those: we deleted their folders by mistake while they ran.
@@ -93,7 +93,7 @@ A sweep was cut short whenever a newer commit came, and the runs under way have 
 
 The short form, and the runs of `planted/catch`, are not in the table. With five bugs, `catch` ran four times and caught
 all each time; its runs with no bug awake failed the first time, on bugs 1 and 2. With seven, the first
-time it caught the early discard only under other names, [which led to a sharper story](../journal/bugs-found-from-outside.md#in-the-check).
+time it caught the early discard only under other names, [which led to a sharper story](bugs-found-from-outside.md#in-the-check).
 Then it caught all seven five times, last at `a56e936`. At `0964110` each of the seven failed its run, but the missing report
 did so only as `one-order`: its peer's disk was replaced later in that run, which excuses reports. So `catch` itself failed.
 At `8f7a75d` it caught all seven by name. So it did at `634a91c`.
@@ -105,7 +105,7 @@ With that, and less load, it caught all seven by name. The early discard's short
 
 ## Since the check was sharpened
 
-Those runs [missed the known faults](../journal/what-the-checks-missed.md). The check now has 29 stories, judges half of its runs while a member
+Those runs [missed the known faults](what-the-checks-missed.md). The check now has 29 stories, judges half of its runs while a member
 is away, and refutes `exact`, so a seed draws other faults than before. These runs are not in the totals above. They used the development
 build, on a machine with two to four times as much work as cores. Those marked short had 5 to 12 s of faults.
 
@@ -124,7 +124,7 @@ Each of the eight planted bugs was caught by name, at `2569fb1` or `2a1793e`, wi
 
 ## A damaged ship
 
-[Trials of one harm each](promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
+[Trials of one harm each](../docs/promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
 flipped bit, a zeroed sector and an unreadable one.
 
 | | At `9923177` | At `c17f320`, and again at `de99275` | At `c17f320`, with parity and copies deleted first |
@@ -159,7 +159,7 @@ The power cut with a lock for each file (`761e01c`) was found as strict as befor
 
 ## The runs that failed
 
-The numbers are those of [the bugs](../journal/bugs-found-from-outside.md). Each verdict is the judge's of that time.
+The numbers are those of [the bugs](bugs-found-from-outside.md). Each verdict is the judge's of that time.
 
 | Batch | Seeds | Breach | Cause |
 |--:|---|---|---|

@@ -1,0 +1,41 @@
+# Runs of the peak, old beside new
+
+[Performance](../docs/performance.md) has the present figures, and what each means.
+
+600 real processes on one machine with 32 cores and one disk, which ran nothing else. Old and new took turns, and these are
+all the runs, in order.
+
+    driftline-lab run scenarios/peak-short.toml --mode real --report OUT.json
+
+| | `delay_p99` | `steady_p99` | `all_p99` | `save_p99` | `bytes_per_edit` | Resident, largest peer |
+|---|--:|--:|--:|--:|--:|--:|
+| [Baseline](baseline.md), d96c655, **failed** | 5.10 s | 5.15 s | 26.5 s | 241 ms | 3.17 | 69 MiB |
+| ce6d982 | **2.40 s** | 2.25 s | 4.7 s | 8 ms | 3.55 | 71 MiB |
+| Baseline | 3.78 s | 3.77 s | 10.3 s | 209 ms | 3.09 | 63 MiB |
+| ce6d982 | **2.31 s** | 2.12 s | 4.6 s | 9 ms | 3.53 | 71 MiB |
+| Baseline | 3.98 s | 3.93 s | 11.9 s | 226 ms | 3.06 | 63 MiB |
+| ce6d982 | **2.44 s** | 2.26 s | 4.8 s | 12 ms | 3.55 | 71 MiB |
+
+The new code is 40% quicker at the median and takes 18% less processor time, for 15% more bytes, 13% more memory and 27% more disk. In so short a run
+the slowest hundredth is mostly steady pairs, presumably those that wait for the hub that loses power. The run that failed ended with markers left:
+when the load stops, all 600 peers rewrite their documents on one disk, and the scenario gives them two minutes.
+
+`back-from-a-surge.toml` in the same way, before and after the long turns, the short entries and the siding:
+
+| | `delay_p99` | `steady_p99` | `save_p99` | `bytes_per_edit` |
+|---|--:|--:|--:|--:|
+| 55a3913, whose third run ended with markers left | 4.57, 5.50, 3.92 s | 2.35, 2.35, 2.12 s | 71, 61, 37 ms | 3.33, 3.28, 3.19 |
+| ce6d982 | 3.58, 3.23, 3.34 s | 1.98, 1.93, 2.00 s | 11, 9, 9 ms | 3.00, 2.97, 2.98 |
+
+The ranges of `delay_p99` do not overlap, but the old runs differ among themselves by more than the gain, so three runs do not establish it.
+
+Four earlier comparisons on the same kind of machine, also in turns:
+
+| | Baseline | New |
+|---|--:|--:|
+| `peak-short`, against a56e936, of which two runs ended with markers left | 3.75, 3.96, 3.70 s | 2.59, 3.01, 2.34 s |
+| `peak-short`, against f4403e0 | 4.62, 3.64, 3.74 s | 3.30, 2.90, 2.71 s |
+| `peak-short`, against 56086ec | 4.15, 4.28, 4.38 s | 6.23, 7.99, 5.16 s |
+| 45 s of outages and a minute's surge, against 877df00 | 3.92, 3.22, 3.94 s | 2.08, 2.37, 2.17 s |
+
+We never found out why 56086ec was worse. The last was stopped too soon for cleanup, and failed that gate on both sides.

@@ -168,10 +168,10 @@ impl Inspector<'_> {
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
         let Some(ledger) = self.ledger().filter(|_| !peer.library.is_stranded(ids)) else { return Reach::ThisPeer };
         // Until a move is agreed, this peer's own row and seat count for the site that it has left.
-        let has_moved = peer.me().is_some_and(|me| me.profile.site != *site);
+        let has_moved = || peer.me().is_some_and(|me| me.profile.site != *site);
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
             Reach::Everyone
-        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && !has_moved)
+        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && !has_moved())
             || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
         {
             Reach::AnotherSite

@@ -76,10 +76,7 @@ impl Store {
         if !self.frame.is_empty() {
             self.sync_frame()?;
         }
-        // A disk that is still at the last flush is better served by fewer and larger ones.
-        let patience = if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
-        // The log says whose each keystroke is, and so is longer. But it takes no memory.
-        if self.unflushed_bytes.max(self.log_bytes * 2 / 3) <= self.flush_at_bytes * patience {
+        if !self.is_flush_due() {
             return Ok(());
         }
         // An empty frame vouches for the last one, which the other log's frames cannot do.
@@ -91,6 +88,14 @@ impl Store {
         }
         self.empty_log(1 - self.log)?;
         self.write_blobs()
+    }
+
+    fn is_flush_due(&self) -> bool {
+        // The log says whose each keystroke is, and so is longer. But it takes no memory.
+        let gathered = self.unflushed_bytes.max(self.log_bytes * 2 / 3);
+        // A disk that is still at the last flush is better served by fewer and larger ones.
+        let patience = || if self.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };
+        gathered > self.flush_at_bytes && gathered > self.flush_at_bytes * patience()
     }
 
     /// And makes it the one in use.

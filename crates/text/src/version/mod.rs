@@ -75,12 +75,7 @@ impl Version {
     }
 
     pub fn includes(&self, other: &Version) -> bool {
-        other.beside(self).all(|(_, theirs, ours)| {
-            let reaching = |counter| ours.and_then(|ours| ours.reaching(counter));
-            theirs
-                .iter()
-                .all(|range| reaching(range.start).is_some_and(|it| it.start <= range.start && range.end <= it.end))
-        })
+        other.beside(self).all(|(_, theirs, ours)| ours.is_some_and(|ours| ours.includes(theirs)))
     }
 
     pub fn overlaps(&self, other: &Version) -> bool {

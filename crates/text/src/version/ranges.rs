@@ -73,6 +73,14 @@ impl Ranges {
     }
 
     #[inline]
+    pub fn includes(&self, other: &Ranges) -> bool {
+        let covers = |range: &Range<u64>| {
+            self.reaching(range.start).is_some_and(|ours| ours.start <= range.start && range.end <= ours.end)
+        };
+        other.pages().iter().all(|page| page.iter().all(covers))
+    }
+
+    #[inline]
     pub fn insert(&mut self, new: Range<u64>) {
         match self {
             Ranges::List(list) if list.len() <= 2 * PAGE || new.start > list[list.len() - PAGE - 1].end => {
@@ -153,8 +161,12 @@ impl Clone for Ranges {
 }
 
 impl PartialEq for Ranges {
+    #[inline]
     fn eq(&self, other: &Ranges) -> bool {
-        self.iter().eq(other.iter())
+        match (self, other) {
+            (Ranges::List(ours), Ranges::List(theirs)) => ours == theirs,
+            _ => self.iter().eq(other.iter()),
+        }
     }
 }
 

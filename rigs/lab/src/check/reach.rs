@@ -5,6 +5,7 @@ use super::{Evidence, Record, seconds, show};
 use driftline_protocol::api::Reach;
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Version};
+use std::sync::Arc;
 
 /// What a peer said of how far its own edits had got.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +25,8 @@ pub struct Arrivals {
     gains: Vec<(Time, Version)>,
     /// It lost a disk that nobody had looked at since then, and that may have had anything.
     unknown_since: Option<Time>,
+    /// What it held at the last look, while another such look would add nothing.
+    last_look: Option<Arc<Version>>,
 }
 
 impl Arrivals {
@@ -33,6 +36,19 @@ impl Arrivals {
             self.gains.push((since, ids.without(&self.all)));
             self.all.merge(ids);
         }
+    }
+
+    pub fn is_new_look(&mut self, have: &Arc<Version>) -> bool {
+        let is_new = !self.last_look.as_ref().is_some_and(|last| Arc::ptr_eq(last, have));
+        if is_new {
+            self.last_look = Some(have.clone());
+        }
+        is_new
+    }
+
+    /// What the peer answers for has changed, or what its ids mean.
+    pub fn look_again(&mut self) {
+        self.last_look = None;
     }
 
     pub fn lose_track(&mut self, since: Time) {

@@ -177,6 +177,7 @@ impl Record {
         self.saved_count += 1;
         self.saved.insert(ids);
         self.entrusted.insert(ids);
+        self.arrivals.look_again();
         self.remembered.insert(ids);
         let origin = Origin::Saved { number };
         self.write(&ask.doc, at, origin, &change);
@@ -226,7 +227,10 @@ impl Record {
                 let origin = Origin::Reissued { claim: *claim, stream: change.span().start.stream };
                 self.write(doc, at, origin, &self.renames.under_first_ids(change));
             }
-            Witness::Renamed(renaming) => self.renames.note(renaming),
+            Witness::Renamed(renaming) => {
+                self.renames.note(renaming);
+                self.arrivals.look_again();
+            }
             Witness::Acknowledged { checkpoint, cut } => {
                 annals.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
@@ -271,6 +275,7 @@ impl Record {
         let ids = self.renames.first_ids(ids);
         if !self.entrusted.includes(&ids) {
             self.entrusted.merge(&ids);
+            self.arrivals.look_again();
         }
     }
 
@@ -327,6 +332,13 @@ impl Record {
         self.arrivals.note(since, &self.entrusted);
     }
 
+    /// Like [`Record::arrived`], for all that it holds. That is told after every poll, and seldom changes.
+    pub fn holds(&mut self, since: Time, have: &Arc<Version>) {
+        if self.arrivals.is_new_look(have) {
+            self.arrived(since, have);
+        }
+    }
+
     /// Nobody will ever know what arrived on its present disk after this time.
     pub fn lose_track_of_arrivals(&mut self, since: Time) {
         self.arrivals.lose_track(since);
@@ -350,6 +362,7 @@ impl Record {
     pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked, damage }: Backup) {
         (self.damage, self.forgotten_targets) = (damage, self.ever_spoilt.clone());
         self.on_lost_disks.merge(&self.entrusted);
+        self.arrivals.look_again();
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
     }

@@ -126,8 +126,7 @@ impl Fleet {
     /// A newcomer whose neighbour has a damaged document does without it, as though it were damaged there too.
     pub(super) fn note_missing_documents(&mut self, peer: usize) {
         if !self.machines[peer].is_damaged && self.machines.iter().any(|machine| machine.is_damaged) {
-            let has_joined_without = self.machines[peer].host.counts().contains_key("joined without a document");
-            self.machines[peer].is_damaged = has_joined_without;
+            self.machines[peer].is_damaged = self.machines[peer].host.has_counted("joined without a document");
         }
     }
 

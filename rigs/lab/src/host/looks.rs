@@ -66,9 +66,14 @@ pub fn blockers(inspector: &Inspector) -> Vec<usize> {
 impl Host {
     /// Tells the annals who the members are, if the peer has read a new epoch.
     pub fn note_epoch(&mut self) {
-        let (charter, known) = (self.charter.clone(), self.epoch);
+        let known = self.epoch;
+        if self.inspect(|inspector| inspector.ledger().map(Ledger::epoch)).flatten().is_none_or(|it| Some(it) == known)
+        {
+            return;
+        }
+        let charter = self.charter.clone();
         let news = self.inspect(|inspector| {
-            let ledger = inspector.ledger().filter(|ledger| Some(ledger.epoch()) != known)?;
+            let ledger = inspector.ledger()?;
             // One poll can pass through several epochs, and discard in any of them.
             let passed = (known.unwrap_or(0) + 1..ledger.epoch()).filter(|&epoch| charter.annals.lacks_epoch(epoch));
             passed.for_each(|epoch| uncharged(|| charter.annals.epoch(epoch, members_in(ledger, epoch))));

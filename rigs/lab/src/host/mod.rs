@@ -288,9 +288,9 @@ impl Host {
     /// What the peer holds. It is asked after every poll, and seldom changes, so the last copy is used again.
     fn have(&mut self) -> Option<Arc<Version>> {
         let last = self.have.clone();
-        if let Some(have) = self.inspect(|inspector| (*inspector.have() != *last).then(|| inspector.have().clone()))? {
-            self.have = Arc::new(have);
-        }
+        let changed = self.inspect(|inspector| (*inspector.have() != *last).then(|| inspector.have().clone()))?;
+        let Some(have) = changed else { return Some(last) };
+        self.have = Arc::new(have);
         Some(self.have.clone())
     }
 
@@ -308,6 +308,12 @@ impl Host {
         let mut counts = self.earlier_counts.clone();
         recent.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
         counts
+    }
+
+    /// Whether [`Host::counts`] has this one.
+    pub fn has_counted(&mut self, path: &str) -> bool {
+        let is_recent = self.inspect(|inspector| inspector.counts().any(|(name, _)| name == path));
+        is_recent == Some(true) || self.earlier_counts.contains_key(path)
     }
 
     /// The simulator's clock is set back by this much. The peer notices nothing.

@@ -1,7 +1,7 @@
 //! Asking a peer how far its edits have got, and noting what it holds, so that the checker can compare the two.
 
 use super::Host;
-use crate::check::Assurance;
+use crate::check::{Assurance, Record};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Reach;
 use driftline_protocol::time::Time;
@@ -13,6 +13,39 @@ pub struct Assured {
     epoch: u64,
     elsewhere: Version,
     everywhere: Version,
+    /// Kept from one poll to the next, until an answer is new or another edit is saved.
+    questions: Option<Questions>,
+}
+
+/// The saved edits that are not yet said to have got so far.
+struct Questions {
+    saved_count: u64,
+    everywhere: Version,
+    elsewhere: Version,
+}
+
+impl Assured {
+    fn take_questions(&mut self, record: &Record) -> Questions {
+        let saved_count = record.saved_count();
+        self.questions.take().filter(|last| last.saved_count == saved_count).unwrap_or_else(|| {
+            let everywhere = record.saved_ids().without(&self.everywhere);
+            Questions { saved_count, elsewhere: everywhere.without(&self.elsewhere), everywhere }
+        })
+    }
+}
+
+impl Questions {
+    /// What is now said to be elsewhere, and what everywhere, if anything is.
+    fn put_to(&self, inspector: &Inspector) -> Option<(Version, Version)> {
+        let everywhere = self.everywhere.spans().flat_map(|ids| have_reached(ids, Reach::Everyone, inspector));
+        let everywhere = Version::from_iter(everywhere);
+        let rest = (!everywhere.is_empty()).then(|| self.elsewhere.without(&everywhere));
+        let near = rest.as_ref().unwrap_or(&self.elsewhere);
+        let elsewhere = near.spans().flat_map(|ids| have_reached(ids, Reach::AnotherSite, inspector));
+        // "Everyone" says nothing of other sites, since a fleet may have only one.
+        let elsewhere: Version = elsewhere.filter(|&ids| inspector.reach(ids) == Reach::AnotherSite).collect();
+        (!elsewhere.is_empty() || !everywhere.is_empty()).then_some((elsewhere, everywhere))
+    }
 }
 
 /// The longest start of `ids` that has got this far, and its last id too, since an edit may overtake another.
@@ -31,7 +64,7 @@ impl Host {
     /// Records what is on its disk now. What is new there arrived no earlier than `since`.
     pub fn note_arrivals(&mut self, since: Time) {
         if let Some(have) = self.have() {
-            self.record.arrived(since, &have);
+            self.record.holds(since, &have);
         }
     }
 
@@ -42,20 +75,11 @@ impl Host {
         if self.assured.epoch != epoch {
             self.assured = Assured { epoch, ..Assured::default() };
         }
-        let unsure = self.record.saved_ids().without(&self.assured.everywhere);
-        if unsure.is_empty() {
+        let questions = self.assured.take_questions(&self.record);
+        let Some((elsewhere, everywhere)) = self.inspect(|inspector| questions.put_to(inspector)).flatten() else {
+            self.assured.questions = Some(questions);
             return;
-        }
-        let near = unsure.without(&self.assured.elsewhere);
-        let answers = self.inspect(|inspector| {
-            let everywhere = unsure.spans().flat_map(|ids| have_reached(ids, Reach::Everyone, inspector));
-            let everywhere = Version::from_iter(everywhere);
-            let near = near.without(&everywhere);
-            let elsewhere = near.spans().flat_map(|ids| have_reached(ids, Reach::AnotherSite, inspector));
-            // "Everyone" says nothing of other sites, since a fleet may have only one.
-            (elsewhere.filter(|&ids| inspector.reach(ids) == Reach::AnotherSite).collect::<Version>(), everywhere)
-        });
-        let Some((elsewhere, everywhere)) = answers else { return };
+        };
         for (reach, said) in [(Reach::AnotherSite, &elsewhere), (Reach::Everyone, &everywhere)] {
             said.spans().for_each(|ids| self.record.assure(Assurance { at: now, ids, reach, epoch }));
         }

@@ -10,9 +10,9 @@ pub mod heap;
 pub mod ids;
 pub mod live;
 pub mod problem;
-pub mod testimony;
 pub mod ticket;
 pub mod transport;
+pub mod witness_log;
 
 pub use folder::{Folder, Settings, found_fleet};
 use std::time::{Duration, SystemTime};

@@ -11,12 +11,12 @@ pub struct FromClient {
     /// May be left out on a document's own socket.
     pub doc: Option<Arc<str>>,
     #[serde(flatten)]
-    pub wish: Wish,
+    pub request: LiveRequest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "kebab-case")]
-pub enum Wish {
+pub enum LiveRequest {
     Watch { open: Option<bool>, runs: Option<bool>, expects: Option<Vec<Ids>> },
     Unwatch,
     Edit { id: String, base: Option<Version>, patches: Vec<Patch> },

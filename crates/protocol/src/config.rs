@@ -15,7 +15,7 @@ pub struct Config {
     /// A member that has read the ledger this far has heard of the invitation.
     pub invited_at: Index,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
-    pub birthmark: u64,
+    pub storage_id: u64,
     /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
@@ -125,7 +125,7 @@ impl Config {
             contacts: Vec::new(),
             invitation: None,
             invited_at: Index(0),
-            birthmark: 0,
+            storage_id: 0,
             memory_budget_bytes,
             witness: false,
             thresholds: Thresholds::USUAL,

@@ -30,7 +30,7 @@ pub struct Listed {
 /// List the documents
 #[utoipa::path(get, path = "/v1/docs", responses((status = OK, body = [Listed])))]
 pub(super) async fn list(State(app): State<App>) -> Answer<Vec<Listed>> {
-    let mut listings = app.engine.inspect(|scene| Ok(scene.peer.documents()?)).await?;
+    let mut listings = app.engine.inspect(|node| Ok(node.peer.documents()?)).await?;
     listings.sort_by(|a, b| a.name.cmp(&b.name));
     let listed = listings.into_iter().map(|it| Listed {
         name: it.name.to_string(),
@@ -69,7 +69,7 @@ pub struct Document {
 pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Document> {
     // Asked first, so that an old text is never called fresh.
     let doc = name.clone();
-    let fresh = app.engine.inspect(move |scene| Ok(scene.peer.is_fresh(&doc))).await?;
+    let fresh = app.engine.inspect(move |node| Ok(node.peer.is_fresh(&doc))).await?;
     match app.engine.request(Request::Read { doc: name }).await? {
         Reply::Text { text, revision, markers, confirmed, .. } => {
             Ok(Json(Document { text, version: Version(revision), confirmed, markers, fresh }))
@@ -134,9 +134,9 @@ pub struct Authors {
 /// Who wrote what
 #[utoipa::path(get, path = "/v1/docs/{name}/authors", params(Named), responses((status = OK, body = Authors)))]
 pub(super) async fn authors(State(app): State<App>, Path(Named { name }): Path<Named>) -> Answer<Authors> {
-    let authors = app.engine.inspect(move |scene| {
-        let (revision, runs) = scene.peer.authors(&name)?;
-        let runs = runs.into_iter().map(|(author, len)| (scene.name_of(author), len)).collect();
+    let authors = app.engine.inspect(move |node| {
+        let (revision, runs) = node.peer.authors(&name)?;
+        let runs = runs.into_iter().map(|(author, len)| (node.name_of(author), len)).collect();
         Ok(Authors { version: Version(revision), runs })
     });
     authors.await.map(Json)
@@ -192,17 +192,17 @@ pub struct Report {
 /// What became of this peer's edits after a removal or a restore, and what it dropped of a revoked peer's
 #[utoipa::path(get, path = "/v1/reports", responses((status = OK, body = [Report])))]
 pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
-    let reports = app.engine.inspect(|scene| {
-        let reports = scene.peer.reports().into_iter().map(|it| {
+    let reports = app.engine.inspect(|node| {
+        let reports = node.peer.reports().into_iter().map(|it| {
             // An edit that replaced text starts with its delete, which stands nowhere.
             let mut first_ids = (0..it.ids.len.min(2)).map(|offset| it.ids.start.plus(offset));
-            let stretches = scene.peer.stretches_of(&it.doc, it.ids);
+            let stretches = node.peer.stretches_of(&it.doc, it.ids);
             let position = stretches.first().map(|first| first.start);
-            let position = position.or_else(|| first_ids.find_map(|id| scene.peer.position_of(&it.doc, id)));
+            let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&it.doc, id)));
             let (position, stretches) =
                 (position.or(it.position), stretches.iter().map(|it| [it.start, it.end]).collect());
-            let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != scene.peer.me());
-            let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| scene.name_of(author)));
+            let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
+            let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
             Report { id, ids, doc: it.doc, outcome: it.outcome, author, text: it.text, position, stretches }
         });
         Ok(reports.collect())

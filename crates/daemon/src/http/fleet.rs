@@ -2,7 +2,7 @@
 
 use super::{Answer, App, cleanup};
 use axum::{Json, extract::State};
-use driftline_node::engine::Scene;
+use driftline_node::engine::NodeView;
 use driftline_node::hex;
 use driftline_node::problem::Problem;
 use driftline_protocol::api::Rejection;
@@ -168,23 +168,23 @@ impl Cost {
 /// Members, sites, links, and who holds up cleanup
 #[utoipa::path(get, path = "/v1/fleet", responses((status = OK, body = Fleet)))]
 pub(super) async fn fleet(State(app): State<App>) -> Answer<Fleet> {
-    app.engine.inspect(|scene| Ok(Fleet::of(scene, ledger(scene)?))).await.map(Json)
+    app.engine.inspect(|node| Ok(Fleet::of(node, ledger(node)?))).await.map(Json)
 }
 
-pub(super) fn ledger<'a>(scene: &'a Scene) -> Result<&'a Ledger, Problem> {
+pub(super) fn ledger<'a>(node: &'a NodeView) -> Result<&'a Ledger, Problem> {
     let joining = || Problem { detail: "this peer is still joining".into(), ..Rejection::Joining.into() };
-    scene.peer.ledger().ok_or_else(joining)
+    node.peer.ledger().ok_or_else(joining)
 }
 
 impl Fleet {
-    fn of(scene: &Scene, ledger: &Ledger) -> Fleet {
-        let (members, blockers) = (members(scene, ledger), blockers(scene, ledger));
-        let is_waiting = scene.waits().iter().any(|(wait, _)| wait.work == Work::Cleanup);
+    fn of(node: &NodeView, ledger: &Ledger) -> Fleet {
+        let (members, blockers) = (members(node, ledger), blockers(node, ledger));
+        let is_waiting = node.waits().iter().any(|(wait, _)| wait.work == Work::Cleanup);
         let history = ledger.history().iter().map(|epoch| Epoch {
             epoch: epoch.number,
             event: epoch.event,
-            names: scene.names_of(&epoch.peers),
-            by: epoch.by.map(|by| scene.name_of(by)),
+            names: node.names_of(&epoch.peers),
+            by: epoch.by.map(|by| node.name_of(by)),
             reason: epoch.reason.clone(),
             at: epoch.wall.unix_seconds,
         });
@@ -195,15 +195,15 @@ impl Fleet {
             checkpoint: ledger.newest().index.0,
             stable: ledger.stable().index.0,
             sites: sites(&members, &blockers),
-            links: links(scene),
-            traffic: Traffic::of(scene),
-            cost: Cost::of(if blockers.is_empty() && !is_waiting { 0 } else { scene.peer.health().markers }),
+            links: links(node),
+            traffic: Traffic::of(node),
+            cost: Cost::of(if blockers.is_empty() && !is_waiting { 0 } else { node.peer.health().markers }),
             history: history.collect(),
             council: Council {
-                voters: scene.names_of(ledger.voters()),
-                named: scene.names_of(&Vec::from_iter(named.filter(|&voter| ledger.roster().is_member(voter)))),
-                waiting_for: scene.names_of(&cleanup::awaited_voters(scene, ledger)),
-                leader: ledger.leader().map(|id| scene.name_of(id)),
+                voters: node.names_of(ledger.voters()),
+                named: node.names_of(&Vec::from_iter(named.filter(|&voter| ledger.roster().is_member(voter)))),
+                waiting_for: node.names_of(&cleanup::awaited_voters(node, ledger)),
+                leader: ledger.leader().map(|id| node.name_of(id)),
             },
             policy: ledger.policy().into(),
             members,
@@ -212,12 +212,12 @@ impl Fleet {
     }
 }
 
-fn members(scene: &Scene, ledger: &Ledger) -> Vec<Member> {
+fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
     let silent: BTreeMap<_, _> = ledger.blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();
     let members = ledger.roster().iter().map(|member| {
         let profile = &member.profile;
-        let in_contact = scene.peer.network().contact().contains(member.id) || profile.key == scene.profile.key;
-        let last_seen = scene.history.last_contact.get(&member.id).or(silent.get(&member.id)).copied();
+        let in_contact = node.peer.network().contact().contains(member.id) || profile.key == node.profile.key;
+        let last_seen = node.history.last_contact.get(&member.id).or(silent.get(&member.id)).copied();
         Member {
             name: profile.name.clone(),
             site: profile.site.clone(),
@@ -230,14 +230,14 @@ fn members(scene: &Scene, ledger: &Ledger) -> Vec<Member> {
             voter: ledger.voters().contains(&member.id),
             acked: ledger.row(member.id).0,
             in_contact,
-            last_contact: if in_contact { Some(scene.clock.wall()) } else { last_seen }.map(|wall| wall.unix_seconds),
+            last_contact: if in_contact { Some(node.clock.wall()) } else { last_seen }.map(|wall| wall.unix_seconds),
         }
     });
     members.collect()
 }
 
-fn blockers(scene: &Scene, ledger: &Ledger) -> Vec<Blocker> {
-    let blockers = cleanup::blockers(scene, ledger).into_iter().filter_map(|blocker| {
+fn blockers(node: &NodeView, ledger: &Ledger) -> Vec<Blocker> {
+    let blockers = cleanup::blockers(node, ledger).into_iter().filter_map(|blocker| {
         let (profile, since) = (&ledger.roster().get(blocker.peer)?.profile, blocker.since.unix_seconds);
         Some(Blocker {
             name: profile.name.clone(),
@@ -265,9 +265,9 @@ fn sites(members: &[Member], blockers: &[Blocker]) -> Vec<Site> {
     sites.into_values().collect()
 }
 
-pub(super) fn links(scene: &Scene) -> Vec<Link> {
-    let links = scene.peer.network().links(scene.clock.now()).into_iter().map(|link| {
-        let profile = scene.peer.ledger().and_then(|ledger| ledger.roster().by_key(&link.key)).map(|it| &it.profile);
+pub(super) fn links(node: &NodeView) -> Vec<Link> {
+    let links = node.peer.network().links(node.clock.now()).into_iter().map(|link| {
+        let profile = node.peer.ledger().and_then(|ledger| ledger.roster().by_key(&link.key)).map(|it| &it.profile);
         Link {
             name: profile.map_or_else(|| format!("guest {:?}", link.key), |profile| profile.name.clone()),
             site: profile.map(|profile| profile.site.clone()).unwrap_or_default(),
@@ -285,8 +285,8 @@ pub(super) fn links(scene: &Scene) -> Vec<Link> {
 }
 
 impl Traffic {
-    pub(super) fn of(scene: &Scene) -> Traffic {
-        let sent = scene.peer.network().traffic();
+    pub(super) fn of(node: &NodeView) -> Traffic {
+        let sent = node.peer.network().traffic();
         let by_purpose = [
             ("payload", sent.payload),
             ("resent", sent.resent),
@@ -297,8 +297,8 @@ impl Traffic {
             ("headers", sent.headers),
         ];
         Traffic {
-            sent_bytes: scene.traffic.sent_bytes,
-            received_bytes: scene.traffic.received_bytes,
+            sent_bytes: node.traffic.sent_bytes,
+            received_bytes: node.traffic.received_bytes,
             by_purpose: by_purpose.map(|(purpose, bytes)| (purpose.into(), bytes)).into(),
         }
     }

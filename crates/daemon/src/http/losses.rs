@@ -72,7 +72,7 @@ pub(super) fn problem(losses: usize) -> Option<String> {
 /// What damage has cost this peer, oldest first
 #[utoipa::path(get, path = "/v1/losses", responses((status = OK, body = [Loss])))]
 pub(super) async fn losses(State(app): State<App>) -> Answer<Vec<Loss>> {
-    app.engine.inspect(|scene| Ok(scene.peer.losses().cloned().map(Loss::of).collect())).await.map(Json)
+    app.engine.inspect(|node| Ok(node.peer.losses().cloned().map(Loss::of).collect())).await.map(Json)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -96,10 +96,10 @@ pub(super) async fn give_up(
     Query(wait): Query<Wait>,
 ) -> Answer<Agreed> {
     let doc = name.to_string();
-    let is_damaged = app.engine.inspect(move |scene| {
+    let is_damaged = app.engine.inspect(move |node| {
         // Damage is only known once the document has been read.
-        let _ = scene.peer.peek(&name);
-        Ok(scene.peer.health().damaged.contains(&name))
+        let _ = node.peer.peek(&name);
+        Ok(node.peer.health().damaged.contains(&name))
     });
     if !is_damaged.await? {
         return Err(Code::Denied.because("that document is not damaged on this peer"));

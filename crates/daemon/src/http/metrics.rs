@@ -5,7 +5,7 @@ use super::{App, cleanup, status::Status};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use driftline_node::engine::Scene;
+use driftline_node::engine::NodeView;
 use driftline_node::problem::Problem;
 use driftline_protocol::api::Reach;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -19,14 +19,14 @@ type Label = [(&'static str, String); 1];
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Problem> {
     let mut text = String::new();
-    let registry = app.engine.inspect(|scene| Ok(gather(scene))).await?;
+    let registry = app.engine.inspect(|node| Ok(gather(node))).await?;
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
-fn gather(scene: &mut Scene) -> Registry {
-    let (status, traffic, links) = (Status::of(scene, false), Traffic::of(scene), fleet::links(scene));
-    let blockers = scene.peer.ledger().map(|ledger| cleanup::blockers(scene, ledger)).unwrap_or_default();
+fn gather(node: &mut NodeView) -> Registry {
+    let (status, traffic, links) = (Status::of(node, false), Traffic::of(node), fleet::links(node));
+    let blockers = node.peer.ledger().map(|ledger| cleanup::blockers(node, ledger)).unwrap_or_default();
     let mut registry = Registry::with_prefix("driftline");
     for (name, help, value) in [
         ("problem", "Whether status names a problem", status.problem.is_some().into()),
@@ -47,15 +47,15 @@ fn gather(scene: &mut Scene) -> Registry {
         ("stranded_edits", "Edits that wait to be issued again", status.stranded as u64),
         ("heap_bytes", "The heap of this process", status.heap_bytes as u64),
         ("disk_bytes", "The space that this peer's data takes", status.disk_bytes),
-        ("connections", "QUIC connections", scene.connections as u64),
-        ("live_sockets", "WebSockets", scene.followers as u64),
+        ("connections", "QUIC connections", node.connections as u64),
+        ("live_sockets", "WebSockets", node.subscribers as u64),
         ("uptime_seconds", "Time since the start", status.uptime_seconds),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
     for (name, help, value) in [
-        ("saved_edits", "Edits answered as saved", scene.saved_edits),
-        ("disk_failures", "Times that the disk failed or was full", scene.disk_failures),
+        ("saved_edits", "Edits answered as saved", node.saved_edits),
+        ("disk_failures", "Times that the disk failed or was full", node.disk_failures),
         ("sent_bytes", "UDP payload sent", traffic.sent_bytes),
         ("received_bytes", "UDP payload received", traffic.received_bytes),
     ] {
@@ -63,7 +63,7 @@ fn gather(scene: &mut Scene) -> Registry {
     }
     let by_link = |value: fn(&Link) -> u64| gauges("peer", links.iter().map(|link| (link.name.clone(), value(link))));
     let state = format!("{:?}", status.state).to_lowercase();
-    let events = scene.peer.health().counts.into_iter().map(|(event, count)| (event.into(), count));
+    let events = node.peer.health().counts.into_iter().map(|(event, count)| (event.into(), count));
     registry.register("state", "This peer's state", gauges("state", [(state, 1)]));
     registry.register("link_alive", "Whether the neighbour answers", by_link(|link| link.alive.into()));
     registry.register("link_rate_kbit", "The rate that a link is paced at", by_link(|link| link.rate_kbit.into()));

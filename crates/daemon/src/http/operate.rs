@@ -5,7 +5,7 @@ use super::waits::waits;
 use super::{Answer, App, Body, cleanup};
 use axum::Json;
 use axum::extract::{Query, State};
-use driftline_node::engine::Scene;
+use driftline_node::engine::NodeView;
 use driftline_node::folder::Contact;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::ticket::Ticket;
@@ -39,7 +39,7 @@ pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> An
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
         return decision.map(|()| Json(Agreed {}));
     }
-    let waits = app.engine.inspect(|scene| Ok(waits(scene))).await?;
+    let waits = app.engine.inspect(|node| Ok(waits(node))).await?;
     let why = waits.iter().find(|wait| wait.what.contains(&Work::Motion) || wait.remedy == Remedy::AbandonOneSide);
     let why = why.map_or("ask again".into(), |wait| wait.clause());
     Err(Code::Undecided.because(format!("the council did not answer in {seconds} s, though it may still agree; {why}")))
@@ -75,21 +75,21 @@ pub(super) async fn invite(
     Query(wait): Query<Wait>,
     Body(it): Body<Invite>,
 ) -> Answer<Invited> {
-    let (contacts, now) = app.engine.inspect(|scene| Ok((hosts(scene)?, scene.clock.wall()))).await?;
+    let (contacts, now) = app.engine.inspect(|node| Ok((hosts(node)?, node.clock.wall()))).await?;
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
     let _ = submit(&app, wait, Motion::Invite { invitation, uses: it.uses, expires, operator: it.operator }).await?;
-    let (fleet, issued) = app.engine.inspect(|scene| Ok((ledger(scene)?.fleet(), ledger(scene)?.index().0))).await?;
+    let (fleet, issued) = app.engine.inspect(|node| Ok((ledger(node)?.fleet(), ledger(node)?.index().0))).await?;
     let ticket = Ticket { fleet, invitation, issued, contacts }.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
 }
 
-fn hosts(scene: &Scene) -> Result<Vec<Contact>, Problem> {
-    let mut others: Vec<_> = ledger(scene)?.roster().members().collect();
-    others.retain(|other| other.profile.key != scene.profile.key && other.profile.address.is_some());
-    others.sort_by_key(|other| Reverse((scene.peer.network().contact().contains(other.id), other.profile.up_kbit)));
+fn hosts(node: &NodeView) -> Result<Vec<Contact>, Problem> {
+    let mut others: Vec<_> = ledger(node)?.roster().members().collect();
+    others.retain(|other| other.profile.key != node.profile.key && other.profile.address.is_some());
+    others.sort_by_key(|other| Reverse((node.peer.network().contact().contains(other.id), other.profile.up_kbit)));
     // While the network is down, it is only the roster that has this peer's address.
-    let in_roster = ledger(scene)?.roster().by_key(&scene.profile.key).filter(|_| scene.guesses_address);
-    let me = [scene.profile].into_iter().chain(in_roster.map(|me| &me.profile)).find(|me| me.address.is_some());
+    let in_roster = ledger(node)?.roster().by_key(&node.profile.key).filter(|_| node.guesses_address);
+    let me = [node.profile].into_iter().chain(in_roster.map(|me| &me.profile)).find(|me| me.address.is_some());
     let hosts = me.into_iter().chain(others.into_iter().take(SPARE_CONTACTS).map(|other| &other.profile));
     let nowhere = || {
         Code::Denied.because("no member has an address to dial; connect this machine to a network, or set `advertise`")
@@ -156,24 +156,24 @@ pub(super) async fn revoke(
 
 async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) -> Motion) -> Answer<Expelled> {
     let Expel { names, sites, reason, preview } = it;
-    let foreseen = app.engine.inspect(move |scene| {
-        let peers = find(ledger(scene)?, &names, &sites)?;
+    let foreseen = app.engine.inspect(move |node| {
+        let peers = find(ledger(node)?, &names, &sites)?;
         if peers.is_empty() {
             return Err(Code::Malformed.because("name a member or a site"));
         }
-        Ok((foresee(scene, ledger(scene)?, &peers), peers))
+        Ok((foresee(node, ledger(node)?, &peers), peers))
     });
     let (mut expelled, peers) = foreseen.await?;
     if !preview {
         let _ = submit(&app, wait, motion(peers, reason)).await?;
-        expelled.epoch = app.engine.inspect(|scene| Ok(ledger(scene)?.epoch())).await?;
+        expelled.epoch = app.engine.inspect(|node| Ok(ledger(node)?.epoch())).await?;
     }
     Ok(Json(expelled))
 }
 
 /// Markers have piled up since the first blocker fell silent, and cleanup would go on until the first that remains.
-fn foresee(scene: &Scene, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
-    let blockers = cleanup::blockers(scene, ledger);
+fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
+    let blockers = cleanup::blockers(node, ledger);
     let remaining: Vec<_> = blockers.iter().filter(|blocker| !peers.contains(&blocker.peer)).collect();
     let freed_share = match (blockers.first(), remaining.first()) {
         (None, _) => 0.0,
@@ -181,10 +181,10 @@ fn foresee(scene: &Scene, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
         (Some(first), Some(next)) => 1.0 - next.silent_for.div_duration_f64(first.silent_for),
     };
     Expelled {
-        names: scene.names_of(peers),
+        names: node.names_of(peers),
         epoch: ledger.epoch(),
-        frees: Cost::of((scene.peer.health().markers as f64 * freed_share) as u64),
-        still_blocking: remaining.iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
+        frees: Cost::of((node.peer.health().markers as f64 * freed_share) as u64),
+        still_blocking: remaining.iter().map(|blocker| node.name_of(blocker.peer)).collect(),
     }
 }
 
@@ -224,7 +224,7 @@ pub(super) async fn set_voters(
     Query(wait): Query<Wait>,
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
-    let voters = app.engine.inspect(move |scene| find(ledger(scene)?, &it.names, &[])).await?;
+    let voters = app.engine.inspect(move |node| find(ledger(node)?, &it.names, &[])).await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
 }
 

@@ -4,7 +4,7 @@
 use super::{Answer, App};
 use axum::Json;
 use axum::extract::{Query, State};
-use driftline_node::engine::Scene;
+use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::Transcript;
 use driftline_protocol::api::Rejection;
@@ -60,12 +60,12 @@ pub struct Hit {
 #[utoipa::path(get, path = "/v1/search", params(Question), responses((status = OK, body = [Found])))]
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
     let words = Arc::new(words(&question.q)?);
-    let mut unread = app.engine.inspect(|scene| Ok(scene.peer.names()?)).await?;
+    let mut unread = app.engine.inspect(|node| Ok(node.peer.names()?)).await?;
     let mut matching = JoinSet::new();
     while !unread.is_empty() && !words.is_empty() {
         let (room, words) = (BATCHES.acquire().await.expect("it is never closed"), words.clone());
         let batch;
-        (batch, unread) = app.engine.inspect(move |scene| Ok((read_some(scene, &mut unread)?, unread))).await?;
+        (batch, unread) = app.engine.inspect(move |node| Ok((read_some(node, &mut unread)?, unread))).await?;
         matching.spawn_blocking(move || {
             let find = |(name, text): (Arc<str>, Transcript)| find(&words, &name, &text.into_text().ok()?);
             let found = Vec::from_iter(batch.into_iter().filter_map(find));
@@ -95,13 +95,13 @@ fn words(query: &str) -> Result<Vec<Regex>, Problem> {
 }
 
 /// Fails while the peer must catch up before it answers. A damaged document, which its status names, is passed over.
-fn read_some(scene: &mut Scene, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc<str>, Transcript)>, Problem> {
+fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc<str>, Transcript)>, Problem> {
     let (started, mut batch, mut bytes) = (Instant::now(), Vec::new(), 0);
     while started.elapsed() < SLICE
         && bytes < BATCH_BYTES
         && let Some(name) = unread.pop()
     {
-        match scene.peer.transcript(&name) {
+        match node.peer.transcript(&name) {
             Ok(transcript) => {
                 bytes += transcript.bytes();
                 batch.push((name, transcript));

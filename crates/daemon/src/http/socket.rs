@@ -6,8 +6,8 @@ use super::{App, MAX_REQUEST_BYTES};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{Extension, Path, Query, State};
 use axum::response::Response;
-use driftline_node::engine::{FollowerId, Handle, Inbox, Messages, Outbox};
-use driftline_node::live::{FromClient, Wish};
+use driftline_node::engine::{Handle, Inbox, Messages, Outbox, SubscriberId};
+use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::{Code, Problem};
 use driftline_protocol::api::Request;
 use futures_util::stream::SplitStream;
@@ -30,7 +30,7 @@ pub(super) struct Manner {
     runs: Option<bool>,
 }
 
-/// Follow and edit one document, over a WebSocket
+/// Subscribe and edit one document, over a WebSocket
 #[utoipa::path(get, path = "/v1/docs/{name}/live", params(Named, Manner), responses((status = SWITCHING_PROTOCOLS)))]
 pub(super) async fn follow_one(
     State(app): State<App>,
@@ -41,10 +41,10 @@ pub(super) async fn follow_one(
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, seat, app.engine, Some((name, Wish::Watch { open, runs, expects: None }))))
+    Ok(accept(upgrade, seat, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
 }
 
-/// Follow, edit and await any documents, over a WebSocket
+/// Subscribe, edit and await any documents, over a WebSocket
 #[utoipa::path(get, path = "/v1/live", responses((status = SWITCHING_PROTOCOLS)))]
 pub(super) async fn follow_any(
     State(app): State<App>,
@@ -54,16 +54,16 @@ pub(super) async fn follow_any(
     accept(upgrade, seat, app.engine, None)
 }
 
-fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(Arc<str>, Wish)>) -> Response {
+fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(Arc<str>, LiveRequest)>) -> Response {
     let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
     upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
-        let Ok(follower) = engine.follow(outbox).await else { return };
+        let Ok(subscriber) = engine.subscribe(outbox).await else { return };
         let (mut sink, stream) = socket.split();
         tokio::select! {
             _ = write(&mut messages, &mut sink) => {}
             () = dismissal.then(|_| sleep(TIME_TO_LEAVE)) => {}
-            () = read(stream, &engine, follower, first) => {}
+            () = read(stream, &engine, subscriber, first) => {}
         }
         drop(messages);
         let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
@@ -86,18 +86,23 @@ async fn write<S: Sink<Message> + Unpin>(messages: &mut Messages, sink: &mut S) 
     .await
 }
 
-async fn read(mut stream: SplitStream<WebSocket>, engine: &Handle, id: FollowerId, first: Option<(Arc<str>, Wish)>) {
+async fn read(
+    mut stream: SplitStream<WebSocket>,
+    engine: &Handle,
+    id: SubscriberId,
+    first: Option<(Arc<str>, LiveRequest)>,
+) {
     let own = first.as_ref().map(|(doc, _)| doc.clone());
-    if let Some((doc, wish)) = first {
-        engine.wish(id, doc, wish).await;
+    if let Some((doc, request)) = first {
+        engine.live_request(id, doc, request).await;
     }
     while let Some(Ok(message)) = stream.next().await {
         if !matches!(message, Message::Text(_) | Message::Binary(_)) {
             continue;
         }
         match serde_json::from_slice(&message.into_data()) {
-            Ok(FromClient { doc, wish }) => match doc.or_else(|| own.clone()) {
-                Some(doc) => engine.wish(id, doc, wish).await,
+            Ok(FromClient { doc, request }) => match doc.or_else(|| own.clone()) {
+                Some(doc) => engine.live_request(id, doc, request).await,
                 None => engine.refuse(id, Code::Malformed.because("the message names no `doc`")).await,
             },
             Err(error) => engine.refuse(id, Code::Malformed.because(format!("the message is wrong: {error}"))).await,

@@ -4,7 +4,7 @@ use super::waits::{Wait, waits};
 use super::{Answer, App, Body, cleanup, losses};
 use axum::Json;
 use axum::extract::{self, Query};
-use driftline_node::engine::{Sample, Scene};
+use driftline_node::engine::{NodeView, Sample};
 use driftline_node::ids::Ids;
 use driftline_node::{heap, hex};
 use driftline_protocol::api::{Reach, State};
@@ -101,25 +101,25 @@ pub(super) struct Detail {
 /// This peer's health
 #[utoipa::path(get, path = "/v1/status", params(Detail), responses((status = OK, body = Status)))]
 pub(super) async fn status(extract::State(app): extract::State<App>, Query(detail): Query<Detail>) -> Answer<Status> {
-    app.engine.inspect(move |scene| Ok(Status::of(scene, detail.members.unwrap_or(true)))).await.map(Json)
+    app.engine.inspect(move |node| Ok(Status::of(node, detail.members.unwrap_or(true)))).await.map(Json)
 }
 
 impl Status {
-    pub(super) fn of(scene: &mut Scene, with_members: bool) -> Status {
-        let (reports, losses) = (scene.peer.report_count(), scene.peer.losses().count());
-        let dropped = scene.peer.dropped_count();
-        let (health, nothing) = (scene.peer.health(), Ledger::default());
-        let ledger = scene.peer.ledger().unwrap_or(&nothing);
-        let me = ledger.roster().by_key(&scene.profile.key);
+    pub(super) fn of(node: &mut NodeView, with_members: bool) -> Status {
+        let (reports, losses) = (node.peer.report_count(), node.peer.losses().count());
+        let dropped = node.peer.dropped_count();
+        let (health, nothing) = (node.peer.health(), Ledger::default());
+        let ledger = node.peer.ledger().unwrap_or(&nothing);
+        let me = ledger.roster().by_key(&node.profile.key);
         let removal = me.filter(|me| !me.is_member()).and_then(|me| ledger.epoch_of(me.id));
         let members = ledger.roster().members().filter(|_| with_members).map(|member| Acknowledgement {
             name: member.profile.name.clone(),
             site: member.profile.site.clone(),
             acked: ledger.row(member.id).0,
         });
-        let waits = waits(scene);
+        let waits = waits(node);
         let problems = waits.iter().filter(|wait| wait.problem && wait.remedy != Remedy::MendDisk).map(Wait::clause);
-        let problem = scene
+        let problem = node
             .trouble
             .iter()
             .cloned()
@@ -127,13 +127,13 @@ impl Status {
             .chain(problems)
             .reduce(|all, next| format!("{all}; also, {next}"));
         Status {
-            name: me.map_or(scene.profile, |me| &me.profile).name.clone(),
-            site: scene.profile.site.clone(),
-            key: hex(&scene.profile.key.0),
+            name: me.map_or(node.profile, |me| &me.profile).name.clone(),
+            site: node.profile.site.clone(),
+            key: hex(&node.profile.key.0),
             operator: me.is_some_and(|me| me.operator),
             version: env!("CARGO_PKG_VERSION").into(),
-            uptime_seconds: scene.clock.started.elapsed().as_secs(),
-            now: scene.clock.wall().unix_seconds,
+            uptime_seconds: node.clock.started.elapsed().as_secs(),
+            now: node.clock.wall().unix_seconds,
             state: health.state,
             confirmed: health.confirmed,
             epoch: ledger.epoch(),
@@ -150,14 +150,14 @@ impl Status {
             catch_up: (health.behind > 0).then(|| CatchUp {
                 left: health.behind,
                 total: health.behind_at_first.max(health.behind),
-                seconds_left: scene.history.seconds_left(health.behind),
+                seconds_left: node.history.seconds_left(health.behind),
             }),
-            in_contact: scene.peer.network().contact().len().max(1),
+            in_contact: node.peer.network().contact().len().max(1),
             member_count: ledger.roster().members().count(),
             members: members.collect(),
-            blockers: cleanup::blockers(scene, ledger).iter().map(|blocker| scene.name_of(blocker.peer)).collect(),
+            blockers: cleanup::blockers(node, ledger).iter().map(|blocker| node.name_of(blocker.peer)).collect(),
             removal: removal.map(|epoch| Removal {
-                by: epoch.by.map(|by| scene.name_of(by)),
+                by: epoch.by.map(|by| node.name_of(by)),
                 reason: epoch.reason.clone(),
                 at: epoch.wall.unix_seconds,
             }),
@@ -189,7 +189,7 @@ pub struct DocumentMemory {
 /// The heap, of the process and of each document
 #[utoipa::path(get, path = "/v1/memory", responses((status = OK, body = Memory)))]
 pub(super) async fn memory(extract::State(app): extract::State<App>) -> Answer<Memory> {
-    let views = app.engine.inspect(|scene| Ok(scene.peer.views())).await?.into_iter();
+    let views = app.engine.inspect(|node| Ok(node.peer.views())).await?.into_iter();
     let documents =
         views.map(|(name, heap_bytes, live_bytes)| DocumentMemory { name: name.to_string(), heap_bytes, live_bytes });
     Ok(Json(Memory { heap_bytes: heap::bytes(), peak_heap_bytes: heap::peak_bytes(), documents: documents.collect() }))
@@ -206,9 +206,9 @@ pub struct Holdings {
 /// Exactly which edits this peer holds
 #[utoipa::path(get, path = "/v1/holdings", responses((status = OK, body = Holdings)))]
 pub(super) async fn holdings(extract::State(app): extract::State<App>) -> Answer<Holdings> {
-    let holdings = app.engine.inspect(|scene| {
-        let ledger = scene.peer.ledger().map_or(0, |ledger| ledger.index().0);
-        Ok(Holdings { ids: scene.peer.have().spans().map(Ids).collect(), ledger })
+    let holdings = app.engine.inspect(|node| {
+        let ledger = node.peer.ledger().map_or(0, |ledger| ledger.index().0);
+        Ok(Holdings { ids: node.peer.have().spans().map(Ids).collect(), ledger })
     });
     holdings.await.map(Json)
 }
@@ -216,7 +216,7 @@ pub(super) async fn holdings(extract::State(app): extract::State<App>) -> Answer
 /// Markers, memory and traffic since the start, oldest first
 #[utoipa::path(get, path = "/v1/history", responses((status = OK, body = [Sample])))]
 pub(super) async fn history(extract::State(app): extract::State<App>) -> Answer<Vec<Sample>> {
-    app.engine.inspect(|scene| Ok(scene.history.samples.clone())).await.map(Json)
+    app.engine.inspect(|node| Ok(node.history.samples.clone())).await.map(Json)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

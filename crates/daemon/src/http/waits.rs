@@ -1,7 +1,7 @@
 //! The protocol's waits, in words. The command line and the page show these sentences as they are.
 
 use crate::cli::words::{count, list};
-use driftline_node::engine::Scene;
+use driftline_node::engine::NodeView;
 use driftline_protocol::identity::Key;
 use driftline_protocol::wait::{Cause, Reason, Remedy, Work};
 use serde::{Deserialize, Serialize};
@@ -30,9 +30,9 @@ pub struct Wait {
 }
 
 /// The problems first.
-pub fn waits(scene: &Scene) -> Vec<Wait> {
+pub fn waits(node: &NodeView) -> Vec<Wait> {
     let mut groups: Vec<(Reason, Vec<Work>, Duration)> = Vec::new();
-    for (wait, lasted) in scene.waits() {
+    for (wait, lasted) in node.waits() {
         match groups.iter_mut().find(|(reason, ..)| *reason == wait.reason) {
             Some((_, what, _)) if what.contains(&wait.work) => {}
             Some((_, what, _)) => what.push(wait.work),
@@ -40,15 +40,15 @@ pub fn waits(scene: &Scene) -> Vec<Wait> {
         }
     }
     groups.sort_by_key(|(reason, ..)| !reason.cause.is_problem());
-    groups.into_iter().map(|(reason, what, lasted)| Wait::of(scene, &reason, what, lasted)).collect()
+    groups.into_iter().map(|(reason, what, lasted)| Wait::of(node, &reason, what, lasted)).collect()
 }
 
 impl Wait {
-    fn of(scene: &Scene, Reason { cause, whom }: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
-        let whom: Vec<String> = whom.iter().map(|key| name_of(scene, key)).collect();
+    fn of(node: &NodeView, Reason { cause, whom }: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
+        let whom: Vec<String> = whom.iter().map(|key| name_of(node, key)).collect();
         let them = if whom.is_empty() { "the other members".into() } else { list(&whom) };
         Wait {
-            since: scene.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(scene.clock.scale).as_secs()),
+            since: node.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(node.clock.scale).as_secs()),
             reason: format!("{}: {}.", subject(&what), reason(*cause, &them)),
             advice: advice(cause.remedy(), &them),
             remedy: cause.remedy(),
@@ -68,9 +68,9 @@ impl Wait {
     }
 }
 
-fn name_of(scene: &Scene, key: &Key) -> String {
-    let member = scene.peer.ledger().and_then(|ledger| ledger.roster().by_key(key)).map(|it| &it.profile.name);
-    let contact = || scene.contacts.peers.iter().find(|contact| contact.key == *key).map(|it| &it.name);
+fn name_of(node: &NodeView, key: &Key) -> String {
+    let member = node.peer.ledger().and_then(|ledger| ledger.roster().by_key(key)).map(|it| &it.profile.name);
+    let contact = || node.contacts.peers.iter().find(|contact| contact.key == *key).map(|it| &it.name);
     member.or_else(contact).cloned().unwrap_or_else(|| format!("the peer with key {key:?}"))
 }
 

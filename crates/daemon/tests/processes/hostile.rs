@@ -124,7 +124,7 @@ fn babble(victim: &Station, secret: &Secret, rng: &mut SmallRng) -> Vec<Vec<u8>>
     let (key, socket) = (victim.folder.secret().unwrap().key(), UdpSocket::bind("127.0.0.1:0").unwrap());
     socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
     let mut transport = Transport::new(secret, WIRE_FORMAT, false, 1.0).unwrap();
-    transport.set_book([(key, Some(victim.settings.listen.to_string()))]);
+    transport.set_addresses([(key, Some(victim.settings.listen.to_string()))]);
     let (mut heard, mut buffer, mut sent, started) = (Vec::<Vec<u8>>::new(), [0; 2048], 0, Instant::now());
     while sent < 5000 {
         assert!(started.elapsed() < Duration::from_secs(120), "it could not connect");

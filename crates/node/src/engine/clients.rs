@@ -1,10 +1,10 @@
 //! Turns what clients ask into the peer's inputs, and its outputs into their answers.
 
-use super::followers::{FollowerId, Followers, Manner};
 use super::handle::Answer;
-use super::host::Host;
+use super::subscribers::{SubscriberId, Subscribers, WatchOptions};
+use super::supervisor::Supervisor;
 use crate::ids::{Ids, Version};
-use crate::live::{FromPeer, Wish};
+use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request, RequestId};
 use driftline_protocol::ledger::{Denial, Motion};
@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 #[derive(Default)]
 pub struct Clients {
-    pub followers: Followers,
+    pub subscribers: Subscribers,
     waiting: FxHashMap<RequestId, Waiter>,
     motions: FxHashMap<RequestId, Answer<()>>,
     requests: u64,
@@ -29,14 +29,14 @@ pub enum Waiter {
     /// A caller who only reads this document, and so can be served by another peer if this one fails.
     Reader(Arc<str>, Answer<Reply>),
     Watcher {
-        follower: FollowerId,
+        subscriber: SubscriberId,
         doc: Arc<str>,
-        manner: Manner,
+        options: WatchOptions,
         lacks: Vec<Ids>,
         _done: Option<oneshot::Sender<()>>,
     },
     Editor {
-        follower: FollowerId,
+        subscriber: SubscriberId,
         doc: Arc<str>,
         id: String,
     },
@@ -44,18 +44,18 @@ pub enum Waiter {
 }
 
 impl Clients {
-    pub fn request(&mut self, host: &mut Host, now: Time, request: Request, waiter: Waiter) {
+    pub fn request(&mut self, supervisor: &mut Supervisor, now: Time, request: Request, waiter: Waiter) {
         let id = self.next_id();
         self.waiting.insert(id, waiter);
         self.have_asked = true;
-        if let Err(problem) = host.handle_request(now, id, request) {
-            self.reply(host, now, id, Err(problem));
+        if let Err(problem) = supervisor.handle_request(now, id, request) {
+            self.reply(supervisor, now, id, Err(problem));
         }
     }
 
-    pub fn submit(&mut self, host: &mut Host, now: Time, motion: Motion, answer: Answer<()>) {
+    pub fn submit(&mut self, supervisor: &mut Supervisor, now: Time, motion: Motion, answer: Answer<()>) {
         let id = self.next_id();
-        match host.working() {
+        match supervisor.working() {
             Ok(peer) => {
                 peer.submit(now, id, motion);
                 self.motions.insert(id, answer);
@@ -64,74 +64,74 @@ impl Clients {
         }
     }
 
-    pub fn wish(
+    pub fn live_request(
         &mut self,
-        host: &mut Host,
+        supervisor: &mut Supervisor,
         now: Time,
-        follower: FollowerId,
-        (doc, wish): (Arc<str>, Wish),
+        subscriber: SubscriberId,
+        (doc, request): (Arc<str>, LiveRequest),
         done: Option<oneshot::Sender<()>>,
     ) {
         // Its socket is closing. An edit taken now could overtake one that failed with the last peer.
-        if !self.followers.contains(follower) {
+        if !self.subscribers.contains(subscriber) {
             return;
         }
-        let editor = |id: &String| Waiter::Editor { follower, doc: doc.clone(), id: id.clone() };
-        let (waiter, request) = match wish {
-            Wish::Watch { open, runs, expects } => {
+        let editor = |id: &String| Waiter::Editor { subscriber, doc: doc.clone(), id: id.clone() };
+        let (waiter, request) = match request {
+            LiveRequest::Watch { open, runs, expects } => {
                 // Asked before the text is read, so that whatever is not named here has had its effect on that text.
                 let mut lacks = expects.unwrap_or_default();
-                lacks.retain(|ids| !host.shows(&doc, ids.0));
-                let manner = Manner { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
-                let watch = Request::Watch { doc: doc.clone(), open: manner.open };
-                (Waiter::Watcher { follower, doc, manner, lacks, _done: done }, watch)
+                lacks.retain(|ids| !supervisor.shows(&doc, ids.0));
+                let options = WatchOptions { open: open.unwrap_or(true), runs: runs.unwrap_or(false) };
+                let watch = Request::Watch { doc: doc.clone(), open: options.open };
+                (Waiter::Watcher { subscriber, doc, options, lacks, _done: done }, watch)
             }
-            Wish::Unwatch => {
-                let unwatch = self.followers.unwatch(follower, doc);
-                return self.unwatch(host, now, unwatch);
+            LiveRequest::Unwatch => {
+                let unwatch = self.subscribers.unwatch(subscriber, doc);
+                return self.unwatch(supervisor, now, unwatch);
             }
-            Wish::Edit { id, base, patches } => {
+            LiveRequest::Edit { id, base, patches } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
                 (editor(&id), Request::Edit { doc, id, base, patches })
             }
-            Wish::Append { id, text } => (editor(&id), Request::Append { doc, id, text }),
-            Wish::Recall { id } => (editor(&id), Request::Recall { doc, id }),
-            Wish::Await { ids, tag } => {
-                if let Err(problem) = self.followers.await_edit(follower, doc.clone(), ids.0, tag) {
-                    self.followers.tell(follower, &FromPeer::error(Some(doc), None, problem));
+            LiveRequest::Append { id, text } => (editor(&id), Request::Append { doc, id, text }),
+            LiveRequest::Recall { id } => (editor(&id), Request::Recall { doc, id }),
+            LiveRequest::Await { ids, tag } => {
+                if let Err(problem) = self.subscribers.await_edit(subscriber, doc.clone(), ids.0, tag) {
+                    self.subscribers.tell(subscriber, &FromPeer::error(Some(doc), None, problem));
                 }
                 return;
             }
         };
-        self.request(host, now, request, waiter);
+        self.request(supervisor, now, request, waiter);
     }
 
-    pub fn reply(&mut self, host: &mut Host, now: Time, id: RequestId, result: Result<Reply, Problem>) {
+    pub fn reply(&mut self, supervisor: &mut Supervisor, now: Time, id: RequestId, result: Result<Reply, Problem>) {
         self.saved_edits += u64::from(matches!(result, Ok(Reply::Saved { .. })));
-        let (follower, message) = match (self.waiting.remove(&id), result) {
+        let (subscriber, message) = match (self.waiting.remove(&id), result) {
             (Some(Waiter::Caller(answer) | Waiter::Reader(_, answer)), result) => return drop(answer.send(result)),
             (
-                Some(Waiter::Watcher { follower, doc, manner, lacks, .. }),
+                Some(Waiter::Watcher { subscriber, doc, options, lacks, .. }),
                 Ok(Reply::Text { text, revision, markers, confirmed, runs }),
             ) => {
-                let replaced = self.followers.watch(follower, doc.clone(), manner);
-                self.unwatch(host, now, replaced);
-                let runs = manner.runs.then(|| runs.into_iter().map(Ids).collect());
-                (follower, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs, lacks })
+                let replaced = self.subscribers.watch(subscriber, doc.clone(), options);
+                self.unwatch(supervisor, now, replaced);
+                let runs = options.runs.then(|| runs.into_iter().map(Ids).collect());
+                (subscriber, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs, lacks })
             }
-            (Some(Waiter::Editor { follower, doc, id }), Ok(Reply::Saved { revision, ids })) => {
-                self.followers.note_saved(follower, &doc, ids);
-                (follower, FromPeer::Saved { doc, id, version: Version(revision), ids: Ids(ids) })
+            (Some(Waiter::Editor { subscriber, doc, id }), Ok(Reply::Saved { revision, ids })) => {
+                self.subscribers.note_saved(subscriber, &doc, ids);
+                (subscriber, FromPeer::Saved { doc, id, version: Version(revision), ids: Ids(ids) })
             }
-            (Some(Waiter::Watcher { follower, doc, .. }), Err(problem)) => {
-                (follower, FromPeer::error(Some(doc), None, problem))
+            (Some(Waiter::Watcher { subscriber, doc, .. }), Err(problem)) => {
+                (subscriber, FromPeer::error(Some(doc), None, problem))
             }
-            (Some(Waiter::Editor { follower, doc, id }), Err(problem)) => {
-                (follower, FromPeer::error(Some(doc), Some(id), problem))
+            (Some(Waiter::Editor { subscriber, doc, id }), Err(problem)) => {
+                (subscriber, FromPeer::error(Some(doc), Some(id), problem))
             }
             _ => return,
         };
-        self.followers.tell(follower, &message);
+        self.subscribers.tell(subscriber, &message);
     }
 
     pub fn decided(&mut self, id: RequestId, result: Result<(), Denial>) {
@@ -144,36 +144,36 @@ impl Clients {
     }
 
     /// Undoes what was done for clients that have gone.
-    pub fn sweep(&mut self, host: &mut Host, now: Time) {
-        let unwatches = self.followers.sweep();
-        self.unwatch(host, now, unwatches);
+    pub fn sweep(&mut self, supervisor: &mut Supervisor, now: Time) {
+        let unwatches = self.subscribers.sweep();
+        self.unwatch(supervisor, now, unwatches);
         for (id, _) in self.motions.extract_if(|_, answer| answer.is_closed()) {
-            host.working().into_iter().for_each(|peer| peer.retract(id));
+            supervisor.working().into_iter().for_each(|peer| peer.retract(id));
         }
     }
 
     /// The peer is gone, and will answer nothing that it was asked.
-    pub fn abandon(&mut self, host: &mut Host, now: Time, problem: &Problem) {
+    pub fn abandon(&mut self, supervisor: &mut Supervisor, now: Time, problem: &Problem) {
         let mut waiting: Vec<_> = self.waiting.keys().copied().collect();
         waiting.sort();
         for id in waiting {
             match self.waiting.remove(&id) {
                 // Once only, or a stand-in that keeps failing would be asked without end.
                 Some(Waiter::Reader(doc, answer)) => {
-                    self.request(host, now, Request::Read { doc }, Waiter::Caller(answer))
+                    self.request(supervisor, now, Request::Read { doc }, Waiter::Caller(answer))
                 }
                 waiter => {
                     self.waiting.extend(waiter.map(|waiter| (id, waiter)));
-                    self.reply(host, now, id, Err(problem.clone()));
+                    self.reply(supervisor, now, id, Err(problem.clone()));
                 }
             }
         }
         self.motions.drain().for_each(|(_, answer)| drop(answer.send(Err(problem.clone()))));
-        self.followers.clear();
+        self.subscribers.clear();
     }
 
-    fn unwatch(&mut self, host: &mut Host, now: Time, requests: impl IntoIterator<Item = Request>) {
-        requests.into_iter().for_each(|request| self.request(host, now, request, Waiter::Nobody));
+    fn unwatch(&mut self, supervisor: &mut Supervisor, now: Time, requests: impl IntoIterator<Item = Request>) {
+        requests.into_iter().for_each(|request| self.request(supervisor, now, request, Waiter::Nobody));
     }
 
     fn next_id(&mut self) -> RequestId {

@@ -40,7 +40,7 @@ impl Directory {
     }
 
     /// Each key with what it advertises, and then where it was reached before. Of two entries for a key, the later counts.
-    pub fn book(&self) -> impl Iterator<Item = (Key, Vec<String>)> {
+    pub fn addresses(&self) -> impl Iterator<Item = (Key, Vec<String>)> {
         self.roster.iter().chain(&self.contacts.peers).map(|it| {
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let known = [it].into_iter().chain(reached).filter_map(|contact| contact.address.clone());

@@ -1,8 +1,8 @@
 //! How clients' tasks reach the engine.
 
-use super::Scene;
-use super::followers::{FollowerId, Outbox};
-use crate::live::Wish;
+use super::NodeView;
+use super::subscribers::{Outbox, SubscriberId};
+use crate::live::LiveRequest;
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request};
 use driftline_protocol::ledger::Motion;
@@ -12,17 +12,17 @@ use tokio::sync::{mpsc, oneshot};
 pub type Answer<T> = oneshot::Sender<Result<T, Problem>>;
 
 /// Looks at the peer, and returns what hands over its findings. That is called only if no read failed meanwhile.
-pub type Inspection = Box<dyn FnOnce(Result<&mut Scene, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
+pub type Inspection = Box<dyn FnOnce(Result<&mut NodeView, Problem>) -> Box<dyn FnOnce() + Send> + Send>;
 
 pub enum Command {
     Request(Request, Answer<Reply>),
     /// Retracted once nobody waits for the answer.
     Submit(Motion, Answer<()>),
     Inspect(Inspection),
-    Follow(Outbox, Answer<FollowerId>),
-    /// The follower's next wish is to wait until the last field is dropped.
-    Wish(FollowerId, Arc<str>, Wish, Option<oneshot::Sender<()>>),
-    Refuse(FollowerId, Problem),
+    Subscribe(Outbox, Answer<SubscriberId>),
+    /// The subscriber's next request is to wait until the last field is dropped.
+    Live(SubscriberId, Arc<str>, LiveRequest, Option<oneshot::Sender<()>>),
+    Refuse(SubscriberId, Problem),
     SetWallOffset(i64, Answer<()>),
 }
 
@@ -43,34 +43,34 @@ impl Handle {
     /// The peer stands still meanwhile, so `look` must be quick.
     pub async fn inspect<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&mut Scene) -> Result<T, Problem> + Send + 'static,
+        look: impl FnOnce(&mut NodeView) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         self.ask(|answer| {
-            Command::Inspect(Box::new(move |scene| {
-                let findings = scene.and_then(look);
+            Command::Inspect(Box::new(move |node| {
+                let findings = node.and_then(look);
                 Box::new(move || drop(answer.send(findings)))
             }))
         })
         .await
     }
 
-    /// The engine forgets the follower once the other end of its outbox is dropped.
-    pub async fn follow(&self, outbox: Outbox) -> Result<FollowerId, Problem> {
-        self.ask(|answer| Command::Follow(outbox, answer)).await
+    /// The engine forgets the subscriber once the other end of its outbox is dropped.
+    pub async fn subscribe(&self, outbox: Outbox) -> Result<SubscriberId, Problem> {
+        self.ask(|answer| Command::Subscribe(outbox, answer)).await
     }
 
-    pub async fn wish(&self, follower: FollowerId, doc: Arc<str>, wish: Wish) {
+    pub async fn live_request(&self, subscriber: SubscriberId, doc: Arc<str>, request: LiveRequest) {
         // A watch counts from its reply, so an unwatch must not overtake that.
-        let (done, wait) = matches!(wish, Wish::Watch { .. }).then(oneshot::channel).unzip();
-        let _ = self.0.send(Command::Wish(follower, doc, wish, done)).await;
+        let (done, wait) = matches!(request, LiveRequest::Watch { .. }).then(oneshot::channel).unzip();
+        let _ = self.0.send(Command::Live(subscriber, doc, request, done)).await;
         if let Some(wait) = wait {
             let _ = wait.await;
         }
     }
 
-    /// Tells a follower that its message made no sense.
-    pub async fn refuse(&self, follower: FollowerId, problem: Problem) {
-        let _ = self.0.send(Command::Refuse(follower, problem)).await;
+    /// Tells a subscriber that its message made no sense.
+    pub async fn refuse(&self, subscriber: SubscriberId, problem: Problem) {
+        let _ = self.0.send(Command::Refuse(subscriber, problem)).await;
     }
 
     pub async fn set_wall_offset(&self, seconds: i64) -> Result<(), Problem> {

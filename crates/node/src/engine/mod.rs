@@ -7,24 +7,24 @@
 mod clients;
 mod clock;
 mod directory;
-mod followers;
 mod handle;
 mod history;
-mod host;
+mod subscribers;
+mod supervisor;
 mod wire;
 
 pub use clock::system_wall;
-pub use followers::{FollowerId, Inbox, Messages, Outbox};
 pub use handle::Handle;
 pub use history::Sample;
+pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
 use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::heap;
 use crate::ids::{Ids, Version};
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
-use crate::testimony::{Testimony, Writer};
 use crate::transport::{Event, Transport, WIRE_FORMAT};
+use crate::witness_log::{WitnessRecord, Writer};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
@@ -38,9 +38,9 @@ use driftline_protocol::wait::{Cause, Wait, Work};
 use driftline_protocol::{Inspector, Peer};
 use handle::{Command, Inspection};
 use history::History;
-use host::Host;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use supervisor::Supervisor;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use wire::{Traffic, Wire};
@@ -52,7 +52,7 @@ const MISMATCH_MEMORY: Duration = Duration::from_secs(120);
 pub struct Engine {
     folder: Folder,
     profile: Profile,
-    host: Host,
+    supervisor: Supervisor,
     wire: Wire,
     clock: Clock,
     clients: Clients,
@@ -69,7 +69,7 @@ pub struct Engine {
 }
 
 /// All that an inspection can see.
-pub struct Scene<'a> {
+pub struct NodeView<'a> {
     pub peer: Inspector<'a>,
     pub profile: &'a Profile,
     pub guesses_address: bool,
@@ -81,12 +81,12 @@ pub struct Scene<'a> {
     /// The peer is a stand-in, which only serves reads.
     disk_has_failed: bool,
     pub connections: usize,
-    pub followers: usize,
+    pub subscribers: usize,
     pub saved_edits: u64,
     pub disk_failures: u64,
 }
 
-impl Scene<'_> {
+impl NodeView<'_> {
     /// Those that are worth a word, each with how long it has lasted in the protocol's time.
     pub fn waits(&self) -> Vec<(Wait, Duration)> {
         self.history.waits.lasting(self.clock.now(), all_waits(&self.peer, self.disk_has_failed))
@@ -119,7 +119,7 @@ impl Engine {
         // The roster will say it all again.
         let contacts = folder.contacts().inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
         let directory = Directory::new(contacts, settings.addresses.clone());
-        transport.set_book(directory.book());
+        transport.set_addresses(directory.addresses());
         let (mut profile, guesses_address) =
             (settings.profile(secret.key(), socket.local_addr()?), settings.guesses_address());
         // The first turn guesses, once it can see what the roster has.
@@ -137,7 +137,7 @@ impl Engine {
         let engine = Engine {
             folder: folder.clone(),
             profile: config.profile.clone(),
-            host: Host::open(folder.clone(), config, witness.clone(), &clock)?,
+            supervisor: Supervisor::open(folder.clone(), config, witness.clone(), &clock)?,
             wire: Wire { socket, transport, traffic: Traffic::default() },
             history: History::new(clock.started, clock_scale),
             clock,
@@ -165,7 +165,7 @@ impl Engine {
         loop {
             self.turn(&mut commands)?;
             if self.chore.is_none() {
-                let chore = self.host.working().ok().and_then(Peer::take_chore);
+                let chore = self.supervisor.working().ok().and_then(Peer::take_chore);
                 self.chore = chore.map(|chore| tokio::task::spawn_blocking(|| chore.run()));
             }
             // Lets answers go out, and new requests in, however busy the peer is.
@@ -188,8 +188,8 @@ impl Engine {
     fn deadline(&self) -> Instant {
         let now = Instant::now();
         let others =
-            [self.wire.transport.deadline(), self.clients.followers.deadline(now), Some(self.history.deadline)];
-        let deadline = others.into_iter().flatten().fold(self.host.deadline(&self.clock), Instant::min);
+            [self.wire.transport.deadline(), self.clients.subscribers.deadline(now), Some(self.history.deadline)];
+        let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
         if self.clients.have_asked || !self.inspections.is_empty() { now } else { deadline }
     }
 
@@ -198,17 +198,17 @@ impl Engine {
         if self.clock.has_lost_time() {
             // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
             tracing::warn!("the wall clock has jumped ahead, so this peer starts afresh from its disk");
-            self.host.reopen(now);
+            self.supervisor.reopen(now);
         }
-        if self.host.retry(now, &self.clock)? {
+        if self.supervisor.retry(now, &self.clock)? {
             self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
         }
-        let stirred = self.take_packets(now) || !commands.is_empty() || self.host.deadline(&self.clock) <= now;
+        let stirred = self.take_packets(now) || !commands.is_empty() || self.supervisor.deadline(&self.clock) <= now;
         commands.drain(..).for_each(|command| self.take_command(command));
-        self.clients.sweep(&mut self.host, self.clock.now());
+        self.clients.sweep(&mut self.supervisor, self.clock.now());
         if let Err(error) = self.commit().and_then(|()| self.look(stirred)) {
-            let (was_working, problem) = (self.host.working().is_ok(), Problem::from(&error));
-            self.host.fail(error, &self.clock)?;
+            let (was_working, problem) = (self.supervisor.working().is_ok(), Problem::from(&error));
+            self.supervisor.fail(error, &self.clock)?;
             self.abandon(&problem);
             // Inspections wait for the stand-in, unless that is what has failed.
             if !was_working {
@@ -225,7 +225,7 @@ impl Engine {
         let any = !events.is_empty();
         for (arrived, event) in events {
             let time = self.clock.time(arrived);
-            match (event, self.host.working()) {
+            match (event, self.supervisor.working()) {
                 (Event::Packet { from, bytes }, Ok(peer)) => {
                     peer.handle_packet(time, from, &bytes);
                     peer.take_newcomer().into_iter().for_each(|key| self.wire.transport.note_invited(key));
@@ -244,17 +244,21 @@ impl Engine {
     }
 
     fn take_command(&mut self, command: Command) {
-        let (host, now) = (&mut self.host, self.clock.now());
+        let (supervisor, now) = (&mut self.supervisor, self.clock.now());
         match command {
             Command::Request(Request::Read { doc }, answer) => {
-                self.clients.request(host, now, Request::Read { doc: doc.clone() }, Waiter::Reader(doc, answer));
+                self.clients.request(supervisor, now, Request::Read { doc: doc.clone() }, Waiter::Reader(doc, answer));
             }
-            Command::Request(request, answer) => self.clients.request(host, now, request, Waiter::Caller(answer)),
-            Command::Submit(motion, answer) => self.clients.submit(host, now, motion, answer),
+            Command::Request(request, answer) => self.clients.request(supervisor, now, request, Waiter::Caller(answer)),
+            Command::Submit(motion, answer) => self.clients.submit(supervisor, now, motion, answer),
             Command::Inspect(inspection) => self.inspections.push(inspection),
-            Command::Follow(outbox, answer) => drop(answer.send(Ok(self.clients.followers.add(outbox)))),
-            Command::Wish(follower, doc, wish, done) => self.clients.wish(host, now, follower, (doc, wish), done),
-            Command::Refuse(follower, why) => self.clients.followers.tell(follower, &FromPeer::error(None, None, why)),
+            Command::Subscribe(outbox, answer) => drop(answer.send(Ok(self.clients.subscribers.add(outbox)))),
+            Command::Live(subscriber, doc, request, done) => {
+                self.clients.live_request(supervisor, now, subscriber, (doc, request), done)
+            }
+            Command::Refuse(subscriber, why) => {
+                self.clients.subscribers.tell(subscriber, &FromPeer::error(None, None, why))
+            }
             Command::SetWallOffset(seconds, answer) => {
                 self.clock.wall_offset_seconds = seconds;
                 let _ = answer.send(Ok(()));
@@ -265,7 +269,7 @@ impl Engine {
     fn commit(&mut self) -> Result<(), DiskError> {
         let mut outputs = Vec::new();
         self.clients.have_asked = false;
-        self.host.poll(&self.clock, &mut outputs)?;
+        self.supervisor.poll(&self.clock, &mut outputs)?;
         // First, because the outputs may name a member that has only just joined.
         self.read_roster()?;
         self.hand_out(outputs);
@@ -273,16 +277,16 @@ impl Engine {
     }
 
     fn read_roster(&mut self) -> Result<(), DiskError> {
-        let Some(peer) = self.host.inspect()? else { return Ok(()) };
+        let Some(peer) = self.supervisor.inspect()? else { return Ok(()) };
         let seen = (peer.state(), peer.ledger().map_or(0, |ledger| ledger.epoch()));
         if self.logged.replace(seen) != self.logged {
             tracing::info!(state = ?seen.0, epoch = seen.1, "this peer's standing");
-            self.witness.iter().for_each(|witness| witness.write(&Testimony::standing(seen.0, peer.ledger())));
+            self.witness.iter().for_each(|witness| witness.write(&WitnessRecord::standing(seen.0, peer.ledger())));
         }
         self.wire.transport.take_reached().into_iter().for_each(|(key, at)| self.directory.note_reached(key, at));
         if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
-            self.wire.transport.set_book(self.directory.book());
-            self.host.config.contacts = self.directory.keys();
+            self.wire.transport.set_addresses(self.directory.addresses());
+            self.supervisor.config.contacts = self.directory.keys();
         }
         Ok(())
     }
@@ -293,7 +297,7 @@ impl Engine {
             match output {
                 Output::Packet { to, bytes } => self.wire.transport.send(now, to, bytes),
                 Output::Reply { id, result } => {
-                    self.clients.reply(&mut self.host, time, id, result.map_err(Into::into))
+                    self.clients.reply(&mut self.supervisor, time, id, result.map_err(Into::into))
                 }
                 Output::Decided { id, result } => self.clients.decided(id, result),
                 Output::Changed { doc, revision, splices, runs, ids, edit_id } => {
@@ -306,7 +310,7 @@ impl Engine {
                         author: ids.and_then(|ids| self.directory.name(PeerId::author_of(ids.start.stream))),
                         runs: Some(runs.into_iter().map(Ids).collect()),
                     };
-                    self.clients.followers.tell_watchers(&doc, change);
+                    self.clients.subscribers.tell_watchers(&doc, change);
                 }
                 Output::Witness(_) => {}
             }
@@ -322,21 +326,21 @@ impl Engine {
             self.review_address()?;
             self.directory.save(&self.folder);
         }
-        let guesses_address = self.host.config.guesses_address;
+        let guesses_address = self.supervisor.config.guesses_address;
         let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };
-        let (disk_failures, disk_has_failed) = (self.host.failures, self.host.working().is_err());
-        let Some(peer) = self.host.inspect()? else {
-            let problem = self.host.working().err().expect("a working peer can be inspected");
+        let (disk_failures, disk_has_failed) = (self.supervisor.failures, self.supervisor.working().is_err());
+        let Some(peer) = self.supervisor.inspect()? else {
+            let problem = self.supervisor.working().err().expect("a working peer can be inspected");
             self.inspections.drain(..).for_each(|inspection| inspection(Err(problem.clone()))());
             return Ok(());
         };
-        self.clients.followers.review(now, &peer, stirred);
+        self.clients.subscribers.review(now, &peer, stirred);
         if period_ended {
             self.history.record(now, self.clock.wall(), &peer, &peer.health(), self.wire.traffic);
             self.history.waits.observe(self.clock.now(), &all_waits(&peer, disk_has_failed));
             heap::trim();
         }
-        let mut scene = Scene {
+        let mut node = NodeView {
             peer,
             profile: &self.profile,
             guesses_address,
@@ -347,45 +351,46 @@ impl Engine {
             trouble,
             disk_has_failed,
             connections: self.wire.transport.connection_count(),
-            followers: self.clients.followers.len(),
+            subscribers: self.clients.subscribers.len(),
             saved_edits: self.clients.saved_edits,
             disk_failures,
         };
-        let findings: Vec<_> = self.inspections.drain(..).map(|inspection| inspection(Ok(&mut scene))).collect();
+        let findings: Vec<_> = self.inspections.drain(..).map(|inspection| inspection(Ok(&mut node))).collect();
         // A read that failed shows only now, and what was made of it must not be seen.
-        self.host.inspect()?;
+        self.supervisor.inspect()?;
         findings.into_iter().for_each(|hand_over| hand_over());
         Ok(())
     }
 
     /// Guesses again, since interfaces come and go.
     fn review_address(&mut self) -> Result<(), DiskError> {
-        let Some(bound) = self.address().ok().filter(|_| self.host.config.guesses_address) else { return Ok(()) };
+        let Some(bound) = self.address().ok().filter(|_| self.supervisor.config.guesses_address) else { return Ok(()) };
         let in_roster = |peer: Inspector| peer.ledger()?.roster().by_key(&self.profile.key)?.profile.address.clone();
-        let current = self.profile.address.clone().or(self.host.inspect()?.and_then(in_roster));
+        let current = self.profile.address.clone().or(self.supervisor.inspect()?.and_then(in_roster));
         let guess = guess_address(bound, current.as_deref());
         if let Some(address) = guess.filter(|guess| self.profile.address.as_ref() != Some(guess)) {
             tracing::info!(address, "others are to dial this peer here");
-            (self.profile.address, self.host.config.profile.address) = (Some(address.clone()), Some(address.clone()));
-            self.host.working().into_iter().for_each(|peer| peer.set_address(address.clone()));
+            (self.profile.address, self.supervisor.config.profile.address) =
+                (Some(address.clone()), Some(address.clone()));
+            self.supervisor.working().into_iter().for_each(|peer| peer.set_address(address.clone()));
         }
         Ok(())
     }
 
     fn trouble(&mut self, now: Instant) -> Option<String> {
-        self.host.trouble().or_else(|| {
+        self.supervisor.trouble().or_else(|| {
             let (address, _) = self.mismatch.filter(|(_, at)| now - *at < MISMATCH_MEMORY)?;
             Some(format!("the peer at {address} runs another version of Driftline, so the two cannot talk"))
         })
     }
 
     fn abandon(&mut self, problem: &Problem) {
-        self.clients.abandon(&mut self.host, self.clock.now(), problem);
+        self.clients.abandon(&mut self.supervisor, self.clock.now(), problem);
     }
 
     fn close(mut self) -> Result<()> {
         self.commands.close();
-        let outputs = self.host.close().context("could not stop cleanly, though all that was saved is safe")?;
+        let outputs = self.supervisor.close().context("could not stop cleanly, though all that was saved is safe")?;
         self.hand_out(outputs);
         self.wire.transport.close(Instant::now());
         self.wire.flush();

@@ -26,11 +26,11 @@ pub fn found_fleet(
         members.push((settings.profile(folder.create(settings)?.key(), settings.listen), *operator));
     }
     let fleet = u64::from_le_bytes(random());
-    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), birthmark: 0 })
+    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0 })
 }
 
 /// Gives some of the founding members, whose folders have been created, their contacts and their first data.
-/// The birthmark is taken from the first folder, whatever `founding` says.
+/// The storage id is taken from the first folder, whatever `founding` says.
 pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
     let members = || founding.members.iter().map(|(profile, _)| profile);
     for folder in folders {
@@ -40,7 +40,7 @@ pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
     }
     let (first, others) = folders.split_first().context("a fleet needs a member")?;
     let disk = FileDisk::open(&first.data())?;
-    found(Box::new(disk), Founding { birthmark: first.birthmark()?, ..founding })?;
+    found(Box::new(disk), Founding { storage_id: first.storage_id()?, ..founding })?;
     FileDisk::open(&first.data())?.compact()?;
     thread::scope(|scope| {
         let copy_all = |some: &[Folder]| some.iter().try_for_each(|other| copy(&first.data(), &other.data()));

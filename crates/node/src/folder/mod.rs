@@ -2,11 +2,11 @@
 //! still itself, and knows whom to ask.
 
 mod address;
-mod birthmark;
 mod contacts;
 mod founding;
 mod settings;
 mod spares;
+mod storage_id;
 
 pub use address::guess_address;
 pub use contacts::{Contact, Contacts};

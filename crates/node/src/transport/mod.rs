@@ -4,15 +4,15 @@
 //! and none is kept for long. Connections are dialled when there is something to send, and outlive outages. Like the
 //! protocol, this does no I/O: UDP payloads go in and out as values.
 
-mod book;
+mod address_book;
 mod connection;
 mod tls;
 mod tuning;
 
 pub use tls::{Secret, WIRE_FORMAT};
 
+use address_book::AddressBook;
 use anyhow::Result;
-use book::Book;
 use connection::Connection;
 use driftline_protocol::identity::Key;
 use quinn_proto::{
@@ -61,7 +61,7 @@ pub struct Transport {
     tls: Tls,
     config: Arc<TransportConfig>,
     patience: Patience,
-    book: Book,
+    address_book: AddressBook,
     /// Boxed, because each is kilobytes, and the table never shrinks.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
     /// The connection to send on: the one that was last heard from.
@@ -95,7 +95,7 @@ impl Transport {
             tls,
             config,
             patience,
-            book: Book::new(ipv6),
+            address_book: AddressBook::new(ipv6),
             connections: HashMap::new(),
             routes: HashMap::new(),
             dials: HashMap::new(),
@@ -109,9 +109,9 @@ impl Transport {
     }
 
     /// Says which keys are not strangers, and where those with an address can be dialled.
-    pub fn set_book(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
-        self.book.replace(addresses);
-        self.dials.retain(|key, _| self.book.knows(key));
+    pub fn set_addresses(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
+        self.address_book.replace(addresses);
+        self.dials.retain(|key, _| self.address_book.knows(key));
     }
 
     /// This stranger has shown a good ticket, so no other stranger takes its place.
@@ -186,7 +186,7 @@ impl Transport {
 
     /// Each packet for a key that has no connection is a reason to dial it again, if the last try has had its time.
     fn dial(&mut self, now: Instant, key: Key, packet: Option<Vec<u8>>) {
-        if !self.book.knows(&key) {
+        if !self.address_book.knows(&key) {
             return;
         }
         let dial = self.dials.entry(key).or_default();
@@ -204,7 +204,7 @@ impl Transport {
         if dial.last.is_some_and(|last| now - last < gap) {
             return;
         }
-        let Some(address) = self.book.address(now, &key, dial.attempts) else { return };
+        let Some(address) = self.address_book.address(now, &key, dial.attempts) else { return };
         (dial.attempts, dial.last) = (dial.attempts.saturating_add(1), Some(now));
         let connected = self.tls.client(key).and_then(|tls| {
             let mut config = ClientConfig::new(tls);
@@ -294,8 +294,8 @@ impl Transport {
         }
         self.keep_at_most(0, |other| other.key == Some(key) && !other.established);
         self.keep_at_most(MAX_CONNECTIONS_PER_KEY - 1, |other| other.key == Some(key));
-        if !self.book.knows(&key) {
-            let strangers = self.handles(|other| other.key.is_some_and(|key| !self.book.knows(&key)));
+        if !self.address_book.knows(&key) {
+            let strangers = self.handles(|other| other.key.is_some_and(|key| !self.address_book.knows(&key)));
             self.thin_out(strangers, MAX_STRANGERS - 1);
         }
     }

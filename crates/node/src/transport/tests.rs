@@ -32,7 +32,7 @@ fn address(end: usize) -> SocketAddr {
 /// Ends 0 and 1 know each other. The rest are strangers to them.
 fn start(end: usize, wire_format: &'static str) -> Transport {
     let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, false, 1.0).unwrap();
-    transport.set_book([0, 1].map(|end| (key(end), Some(address(end).to_string()))));
+    transport.set_addresses([0, 1].map(|end| (key(end), Some(address(end).to_string()))));
     transport
 }
 
@@ -252,7 +252,7 @@ fn handshakes_that_one_host_never_finishes_keep_nobody_else_out() {
 #[test]
 fn members_that_once_knocked_are_forgotten_and_can_knock_again() {
     let mut sky = Sky::new(60);
-    sky.ends[0].set_book((0..60).map(|end| (key(end), None)));
+    sky.ends[0].set_addresses((0..60).map(|end| (key(end), None)));
     (1..60).for_each(|member| sky.send(member, 0, 20));
     sky.run(30.0);
     assert_eq!(sky.ends[0].connections.len(), 59);

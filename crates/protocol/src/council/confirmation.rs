@@ -116,7 +116,7 @@ impl Confirmation {
     fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
-        let forgetful = others.iter().filter(is_blank).count() + usize::from(log.is_foreign(turn.birthmark));
+        let forgetful = others.iter().filter(is_blank).count() + usize::from(log.is_foreign(turn.storage_id));
         if !others.is_empty() && forgetful < turn.majority() {
             return others;
         }
@@ -151,18 +151,18 @@ impl Confirmation {
         shortfall: &Shortfall,
     ) -> Result<(), Reason> {
         // It could otherwise agree to remove the last member that has the documents.
-        let lacks_the_cut = log.birthmark.is_none()
+        let lacks_the_cut = log.storage_id.is_none()
             && !turn.cx.have.includes(&turn.ledger.newest().cut)
             && !shortfall.is_lost_everywhere(turn);
         if lacks_the_cut {
             turn.wake(turn.now + FIRST_REPEAT);
         }
         let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
-        let is_hopeless = match log.birthmark {
-            Some(birthmark) => birthmark != turn.birthmark,
+        let is_hopeless = match log.storage_id {
+            Some(storage_id) => storage_id != turn.storage_id,
             None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
         };
-        let is_restored = ledger.voters_index() == ledger.restored() && log.birthmark.is_some();
+        let is_restored = ledger.voters_index() == ledger.restored() && log.storage_id.is_some();
         let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
         if is_hopeless {

@@ -90,8 +90,8 @@ impl Consensus {
         *self = Consensus::new(peer_id(self.0.raft.id), log);
     }
 
-    pub fn mark_caught_up(&mut self, birthmark: u64) {
-        self.0.mut_store().birthmark = Some(birthmark);
+    pub fn mark_caught_up(&mut self, storage_id: u64) {
+        self.0.mut_store().storage_id = Some(storage_id);
     }
 
     /// Takes in what the ledger has learnt from a neighbour.

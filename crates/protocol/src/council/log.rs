@@ -20,7 +20,7 @@ pub(super) struct Log {
     /// Which council it belongs to.
     pub restored: Index,
     /// Of the disk on which it was last known to have caught up. None on a new seat or an empty disk.
-    pub birthmark: Option<u64>,
+    pub storage_id: Option<u64>,
     pub term: u64,
     pub vote: u64,
     /// The highest term that anyone has sounded this voter out for. No term begins before a majority has noted it.
@@ -31,18 +31,18 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(ledger: &Ledger, birthmark: Option<u64>) -> Log {
-        let mut log = Log { restored: ledger.restored(), birthmark, ..Log::default() };
+    pub fn new(ledger: &Ledger, storage_id: Option<u64>) -> Log {
+        let mut log = Log { restored: ledger.restored(), storage_id, ..Log::default() };
         log.trim(ledger);
         log
     }
 
-    pub fn load(store: &mut Store, ledger: &Ledger, birthmark: u64) -> Log {
+    pub fn load(store: &mut Store, ledger: &Ledger, storage_id: u64) -> Log {
         let kept = store.load::<Log>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
         let mut log = kept.unwrap_or_else(|| Log::new(ledger, None));
         // Founders start from copies of one disk.
         if log.term == 1 && log.voters.len() > 1 {
-            log.birthmark = log.birthmark.and(Some(birthmark));
+            log.storage_id = log.storage_id.and(Some(storage_id));
         }
         log.trim(ledger);
         log
@@ -76,8 +76,8 @@ impl Log {
     }
 
     /// Whether it is known not to be the log that last caught up: it is new, or a copy.
-    pub fn is_foreign(&self, birthmark: u64) -> bool {
-        self.birthmark != Some(birthmark)
+    pub fn is_foreign(&self, storage_id: u64) -> bool {
+        self.storage_id != Some(storage_id)
     }
 
     pub fn base(&self) -> Position {

@@ -44,13 +44,13 @@ pub(super) struct Seat {
 }
 
 impl Seat {
-    pub fn install(store: &mut Store, ledger: &Ledger, birthmark: u64) {
-        store.save(LOG_SLOT, &Log::new(ledger, Some(birthmark)));
+    pub fn install(store: &mut Store, ledger: &Ledger, storage_id: u64) {
+        store.save(LOG_SLOT, &Log::new(ledger, Some(storage_id)));
     }
 
     /// The first seat of a restored council. It has no past to forget.
     pub fn restore(turn: &mut Turn) -> Seat {
-        Seat::new(turn, Log::new(turn.ledger, Some(turn.birthmark)))
+        Seat::new(turn, Log::new(turn.ledger, Some(turn.storage_id)))
     }
 
     fn new(turn: &mut Turn, log: Log) -> Seat {
@@ -82,9 +82,9 @@ impl Seat {
         }
         if is_voter {
             let seat = seat.get_or_insert_with(|| {
-                let log = Log::load(turn.cx.store, turn.ledger, turn.birthmark);
+                let log = Log::load(turn.cx.store, turn.ledger, turn.storage_id);
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
-                Box::new(Seat { confirmation, has_sat_before: log.birthmark.is_some(), ..Seat::new(turn, log) })
+                Box::new(Seat { confirmation, has_sat_before: log.storage_id.is_some(), ..Seat::new(turn, log) })
             });
             seat.read_ledger(turn);
         }
@@ -146,7 +146,7 @@ impl Seat {
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
             if self.consensus.log().last() >= self.floor {
-                self.consensus.mark_caught_up(turn.birthmark);
+                self.consensus.mark_caught_up(turn.storage_id);
             }
         }
         self.waiting.recall(turn, self.leader());
@@ -164,8 +164,8 @@ impl Seat {
         // empty one. What it decided later still may be with a peer that this ledger calls removed.
         let is_own = turn.ledger.voters() == [turn.me] && turn.ledger.leader() == Some(turn.me);
         let log = self.consensus.log();
-        if is_own && position > log.last() && !log.is_foreign(turn.birthmark) {
-            self.consensus.rewrite(|log| log.birthmark = None);
+        if is_own && position > log.last() && !log.is_foreign(turn.storage_id) {
+            self.consensus.rewrite(|log| log.storage_id = None);
         }
         self.consensus.follow(turn.ledger);
         self.note_role(turn);
@@ -203,7 +203,7 @@ impl Seat {
         let changes_voters = |bytes| matches!(postcard::from_bytes(bytes), Ok(Entry { record: Record::Voters(_), .. }));
         let memory = match self.is_confirmed() {
             true if log.last() >= self.floor && !log.undecided().any(changes_voters) => Memory::Sure,
-            _ if log.is_foreign(turn.birthmark) => Memory::Blank,
+            _ if log.is_foreign(turn.storage_id) => Memory::Blank,
             _ => Memory::Doubtful,
         };
         let (term, last, voters) = (log.term.max(log.sounded), log.last(), turn.ledger.voters_index());

@@ -22,7 +22,7 @@ pub(super) struct Turn<'a, 'cx> {
     pub contact_changed: bool,
     /// Peers that the configuration names. It outlives the disk.
     pub known: &'a [Key],
-    pub birthmark: u64,
+    pub storage_id: u64,
     pub write_off: &'a mut Option<Index>,
     pub ledger: &'a mut Ledger,
     pub mail: &'a mut Mail,

@@ -19,8 +19,8 @@ pub struct Founding {
     /// Names and texts. They are written in this order, in one stream of the first member.
     pub documents: Vec<(String, String)>,
     pub wall: Wall,
-    /// The disk's, as [`Config::birthmark`] will give it.
-    pub birthmark: u64,
+    /// The disk's, as [`Config::storage_id`] will give it.
+    pub storage_id: u64,
 }
 
 impl Founding {
@@ -42,12 +42,12 @@ fn ids_of(text: &str) -> u64 {
 /// Writes a first ledger and the documents. Nothing in it belongs to one peer, so every member may start from a copy.
 pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     let (first, cut) = (founding.first_id(), founding.cut());
-    let Founding { fleet, members, policy, documents, wall, birthmark } = founding;
+    let Founding { fleet, members, policy, documents, wall, storage_id } = founding;
 
     let config = Config::new(members[0].0.clone());
     let ledger = Ledger::found(fleet, members, policy, cut, wall);
     let mut store = Store::open(disk)?;
-    Council::install(&mut store, &ledger, birthmark);
+    Council::install(&mut store, &ledger, storage_id);
     let mut library = Library::open(store, &config, fleet, Time::default(), wall);
     library.read_ledger(&ledger, None);
 

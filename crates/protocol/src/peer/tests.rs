@@ -26,7 +26,7 @@ impl Site {
         let (members, documents) = ((0..3).map(|n| (profile(n), true)).collect(), vec![("log".into(), "ice".into())]);
         found(
             Box::new(disk.clone()),
-            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, birthmark: 0 },
+            Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 },
         )
         .unwrap();
         let open = |n| Peer::open(Config::new(profile(n)), Box::new(disk.fork()), seed * 3 + u64::from(n), now, wall);
@@ -88,7 +88,7 @@ impl Site {
 fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
     let (members, documents) = (vec![(profile(0), true)], vec![("log".into(), "ice".into())]);
-    let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, birthmark: 0 };
+    let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 };
     found(Box::new(disk.clone()), founding).unwrap();
     let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
     let first = open().read(slot).unwrap();

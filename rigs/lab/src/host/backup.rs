@@ -13,7 +13,7 @@ use driftline_protocol::time::Time;
 #[derive(Clone, Default)]
 pub struct Backup {
     disk: MemoryDisk,
-    birthmark: u64,
+    storage_id: u64,
     entrusted: check::Backup,
     doubts: Vec<(Time, Witness)>,
 }
@@ -42,13 +42,14 @@ impl Backup {
 
 impl Host {
     pub fn backup(&mut self) -> Backup {
-        let (disk, birthmark) = (self.disk.fork(), self.config.birthmark);
-        Backup { disk, birthmark, entrusted: self.record.backup(), doubts: self.doubts.clone() }
+        let (disk, storage_id) = (self.disk.fork(), self.config.storage_id);
+        Backup { disk, storage_id, entrusted: self.record.backup(), doubts: self.doubts.clone() }
     }
 
     /// Swaps the disk of a stopped peer and leaves no trace, as when a file system is rolled back to a snapshot.
     pub fn restore(&mut self, backup: &Backup) {
-        (self.disk, self.config.birthmark, self.doubts) = (backup.disk.fork(), backup.birthmark, backup.doubts.clone());
+        (self.disk, self.config.storage_id, self.doubts) =
+            (backup.disk.fork(), backup.storage_id, backup.doubts.clone());
         self.record.lose_disk(backup.entrusted.clone());
     }
 
@@ -56,12 +57,12 @@ impl Host {
     pub fn twin(&self, copy: &Backup) -> Host {
         let mut twin = Host::new(&self.charter, self.number);
         (twin.config, twin.met, twin.disk) = (self.config.clone(), self.met.clone(), copy.disk.fork());
-        (twin.config.birthmark, twin.rng) = (u64::MAX, generator(self.charter.seed, "twin", self.starts as usize));
+        (twin.config.storage_id, twin.rng) = (u64::MAX, generator(self.charter.seed, "twin", self.starts as usize));
         twin
     }
 
     /// The disk is a copy, as when files are put back from a backup. Like the daemon, the peer can tell that much.
     pub fn mark_as_copy(&mut self) {
-        self.config.birthmark = self.starts + 1;
+        self.config.storage_id = self.starts + 1;
     }
 }

@@ -47,7 +47,7 @@ impl Charter {
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
         let members = profiles[..founders].iter().map(|profile| (profile.clone(), true)).collect();
         let founding =
-            Founding { fleet: seed, members, policy, documents: documents.clone(), wall: FOUNDED, birthmark: 0 };
+            Founding { fleet: seed, members, policy, documents: documents.clone(), wall: FOUNDED, storage_id: 0 };
         let first_disk = MemoryDisk::new();
         found(Box::new(first_disk.clone()), founding).expect("a new disk works");
 

@@ -9,8 +9,8 @@ use crate::check::Ask;
 use crate::load::document_name;
 use anyhow::Result;
 use driftline_node::ids::Ids;
-use driftline_node::live::{FromClient, Wish};
-use driftline_node::testimony::{Reader, Testimony};
+use driftline_node::live::{FromClient, LiveRequest};
+use driftline_node::witness_log::{Reader, WitnessRecord};
 use driftline_protocol::api::{Rejection, State, Witness};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
     pub cues_obeyed: usize,
-    pub testimony_read: u64,
+    pub witness_bytes_read: u64,
     edits_asked: u64,
     pairs_awaited: u64,
     may_discard: Index,
@@ -65,7 +65,7 @@ impl<'a> Clerk<'a> {
             Entry::Asked(..) => progress.edits_asked += 1,
             Entry::Saved { doc, ids, .. } => self.saved.push((doc, ids)),
             Entry::MayDiscard { checkpoint, .. } => progress.may_discard = checkpoint.max(progress.may_discard),
-            Entry::TestimonyRead(bytes) => progress.testimony_read = bytes,
+            Entry::WitnessBytesRead(bytes) => progress.witness_bytes_read = bytes,
             Entry::Obeyed => progress.cues_obeyed += 1,
             Entry::Awaited(Awaited { doc, ids, .. }) => {
                 self.awaited.insert(progress.pairs_awaited, (doc, ids));
@@ -102,19 +102,19 @@ impl<'a> Clerk<'a> {
     }
 
     /// Takes in all that the peer has written to its witness file since the last call.
-    pub fn read(&mut self, testimony: &mut Reader) -> Result<()> {
+    pub fn read(&mut self, witness_log: &mut Reader) -> Result<()> {
         let Cast { clock, diary, chronicler, .. } = self.cast;
-        for (unix_micros, said) in testimony.read()? {
+        for (unix_micros, said) in witness_log.read()? {
             match said {
-                Testimony::Witness(witness) => self.witness(clock.at_unix_micros(unix_micros), witness),
-                Testimony::Standing { state, epoch } => {
+                WitnessRecord::Witness(witness) => self.witness(clock.at_unix_micros(unix_micros), witness),
+                WitnessRecord::Standing { state, epoch } => {
                     self.write(Entry::IsRemoved(state == State::Removed));
                     epoch.iter().try_for_each(|(epoch, members)| chronicler.epoch(diary, *epoch, members))?;
                 }
             }
         }
-        if testimony.position != self.progress.testimony_read {
-            self.write(Entry::TestimonyRead(testimony.position));
+        if witness_log.position != self.progress.witness_bytes_read {
+            self.write(Entry::WitnessBytesRead(witness_log.position));
         }
         Ok(())
     }
@@ -171,5 +171,5 @@ impl<'a> Clerk<'a> {
 }
 
 fn question((&tag, &(doc, ids)): (&u64, &(usize, Span))) -> FromClient {
-    FromClient { doc: Some(document_name(doc).into()), wish: Wish::Await { ids: Ids(ids), tag } }
+    FromClient { doc: Some(document_name(doc).into()), request: LiveRequest::Await { ids: Ids(ids), tag } }
 }

@@ -105,7 +105,7 @@ pub enum Entry {
     },
     IsRemoved(bool),
     /// How many bytes of the witness file have been taken in.
-    TestimonyRead(u64),
+    WitnessBytesRead(u64),
     /// One more of the cues that concern it.
     Obeyed,
     Entrusted(Version),

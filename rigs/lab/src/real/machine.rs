@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use driftline::Client;
 use driftline::local::Process;
 use driftline_node::Folder;
-use driftline_node::testimony::Reader;
+use driftline_node::witness_log::Reader;
 use driftline_powercut::Watch;
 use serde_json::{Value, json};
 use std::fs;
@@ -17,7 +17,7 @@ use std::time::Duration;
 pub struct Running {
     pub process: Process,
     pub client: Client,
-    pub testimony: Reader,
+    pub witness_log: Reader,
 }
 
 pub struct Machine<'a> {
@@ -56,14 +56,14 @@ impl<'a> Machine<'a> {
     }
 
     /// Takes over from an earlier runner, once the peer that it left has stopped. Returns what was left unread.
-    pub async fn take_over(&self, testimony_read: u64) -> Result<Option<Reader>> {
+    pub async fn take_over(&self, witness_bytes_read: u64) -> Result<Option<Reader>> {
         if self.folder.holds_a_peer() {
             while self.folder.lock().is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
             self.folder.save_settings(&self.stage.settings(self.peer))?;
         }
-        Ok(Reader::resume(&self.stage.witness_file(self.peer), testimony_read).ok())
+        Ok(Reader::resume(&self.stage.witness_file(self.peer), witness_bytes_read).ok())
     }
 
     pub async fn start(&mut self) -> Result<()> {
@@ -75,7 +75,7 @@ impl<'a> Machine<'a> {
         if self.watch.is_none() && stage.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
             self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
         }
-        let testimony = Reader::create(&witness_file)?;
+        let witness_log = Reader::create(&witness_file)?;
         let log = stage.places.logs.join(format!("{}.log", stage.name(self.peer)));
         let mut process =
             Process::start(&stage.program, &stage.folder(self.peer), stage.scenario.clock_scale, &log, |command| {
@@ -83,13 +83,13 @@ impl<'a> Machine<'a> {
                 self.watch.iter().for_each(|watch| watch.prepare(command));
             })?;
         let client = process.ready().await?;
-        self.running = Some(Running { process, client, testimony });
+        self.running = Some(Running { process, client, witness_log });
         let was_paused = std::mem::take(&mut self.is_paused);
         self.show_clock().await?;
         if was_paused { self.pause() } else { Ok(()) }
     }
 
-    /// Returns what was running, whose testimony may not all have been read.
+    /// Returns what was running, whose witness log may not all have been read.
     pub fn stop(&mut self, how: Ending) -> Result<Option<Running>> {
         self.measure();
         let Some(mut running) = self.running.take() else { return Ok(None) };

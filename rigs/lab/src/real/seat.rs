@@ -131,8 +131,8 @@ impl<'a> Seat<'a> {
     /// Puts the peer as the cues that were obeyed have left it. Those that fell due since are then obeyed in a rush.
     async fn take_over(&mut self, past: &[Page<'_>], cues: &mut VecDeque<&Cue>) -> Result<()> {
         let progress = self.clerk.recall(past)?;
-        if let Some(mut testimony) = self.machine.take_over(progress.testimony_read).await? {
-            self.clerk.read(&mut testimony)?;
+        if let Some(mut witness_log) = self.machine.take_over(progress.witness_bytes_read).await? {
+            self.clerk.read(&mut witness_log)?;
         }
         let mut runs = self.peer < self.stage.founders();
         for cue in cues.drain(..progress.cues_obeyed) {
@@ -216,7 +216,7 @@ impl<'a> Seat<'a> {
 
     /// A start empties the witness file.
     async fn start_machine(&mut self) -> Result<()> {
-        self.clerk.write(Entry::TestimonyRead(0));
+        self.clerk.write(Entry::WitnessBytesRead(0));
         self.clerk.flush();
         self.machine.start().await
     }
@@ -233,7 +233,7 @@ impl<'a> Seat<'a> {
     async fn stop(&mut self, how: Ending) -> Result<()> {
         self.user.end_runs();
         if let Some(mut stopped) = self.machine.stop(how)? {
-            self.clerk.read(&mut stopped.testimony)?;
+            self.clerk.read(&mut stopped.witness_log)?;
             if how == Ending::PowerLoss {
                 self.clerk.write(Entry::WritesLost(self.machine.lose_unsynced()?));
             }
@@ -279,7 +279,7 @@ impl<'a> Seat<'a> {
     }
 
     fn read_testimony(&mut self) -> Result<()> {
-        self.machine.running.iter_mut().try_for_each(|running| self.clerk.read(&mut running.testimony))
+        self.machine.running.iter_mut().try_for_each(|running| self.clerk.read(&mut running.witness_log))
     }
 
     /// The record comes first, so that it has every edit that the peer was asked for.

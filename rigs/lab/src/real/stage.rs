@@ -155,7 +155,7 @@ pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
         policy: Policy::NEVER_REMOVE,
         documents: (0..load.initial_sizes.len()).into_par_iter().map(document).collect(),
         wall: Wall::default(),
-        birthmark: 0,
+        storage_id: 0,
     }
 }
 

@@ -6,7 +6,7 @@ use super::clerk::Clerk;
 use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
 use driftline_node::ids::Version;
-use driftline_node::live::{FromClient, Wish};
+use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::Code;
 use driftline_protocol::api::Rejection;
 use driftline_protocol::time::Time;
@@ -151,22 +151,22 @@ impl<'a> User<'a> {
         let Some(keystroke) = typing.typist.as_mut().and_then(|typist| typist.propose(self.load)) else { return };
         typing.due = typing.due + KEYSTROKE_GAP;
         let doc = typing.name.clone();
-        let (number, wish);
+        let (number, request);
         match keystroke {
             Keystroke::Patch(splice) => {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
                 number = clerk.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
-                wish = Wish::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
+                request = LiveRequest::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {
                 number = clerk.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
-                wish = Wish::Append { id: edit_id(number), text };
+                request = LiveRequest::Append { id: edit_id(number), text };
             }
         }
         *self.answers_due.entry(doc.clone()).or_default() += 1;
-        let message = FromClient { doc: Some(doc), wish };
+        let message = FromClient { doc: Some(doc), request };
         self.outbox.push(message.clone());
         self.unanswered.insert(edit_id(number), Unanswered { number, doc: typing.run.doc, message });
     }
@@ -178,7 +178,7 @@ impl<'a> User<'a> {
             !window.is_open && window.texts_due == 0 && !typed_in.contains(name) && is_answered()
         };
         let closed = self.windows.extract_if(.., is_unused);
-        self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), wish: Wish::Unwatch }));
+        self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), request: LiveRequest::Unwatch }));
     }
 
     pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, clerk: &mut Clerk) {
@@ -204,8 +204,8 @@ impl<'a> User<'a> {
     ) -> Result<(), String> {
         let Some(text) = self.windows.get_mut(doc).and_then(|window| window.text.as_mut()) else { return Ok(()) };
         let own = id.and_then(|id| self.unanswered.get(id));
-        let meant = own.and_then(|edit| match &edit.message.wish {
-            Wish::Edit { base, patches, .. } => (*base == Some(text.version)).then_some(patches[0].0),
+        let meant = own.and_then(|edit| match &edit.message.request {
+            LiveRequest::Edit { base, patches, .. } => (*base == Some(text.version)).then_some(patches[0].0),
             _ => Some(text.length),
         });
         text.version = version;
@@ -263,7 +263,7 @@ impl Window {
         self.texts_due += 1;
         FromClient {
             doc: Some(name.clone()),
-            wish: Wish::Watch { open: Some(self.is_open), runs: None, expects: None },
+            request: LiveRequest::Watch { open: Some(self.is_open), runs: None, expects: None },
         }
     }
 }

@@ -41,7 +41,7 @@ impl Snapshot {
         Ok(Snapshot([read_files(&peer.folder)?, read_files(&peer.folder.join("data"))?].concat()))
     }
 
-    /// Files are written in place, and only if they differ, and the birthmark is left alone, so that the peer does not
+    /// Files are written in place, and only if they differ, and the `birthmark` file is left alone, so that the peer does not
     /// take them for a copy.
     fn put_back(&self, peer: &Peer) -> Result<()> {
         peer.cut_power()?;

@@ -6,7 +6,7 @@ use crate::real::gauge::Reading;
 use crate::real::post::Awaited;
 use anyhow::{Context, Result};
 use driftline_links::Lateness;
-use driftline_node::testimony::{Reader, Testimony};
+use driftline_node::witness_log::{Reader, WitnessRecord};
 use driftline_protocol::time::Time;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,7 +15,7 @@ pub struct Account {
     pub record: Record,
     pub look: Option<LastLook>,
     pub seen: Seen,
-    testimony_read: u64,
+    witness_bytes_read: u64,
 }
 
 /// What was measured, which the checker has no use for.
@@ -46,7 +46,7 @@ impl Account {
         set: impl Fn(Time) -> Time,
     ) -> Result<Account> {
         let (mut record, mut look, mut seen) = (Record::new(peer, name, site), None, Seen::default());
-        let mut testimony_read = 0;
+        let mut witness_bytes_read = 0;
         let (mut submitted, mut backups) = (BTreeMap::new(), BTreeMap::<usize, Backup>::new());
         for entry in entries {
             match entry.with_context(|| format!("cannot read what {name} did"))? {
@@ -86,18 +86,18 @@ impl Account {
                 Entry::MemoryMultiple(multiple) => {
                     seen.memory_multiple = Some(seen.memory_multiple.map_or(multiple, |worst| worst.max(multiple)));
                 }
-                Entry::TestimonyRead(bytes) => testimony_read = bytes,
+                Entry::WitnessBytesRead(bytes) => witness_bytes_read = bytes,
                 Entry::Obeyed => {}
             }
         }
-        Ok(Account { record, look, seen, testimony_read })
+        Ok(Account { record, look, seen, witness_bytes_read })
     }
 
     /// Its host was destroyed. A seat reads a little behind its peer, so the end of the `witness` file is still news.
     pub fn destroy(&mut self, witness: &Path, annals: &Annals, at: impl Fn(u64) -> Time) -> Result<()> {
-        let unread = Reader::resume(witness, self.testimony_read);
+        let unread = Reader::resume(witness, self.witness_bytes_read);
         for (unix_micros, said) in unread.with_context(|| format!("cannot read {}", witness.display()))?.read()? {
-            if let Testimony::Witness(witness) = said {
+            if let WitnessRecord::Witness(witness) = said {
                 self.record.witness(annals, at(unix_micros), &witness);
             }
         }

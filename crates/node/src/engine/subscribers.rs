@@ -1,4 +1,4 @@
-//! Who follows what over a live socket. A follower gets every change of what it watches, in order, or is cut off.
+//! Who follows what over a live socket. A subscriber gets every change of what it watches, in order, or is cut off.
 
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
@@ -23,7 +23,7 @@ const STATE_PERIOD: Duration = Duration::from_millis(500);
 const AWAITS_SHARE: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct FollowerId(u64);
+pub struct SubscriberId(u64);
 
 /// Messages on their way to a client. Each holds its share of the allowed lag until it is dropped.
 pub struct Outbox {
@@ -37,7 +37,7 @@ pub type Messages = mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>;
 /// The client's end of an outbox.
 pub struct Inbox {
     pub messages: Messages,
-    /// Ends when the engine lets go of the follower, however much is still to be sent.
+    /// Ends when the engine lets go of the subscriber, however much is still to be sent.
     pub dismissal: oneshot::Receiver<()>,
 }
 
@@ -64,29 +64,29 @@ impl Outbox {
     }
 }
 
-struct Follower {
+struct Subscriber {
     outbox: Outbox,
     watches: HashMap<Arc<str>, Watch>,
     awaits: Vec<(Arc<str>, Span, u64)>,
 }
 
-/// How a follower watches a document.
+/// How a subscriber watches a document.
 #[derive(Clone, Copy)]
-pub struct Manner {
+pub struct WatchOptions {
     /// The document catches up first.
     pub open: bool,
     /// Its text and changes come with the ids of their characters.
     pub runs: bool,
 }
 
-impl Manner {
+impl WatchOptions {
     fn unwatch(self, doc: Arc<str>) -> Request {
         Request::Unwatch { doc, open: self.open }
     }
 }
 
 struct Watch {
-    manner: Manner,
+    options: WatchOptions,
     last_saved: Option<Span>,
     /// What it was last told: fresh, confirmed, and the reach of `last_saved`.
     told: Option<(bool, bool, Option<Reach>)>,
@@ -106,56 +106,56 @@ impl Chore {
 }
 
 #[derive(Default)]
-pub struct Followers {
-    all: FxHashMap<FollowerId, Follower>,
+pub struct Subscribers {
+    all: FxHashMap<SubscriberId, Subscriber>,
     count: u64,
     states: Chore,
     awaits: Chore,
 }
 
-impl Followers {
-    pub fn add(&mut self, outbox: Outbox) -> FollowerId {
+impl Subscribers {
+    pub fn add(&mut self, outbox: Outbox) -> SubscriberId {
         self.count += 1;
-        self.all.insert(FollowerId(self.count), Follower { outbox, watches: HashMap::new(), awaits: Vec::new() });
-        FollowerId(self.count)
+        self.all.insert(SubscriberId(self.count), Subscriber { outbox, watches: HashMap::new(), awaits: Vec::new() });
+        SubscriberId(self.count)
     }
 
     pub fn len(&self) -> usize {
         self.all.len()
     }
 
-    pub fn contains(&self, id: FollowerId) -> bool {
+    pub fn contains(&self, id: SubscriberId) -> bool {
         self.all.contains_key(&id)
     }
 
     /// Closes every socket, because the peer that they followed is gone.
     pub fn clear(&mut self) {
-        *self = Followers { count: self.count, ..Followers::default() };
+        *self = Subscribers { count: self.count, ..Subscribers::default() };
     }
 
     /// Forgets those that have left or lag too far. This and the next two return what the peer must stop watching.
     pub fn sweep(&mut self) -> Vec<Request> {
-        let gone = self.all.extract_if(|_, follower| follower.outbox.is_closed());
-        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| watch.manner.unwatch(doc)).collect()
+        let gone = self.all.extract_if(|_, subscriber| subscriber.outbox.is_closed());
+        gone.flat_map(|(_, it)| it.watches).map(|(doc, watch)| watch.options.unwatch(doc)).collect()
     }
 
-    pub fn watch(&mut self, id: FollowerId, doc: Arc<str>, manner: Manner) -> Option<Request> {
-        let Some(follower) = self.all.get_mut(&id) else { return Some(manner.unwatch(doc)) };
-        let last_saved = follower.watches.get(&doc).and_then(|watch| watch.last_saved);
-        let replaced = follower.watches.insert(doc.clone(), Watch { manner, last_saved, told: None });
+    pub fn watch(&mut self, id: SubscriberId, doc: Arc<str>, options: WatchOptions) -> Option<Request> {
+        let Some(subscriber) = self.all.get_mut(&id) else { return Some(options.unwatch(doc)) };
+        let last_saved = subscriber.watches.get(&doc).and_then(|watch| watch.last_saved);
+        let replaced = subscriber.watches.insert(doc.clone(), Watch { options, last_saved, told: None });
         self.states.not_before = None;
-        replaced.map(|watch| watch.manner.unwatch(doc))
+        replaced.map(|watch| watch.options.unwatch(doc))
     }
 
-    pub fn unwatch(&mut self, id: FollowerId, doc: Arc<str>) -> Option<Request> {
+    pub fn unwatch(&mut self, id: SubscriberId, doc: Arc<str>) -> Option<Request> {
         let watch = self.all.get_mut(&id)?.watches.remove(&doc)?;
-        Some(watch.manner.unwatch(doc))
+        Some(watch.options.unwatch(doc))
     }
 
-    pub fn await_edit(&mut self, id: FollowerId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
+    pub fn await_edit(&mut self, id: SubscriberId, doc: Arc<str>, ids: Span, tag: u64) -> Result<(), Problem> {
         match self.all.get_mut(&id) {
-            Some(follower) if follower.awaits.len() < MAX_AWAITS && doc.len() <= 255 => {
-                follower.awaits.push((doc, ids, tag));
+            Some(subscriber) if subscriber.awaits.len() < MAX_AWAITS && doc.len() <= 255 => {
+                subscriber.awaits.push((doc, ids, tag));
                 Ok(())
             }
             _ => Err(Code::Busy.because("this socket awaits too much already")),
@@ -163,38 +163,38 @@ impl Followers {
     }
 
     /// The next `state` speaks of this edit, even if it says the same as the last did.
-    pub fn note_saved(&mut self, id: FollowerId, doc: &str, ids: Span) {
-        if let Some(watch) = self.all.get_mut(&id).and_then(|follower| follower.watches.get_mut(doc))
+    pub fn note_saved(&mut self, id: SubscriberId, doc: &str, ids: Span) {
+        if let Some(watch) = self.all.get_mut(&id).and_then(|subscriber| subscriber.watches.get_mut(doc))
             && ids.len > 0
         {
             (watch.last_saved, watch.told) = (Some(ids), None);
         }
     }
 
-    pub fn tell(&self, id: FollowerId, message: &FromPeer) {
-        if let Some(follower) = self.all.get(&id) {
-            follower.outbox.push(encode(message));
+    pub fn tell(&self, id: SubscriberId, message: &FromPeer) {
+        if let Some(subscriber) = self.all.get(&id) {
+            subscriber.outbox.push(encode(message));
         }
     }
 
     pub fn tell_watchers(&self, doc: &str, mut change: FromPeer) {
-        self.tell_some_watchers(doc, &change, |manner| manner.runs);
+        self.tell_some_watchers(doc, &change, |options| options.runs);
         if let FromPeer::Change { runs, .. } = &mut change {
             *runs = None;
         }
-        self.tell_some_watchers(doc, &change, |manner| !manner.runs);
+        self.tell_some_watchers(doc, &change, |options| !options.runs);
     }
 
-    fn tell_some_watchers(&self, doc: &str, message: &FromPeer, is_meant: impl Fn(Manner) -> bool) {
+    fn tell_some_watchers(&self, doc: &str, message: &FromPeer, is_meant: impl Fn(WatchOptions) -> bool) {
         let text = LazyCell::new(|| encode(message));
-        let watchers = self.all.values().filter(|it| it.watches.get(doc).is_some_and(|watch| is_meant(watch.manner)));
+        let watchers = self.all.values().filter(|it| it.watches.get(doc).is_some_and(|watch| is_meant(watch.options)));
         watchers.for_each(|it| it.outbox.push(text.clone()));
     }
 
-    /// Tells followers what they can only be told by looking. `stirred` says that anything may have changed.
+    /// Tells subscribers what they can only be told by looking. `stirred` says that anything may have changed.
     pub fn review(&mut self, now: Instant, peer: &Inspector, stirred: bool) {
-        self.states.wanted |= stirred && self.all.values().any(|follower| !follower.watches.is_empty());
-        self.awaits.wanted |= stirred && self.all.values().any(|follower| !follower.awaits.is_empty());
+        self.states.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.watches.is_empty());
+        self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
         if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
             self.tell_states(peer);
             self.states = Chore { wanted: false, not_before: Some(now + STATE_PERIOD) };
@@ -212,7 +212,7 @@ impl Followers {
 
     fn tell_states(&mut self, peer: &Inspector) {
         let confirmed = peer.is_confirmed();
-        for Follower { outbox, watches, .. } in self.all.values_mut() {
+        for Subscriber { outbox, watches, .. } in self.all.values_mut() {
             for (doc, watch) in watches {
                 let (fresh, reach) = (peer.is_fresh(doc), watch.last_saved.map(|ids| peer.reach(ids)));
                 if watch.told.replace((fresh, confirmed, reach)) != watch.told {
@@ -224,7 +224,7 @@ impl Followers {
 
     fn tell_shown(&mut self, peer: &Inspector) {
         let at_micros = since_1970().as_micros() as u64;
-        for Follower { outbox, awaits, .. } in self.all.values_mut() {
+        for Subscriber { outbox, awaits, .. } in self.all.values_mut() {
             for (.., tag) in awaits.extract_if(.., |(doc, ids, _)| peer.shows(doc, *ids)) {
                 outbox.push(encode(&FromPeer::Shown { tag, at_micros }));
             }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(60);
 const FAILED_LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
 
-pub struct Book {
+pub struct AddressBook {
     /// The likeliest first.
     addresses: HashMap<Key, Vec<String>>,
     lookups: HashMap<String, Lookup>,
@@ -23,9 +23,9 @@ struct Lookup {
     running: Option<JoinHandle<Vec<SocketAddr>>>,
 }
 
-impl Book {
-    pub fn new(ipv6: bool) -> Book {
-        Book { addresses: HashMap::new(), lookups: HashMap::new(), ipv6 }
+impl AddressBook {
+    pub fn new(ipv6: bool) -> AddressBook {
+        AddressBook { addresses: HashMap::new(), lookups: HashMap::new(), ipv6 }
     }
 
     pub fn replace(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {

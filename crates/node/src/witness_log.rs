@@ -1,6 +1,6 @@
 //! What `run --witness FILE` writes down, so that a checker can judge a peer from outside.
 //!
-//! Each entry is its length as a little-endian `u32`, then Unix microseconds and a [`Testimony`] in postcard. The format
+//! Each entry is its length as a little-endian `u32`, then Unix microseconds and a [`WitnessRecord`] in postcard. The format
 //! is only good between programs of one build. An entry is in the file before anything that follows from it leaves the
 //! peer. A witness is there even before its commit, because a peer may be killed between the two.
 
@@ -15,7 +15,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Testimony {
+pub enum WitnessRecord {
     Witness(Witness),
     /// Whenever its state changes, or it reads a newer epoch. Each member comes with when it was last admitted.
     Standing {
@@ -24,11 +24,11 @@ pub enum Testimony {
     },
 }
 
-impl Testimony {
-    pub(crate) fn standing(state: State, ledger: Option<&Ledger>) -> Testimony {
+impl WitnessRecord {
+    pub(crate) fn standing(state: State, ledger: Option<&Ledger>) -> WitnessRecord {
         let admission = |member: &Member| (member.profile.name.clone(), member.admitted);
         let epoch = ledger.map(|ledger| (ledger.epoch(), ledger.roster().members().map(admission).collect()));
-        Testimony::Standing { state, epoch }
+        WitnessRecord::Standing { state, epoch }
     }
 }
 
@@ -43,13 +43,13 @@ impl Writer {
     pub fn witness(&self, witness: &Witness) {
         // There is one of these for nearly every change that arrives, and an `await` tells the same.
         if !matches!(witness, Witness::Grew { .. }) {
-            self.write(&Testimony::Witness(witness.clone()));
+            self.write(&WitnessRecord::Witness(witness.clone()));
         }
     }
 
     /// A gap would mislead the checker, so a peer that cannot write stops.
-    pub fn write(&self, testimony: &Testimony) {
-        let entry = postcard::to_allocvec(&(since_1970().as_micros() as u64, testimony)).expect("it is plain data");
+    pub fn write(&self, record: &WitnessRecord) {
+        let entry = postcard::to_allocvec(&(since_1970().as_micros() as u64, record)).expect("it is plain data");
         let framed = [&(entry.len() as u32).to_le_bytes()[..], &entry].concat();
         (&*self.0).write_all(&framed).expect("the witness file can be written");
     }
@@ -79,7 +79,7 @@ impl Reader {
     }
 
     /// The entries since the last call.
-    pub fn read(&mut self) -> anyhow::Result<Vec<(u64, Testimony)>> {
+    pub fn read(&mut self) -> anyhow::Result<Vec<(u64, WitnessRecord)>> {
         self.file.read_to_end(&mut self.unread)?;
         let (mut entries, mut rest) = (Vec::new(), &self.unread[..]);
         while let Some((len, after)) = rest.split_first_chunk()

@@ -8,7 +8,7 @@ use crate::disk::{self, FileDisk, ScratchDisk};
 use crate::folder::Folder;
 use crate::problem::{Code, Problem};
 use crate::random;
-use crate::testimony::Writer;
+use crate::witness_log::Writer;
 use anyhow::{Result, bail};
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::Config;
@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LAST_BACKOFF: Duration = Duration::from_secs(30);
 
-pub struct Host {
+pub struct Supervisor {
     folder: Folder,
     pub config: Config,
     witness: Option<Writer>,
@@ -46,12 +46,12 @@ enum Mode {
     },
 }
 
-impl Host {
-    pub fn open(folder: Folder, config: Config, witness: Option<Writer>, clock: &Clock) -> Result<Host> {
+impl Supervisor {
+    pub fn open(folder: Folder, config: Config, witness: Option<Writer>, clock: &Clock) -> Result<Supervisor> {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
-        let mut host = Host {
+        let mut supervisor = Supervisor {
             folder,
             config,
             witness,
@@ -62,11 +62,11 @@ impl Host {
             has_synced: false,
             is_short_of_room: false,
         };
-        match host.open_for_real(clock) {
-            Ok(peer) => host.mode = Mode::Working(peer),
-            Err(error) => host.fail(error, clock)?,
+        match supervisor.open_for_real(clock) {
+            Ok(peer) => supervisor.mode = Mode::Working(peer),
+            Err(error) => supervisor.fail(error, clock)?,
         }
-        Ok(host)
+        Ok(supervisor)
     }
 
     pub fn working(&mut self) -> Result<&mut Peer, Problem> {
@@ -156,7 +156,7 @@ impl Host {
         Ok(())
     }
 
-    /// Drops the peer, as a crash would, for the next [`Host::retry`] to open again.
+    /// Drops the peer, as a crash would, for the next [`Supervisor::retry`] to open again.
     pub fn reopen(&mut self, now: Instant) {
         self.mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: now, stand_in: None };
@@ -222,7 +222,7 @@ impl Host {
         let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
         self.folder.note_start().map_err(failure)?;
         let disk = FileDisk::open(&self.folder.data())?;
-        self.config.birthmark = self.folder.birthmark().map_err(failure)?;
+        self.config.storage_id = self.folder.storage_id().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
         self.has_synced = true;
         if let Some(writer) = self.witness.clone() {

@@ -12,19 +12,19 @@ pub fn fabric(layout: &Layout, seed: u64) -> Fabric {
         let (up_kbit, down_kbit) = (group.up_kbit.ceil() as u32, group.down_kbit.ceil() as u32);
         fabric.add_site(LinkSpec { up_kbit, down_kbit, rtt: group.rtt, loss: group.loss });
     }
-    for seat in &layout.peers {
-        fabric.add_peer(seat.site);
+    for spec in &layout.peers {
+        fabric.add_peer(spec.site);
     }
     fabric
 }
 
 /// Carries out the cues that concern a fabric.
 #[derive(Default)]
-pub struct Switchboard {
+pub struct LinkControl {
     partitions: BTreeMap<usize, PartitionId>,
 }
 
-impl Switchboard {
+impl LinkControl {
     pub fn apply(&mut self, timeline: &Timeline, action: &Action, fabric: &mut Fabric) {
         match *action {
             Action::Link { site, up: false } => fabric.cut(site),

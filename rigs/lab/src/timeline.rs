@@ -254,7 +254,7 @@ impl Timeline {
     fn resolve_overlaps(&mut self) {
         let peers = &self.layout.peers;
         let mut cuts = vec![0; self.layout.sites.len()];
-        let mut stops: Vec<i32> = peers.iter().map(|seat| seat.joins.is_some().into()).collect();
+        let mut stops: Vec<i32> = peers.iter().map(|spec| spec.joins.is_some().into()).collect();
         let (mut pauses, mut offsets) = (vec![0; peers.len()], vec![0; peers.len()]);
         let mut removed = vec![false; peers.len()];
         let flips = |count: &mut i32, begins: bool| {
@@ -305,9 +305,9 @@ impl Conditions {
     /// As they are before the first cue.
     pub fn new(timeline: &Timeline) -> Conditions {
         let peers = &timeline.layout.peers;
-        let yet_to_join: Vec<bool> = peers.iter().map(|seat| seat.joins.is_some()).collect();
+        let yet_to_join: Vec<bool> = peers.iter().map(|spec| spec.joins.is_some()).collect();
         Conditions {
-            site_of: peers.iter().map(|seat| seat.site).collect(),
+            site_of: peers.iter().map(|spec| spec.site).collect(),
             link_up: vec![true; timeline.layout.sites.len()],
             partitions: Vec::new(),
             stopped: yet_to_join.clone(),

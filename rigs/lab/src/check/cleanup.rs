@@ -1,7 +1,7 @@
 //! Promise 3: no marker goes before every member has acknowledged it. And how long markers take to go.
 
 use super::history::History;
-use super::{Annals, Evidence, seconds};
+use super::{Evidence, FleetRecord, seconds};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Version};
@@ -40,13 +40,13 @@ pub struct Cleanup {
 }
 
 impl Cleanup {
-    pub fn new(annals: &Annals) -> Cleanup {
-        let chronicle = annals.chronicle();
+    pub fn new(fleet_record: &FleetRecord) -> Cleanup {
+        let agreed = fleet_record.agreed();
         let (mut discardable, mut first) = (Vec::<(Index, _, _)>::new(), Time::NEVER);
-        for (&(checkpoint, _), &(at, _)) in chronicle.licences.iter().rev() {
+        for (&(checkpoint, _), &(at, _)) in agreed.discard_permits.iter().rev() {
             first = first.min(at);
             discardable.pop_if(|(later, ..)| *later == checkpoint);
-            discardable.push((checkpoint, first, chronicle.cuts[&checkpoint].clone()));
+            discardable.push((checkpoint, first, agreed.cuts[&checkpoint].clone()));
         }
         discardable.reverse();
         Cleanup { discardable, nothing: Version::default() }
@@ -59,19 +59,19 @@ impl Cleanup {
     }
 
     pub fn failures(&self, evidence: &Evidence) -> Vec<String> {
-        let chronicle = evidence.annals.chronicle();
-        let mut steps = chronicle.cuts.iter().zip(chronicle.cuts.iter().skip(1));
+        let agreed = evidence.fleet_record.agreed();
+        let mut steps = agreed.cuts.iter().zip(agreed.cuts.iter().skip(1));
         let shrinks = steps.find(|((_, earlier), (_, later))| !later.includes(earlier));
         let shrinks =
             shrinks.map(|(_, (later, _))| format!("the cut of checkpoint {} is behind an earlier one", later.0));
 
-        let mut licences = chronicle.licences.iter().filter(|((checkpoint, _), _)| *checkpoint > FIRST);
-        let early = licences.find_map(|(&(checkpoint, epoch), &(at, peer))| {
+        let mut discard_permits = agreed.discard_permits.iter().filter(|((checkpoint, _), _)| *checkpoint > FIRST);
+        let early = discard_permits.find_map(|(&(checkpoint, epoch), &(at, peer))| {
             let has_acknowledged = |member: usize| {
                 let all = &evidence.records[member].acknowledged;
                 all.get(all.partition_point(|&(_, newest)| newest < checkpoint)).is_some_and(|&(then, _)| then <= at)
             };
-            let lacking = match chronicle.epochs.get(&epoch) {
+            let lacking = match agreed.epochs.get(&epoch) {
                 Some(members) => evidence.name(members.iter().find(|(member, _)| !has_acknowledged(*member))?.0),
                 None => "anyone knows who",
             };
@@ -85,7 +85,7 @@ impl Cleanup {
 
     /// How long the deletions in one document took to have their markers discarded.
     pub fn lags(&self, doc: &str, history: &History, held: &Version, evidence: &Evidence) -> Lags {
-        let mut discards = Vec::from_iter(evidence.annals.discards(doc));
+        let mut discards = Vec::from_iter(evidence.fleet_record.discards(doc));
         for at in (1..discards.len()).rev() {
             discards[at - 1].1 = discards[at - 1].1.min(discards[at].1);
         }

@@ -44,7 +44,7 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
     for (peer, look) in evidence.looks() {
         let (damage, name) = (&evidence.records[peer].damage, evidence.name(peer));
         // Text that was written off comes back as a loss too.
-        let has_written_off = !evidence.annals.chronicle().write_offs.is_empty();
+        let has_written_off = !evidence.fleet_record.agreed().write_offs.is_empty();
         let needs_damage = |loss: &&Loss| !(has_written_off && matches!(loss.what, Lost::Text(_)));
         if let Some(loss) = look.losses.iter().find(needs_damage).filter(|_| !damage.is_any) {
             return Err(format!("{name} reports {loss:?}, and its disk was never damaged"));

@@ -71,8 +71,8 @@ impl Case<'_> {
         };
         let (mut case, mut due) = (None, Err(String::new()));
         for (at, peer, holds, read, shown, is_preview) in seen {
-            let void = void_in(doc, read, &evidence.annals.chronicle().write_offs);
-            let is_preview = is_preview || lost_its_markers(doc, read, &evidence.annals.chronicle().write_offs);
+            let void = void_in(doc, read, &evidence.fleet_record.agreed().write_offs);
+            let is_preview = is_preview || lost_its_markers(doc, read, &evidence.fleet_record.agreed().write_offs);
             let holds = if void.is_empty() { Cow::Borrowed(holds) } else { Cow::Owned(holds.without(&void)) };
             // Peers that agree share one replica.
             let discardable = cleanup.discardable_at(at);

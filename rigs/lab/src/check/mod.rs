@@ -1,14 +1,14 @@
 //! The checker. It shares types with the protocol and the text engine, and no logic.
 //!
 //! While a fleet runs, its driver keeps a [`Record`] of what each peer was asked and what it said, and those share the
-//! [`Annals`] of what concerns the whole fleet. At the end [`judge`] holds all of that, and a [`LastLook`] at each
+//! [`FleetRecord`] of what concerns the whole fleet. At the end [`judge`] holds all of that, and a [`LastLook`] at each
 //! peer, against the promises. Nothing that it finds depends on the order in which different peers were recorded.
 
-mod annals;
 mod cleanup;
 mod damage;
 mod destruction;
 mod document;
+mod fleet_record;
 mod history;
 mod look;
 mod mirror;
@@ -20,8 +20,8 @@ mod reports;
 mod survival;
 mod write_off;
 
-pub use annals::Annals;
 pub use destruction::GRACE;
+pub use fleet_record::FleetRecord;
 pub use look::{Audit, Digest, LastLook, Shown};
 pub use mirror::{Mirror, apply};
 pub use reach::Assurance;
@@ -38,7 +38,7 @@ use std::time::Duration;
 
 /// All that there is to judge. Peers are known by their place in `records` and `looks`.
 pub struct Evidence<'a> {
-    pub annals: &'a Annals,
+    pub fleet_record: &'a FleetRecord,
     pub records: &'a [Record],
     /// None for a peer that holds nothing, or whose disk cannot be looked at.
     pub looks: &'a [Option<LastLook>],
@@ -87,9 +87,9 @@ struct Findings {
 pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Version {
     let records = evidence.records;
     let fates = survival::Fates::new(evidence);
-    let cleanup = cleanup::Cleanup::new(evidence.annals);
+    let cleanup = cleanup::Cleanup::new(evidence.fleet_record);
     let mut failures: Vec<String> = records.iter().flat_map(|record| record.failures.iter().cloned()).collect();
-    failures.extend(evidence.annals.disagreements());
+    failures.extend(evidence.fleet_record.disagreements());
     failures.extend(fates.failures(evidence));
     failures.extend(cleanup.failures(evidence));
     failures.extend(reach::failure(evidence));
@@ -97,7 +97,7 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
     failures
         .extend(evidence.course.iter().flat_map(|&course| destruction::failures(evidence, &fates.destroyed, course)));
 
-    let mut names: BTreeSet<&Arc<str>> = evidence.annals.founding.keys().collect();
+    let mut names: BTreeSet<&Arc<str>> = evidence.fleet_record.founding.keys().collect();
     names.extend(records.iter().flat_map(Record::documents));
     names.extend(evidence.looks().flat_map(|(_, look)| look.documents.keys()));
     let judge_one = |name: &&Arc<str>| document::judge(name, evidence, &fates, &cleanup);
@@ -126,7 +126,7 @@ pub fn judge(evidence: &Evidence, report: &mut Report) -> driftline_text::Versio
 
 /// [`judge`], for a run of a scenario.
 pub fn judge_scenario(
-    annals: &Annals,
+    fleet_record: &FleetRecord,
     records: &[Record],
     looks: &[Option<LastLook>],
     course: Course,
@@ -135,7 +135,7 @@ pub fn judge_scenario(
     let ends = course.timeline.ends;
     let all_in_contact = course.paths.is_calm(ends, Duration::ZERO);
     judge(
-        &Evidence { annals, records, looks, ends, all_in_contact, someone_is_away: false, course: Some(course) },
+        &Evidence { fleet_record, records, looks, ends, all_in_contact, someone_is_away: false, course: Some(course) },
         report,
     )
 }

@@ -89,7 +89,7 @@ fn fault_of(&Assurance { at, ids, reach, epoch }: &Assurance, author: &Record, e
             (!is_so).then(|| "has reached another site, and no disk there has had it".to_owned())
         }
         Reach::Everyone => {
-            let members = evidence.annals.chronicle().epochs.get(&epoch)?.clone();
+            let members = evidence.fleet_record.agreed().epochs.get(&epoch)?.clone();
             let mut others = members.iter().map(|&(member, _)| &evidence.records[member]);
             let lacking = others.find(|other| other.name != author.name && !other.arrivals.by(at, ids).covers(ids))?;
             Some(format!("has reached everyone, and {} has never had it", lacking.name))

@@ -6,7 +6,7 @@ use super::reach::{Arrivals, Assurance};
 use super::renames::Renames;
 use super::reports::Return;
 use super::write_off::WriteOff;
-use super::{Annals, Audit, seconds, show};
+use super::{Audit, FleetRecord, seconds, show};
 use driftline_protocol::api::{Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
 use driftline_protocol::time::Time;
@@ -213,7 +213,7 @@ impl Record {
         self.rejected_count += edits as u64;
     }
 
-    pub fn witness(&mut self, annals: &Annals, at: Time, witness: &Witness) {
+    pub fn witness(&mut self, fleet_record: &FleetRecord, at: Time, witness: &Witness) {
         match witness {
             Witness::Issued { doc, change, .. } => {
                 let ids = change.span();
@@ -232,18 +232,19 @@ impl Record {
                 self.arrivals.look_again();
             }
             Witness::Acknowledged { checkpoint, cut } => {
-                annals.cut(*checkpoint, &self.renames.first_ids(cut));
+                fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
             }
             Witness::WrittenOff { checkpoint, cut, docs } => {
-                annals.write_off(*checkpoint, WriteOff { cut: cut.clone(), docs: docs.iter().cloned().collect() });
+                fleet_record
+                    .write_off(*checkpoint, WriteOff { cut: cut.clone(), docs: docs.iter().cloned().collect() });
             }
             Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
-                annals.cut(*checkpoint, &self.renames.first_ids(cut));
-                self.allow_discarding(annals, at, *checkpoint, *epoch);
+                fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
+                self.allow_discarding(fleet_record, at, *checkpoint, *epoch);
             }
             Witness::Discarded { doc, checkpoint } => {
-                annals.discard(doc, *checkpoint, at);
+                fleet_record.discard(doc, *checkpoint, at);
                 if *checkpoint > self.may_discard {
                     self.fail(
                         at,
@@ -255,17 +256,17 @@ impl Record {
         }
     }
 
-    /// A [`Witness::Acknowledged`] whose cut the annals are told apart.
+    /// A [`Witness::Acknowledged`] whose cut is given to the fleet record separately.
     pub fn acknowledge(&mut self, at: Time, checkpoint: Index) {
         if self.acknowledged.last().is_none_or(|&(_, newest)| newest < checkpoint) {
             self.acknowledged.push((at, checkpoint));
         }
     }
 
-    /// A [`Witness::MayDiscard`] whose cut the annals are told apart.
-    pub fn allow_discarding(&mut self, annals: &Annals, at: Time, checkpoint: Index, epoch: u64) {
+    /// A [`Witness::MayDiscard`] whose cut is given to the fleet record separately.
+    pub fn allow_discarding(&mut self, fleet_record: &FleetRecord, at: Time, checkpoint: Index, epoch: u64) {
         if checkpoint > self.may_discard {
-            annals.licence(checkpoint, epoch, at, self.peer);
+            fleet_record.permit_discard(checkpoint, epoch, at, self.peer);
             self.may_discard = checkpoint;
         }
     }

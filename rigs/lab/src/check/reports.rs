@@ -83,7 +83,7 @@ impl Case<'_> {
     }
 
     fn is_dropped(&self, original: &Original) -> bool {
-        let is_revoked = |author| self.evidence.annals.chronicle().revoked.contains(&author);
+        let is_revoked = |author| self.evidence.fleet_record.agreed().revoked.contains(&author);
         !self.fates.held.covers(original.ids) && original.author.is_some_and(is_revoked)
     }
 

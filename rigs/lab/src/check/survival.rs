@@ -31,7 +31,7 @@ impl Fates {
             Version::merge(&mut on_some_disk, &record.answers_for());
         }
         let mut removed: Vec<&String> = Vec::new();
-        let retirees = evidence.annals.chronicle().retired.clone();
+        let retirees = evidence.fleet_record.agreed().retired.clone();
         let retired = retirees.iter().flat_map(|&peer| evidence.records[peer].saved.spans()).collect();
         for (peer, look) in evidence.looks() {
             on_some_disk.merge(&look.have);
@@ -43,7 +43,7 @@ impl Fates {
             Version::extend(&mut refused, refusals.map(|report| report.ids));
             removed.extend(&look.removals);
         }
-        for peer in evidence.annals.chronicle().revoked.iter() {
+        for peer in evidence.fleet_record.agreed().revoked.iter() {
             Version::merge(&mut outlawed, &evidence.records[*peer].saved);
         }
         // Damage may have taken the later report, which said that others had carried the edit after all.

@@ -30,16 +30,16 @@ pub fn lost_its_markers(doc: &str, at: Index, write_offs: &BTreeMap<Index, Write
 
 /// A write-off excuses what it gave up, so it needs a cause: a disk or a peer that is gone, or an operator who would not wait.
 pub fn failure(evidence: &Evidence) -> Option<String> {
-    let chronicle = evidence.annals.chronicle();
+    let agreed = evidence.fleet_record.agreed();
     let is_a_cause = |record: &Record| record.lost_a_disk || record.damage.is_any || record.was_asked_to_restore;
-    let has_cause = evidence.records.iter().any(is_a_cause) || chronicle.retired.len() + chronicle.revoked.len() > 0;
-    let checkpoint = chronicle.write_offs.keys().next().filter(|_| !has_cause)?;
+    let has_cause = evidence.records.iter().any(is_a_cause) || agreed.retired.len() + agreed.revoked.len() > 0;
+    let checkpoint = agreed.write_offs.keys().next().filter(|_| !has_cause)?;
     Some(format!("checkpoint {} wrote off a cut, though no disk was lost", checkpoint.0))
 }
 
 /// The ids of every change that is void in the end.
 pub fn void(evidence: &Evidence) -> Version {
-    let write_offs = &evidence.annals.chronicle().write_offs;
+    let write_offs = &evidence.fleet_record.agreed().write_offs;
     let mut all = Version::default();
     for (doc, bytes) in evidence.records.iter().filter(|_| !write_offs.is_empty()).flat_map(|it| &it.histories) {
         let void = void_in(doc, Index(u64::MAX), write_offs);

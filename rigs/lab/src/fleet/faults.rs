@@ -205,11 +205,11 @@ impl Fleet {
     /// If it never is.
     pub fn agree(&mut self, via: usize, order: Order) {
         self.order(via, order.clone());
-        assert!(self.run_until(|fleet| !fleet.has_errands(via)), "{order:?} was never agreed");
+        assert!(self.run_until(|fleet| !fleet.has_pending_orders(via)), "{order:?} was never agreed");
     }
 
-    pub fn has_errands(&self, via: usize) -> bool {
-        self.machines[via].host.has_errands()
+    pub fn has_pending_orders(&self, via: usize) -> bool {
+        self.machines[via].host.has_pending_orders()
     }
 
     pub fn give_up_errands(&mut self, via: usize) {
@@ -226,7 +226,7 @@ impl Fleet {
 
     /// What `via`'s roster says of `peer`.
     pub fn standing(&mut self, via: usize, peer: usize) -> Option<Standing> {
-        let key = self.charter.profiles[peer].key;
+        let key = self.setup.profiles[peer].key;
         self.inspect(via, |inspector| Some(inspector.ledger()?.roster().by_key(&key)?.standing))?
     }
 }

@@ -3,11 +3,11 @@
 //! It looks at each peer far more closely than a scenario can afford to: after every poll. Peers are numbers, in the
 //! order in which they were given. Time passes only in [`Fleet::run_for`] and in the calls that say that they wait.
 
+mod after_poll;
 mod anchors;
 mod client;
 mod damage;
 mod faults;
-mod scrutiny;
 mod settings;
 mod trace;
 mod verdict;
@@ -19,9 +19,9 @@ pub use waits::{LONG_WAIT, Stated};
 
 use crate::chance::generator;
 use crate::check::Record;
-use crate::host::{Charter, Host, Listener};
+use crate::host::{FleetSetup, Host, Listener};
 use crate::scenario::START;
-use crate::sim::agenda::Agenda;
+use crate::sim::event_queue::EventQueue;
 use client::Client;
 use driftline_protocol::api::Output;
 use driftline_protocol::config::{Config, Thresholds};
@@ -107,7 +107,7 @@ struct Machine {
 
 pub struct Fleet {
     plan: Plan,
-    charter: Arc<Charter>,
+    setup: Arc<FleetSetup>,
     machines: Vec<Machine>,
     twin: Option<settings::Twin>,
     now: Time,
@@ -117,7 +117,7 @@ pub struct Fleet {
     cut: Vec<Vec<bool>>,
     /// No packet passes to or from this peer, whatever is healed.
     away: Option<usize>,
-    under_way: Agenda<Packet>,
+    under_way: EventQueue<Packet>,
     packets_sent: u64,
     /// The most that any peer has read.
     epochs_read: usize,
@@ -156,12 +156,12 @@ impl Fleet {
         let introduce =
             |(peer, &site): (usize, &usize)| (format!("peer-{peer}"), format!("site-{site}"), [plan.kbit_of(site); 2]);
         let peers = plan.sites.iter().enumerate().map(introduce).collect();
-        let charter = Arc::new(Charter::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
+        let setup = Arc::new(FleetSetup::new(plan.seed, peers, plan.founders, plan.documents.clone(), plan.policy));
         let machine = |peer| {
-            let mut host = Host::new(&charter, peer);
+            let mut host = Host::new(&setup, peer);
             (host.config.memory_budget_bytes, host.config.thresholds) = (plan.memory_budget_bytes, plan.thresholds);
             if plan.policy.remove_after.is_some() {
-                host.record.removal_asked(&charter.profiles[peer].name);
+                host.record.removal_asked(&setup.profiles[peer].name);
             }
             Machine {
                 host,
@@ -180,14 +180,14 @@ impl Fleet {
             weather: Weather::FAIR,
             cut: vec![vec![false; count]; count],
             away: None,
-            under_way: Agenda::default(),
+            under_way: EventQueue::default(),
             packets_sent: 0,
             epochs_read: 0,
             vanished: Version::default(),
             anchors: anchors::Anchors::default(),
-            changes: charter.annals.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
+            changes: setup.fleet_record.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
             texts: BTreeMap::new(),
-            charter,
+            setup,
             plan,
         };
         (0..fleet.plan.founders).for_each(|peer| fleet.start(peer));
@@ -280,7 +280,7 @@ impl Fleet {
             .for_each(|(at, to, bytes)| self.send(at, Packet { from: peer, to, bytes, is_from_twin: false }));
         let Machine { host, client, .. } = &mut self.machines[peer];
         outputs.iter().for_each(|output| client.hear(self.now, output, &mut host.record));
-        self.scrutinise(peer, &outputs);
+        self.check_after_poll(peer, &outputs);
         self.trace_poll(peer, &outputs);
         self.notice_crash(peer);
     }

@@ -38,9 +38,7 @@ impl Fleet {
 
     /// From now on the policy may remove anyone.
     pub fn expect_removals(&mut self) {
-        self.machines
-            .iter_mut()
-            .for_each(|it| it.host.record.removal_asked(&self.charter.profiles[it.host.number].name));
+        self.machines.iter_mut().for_each(|it| it.host.record.removal_asked(&self.setup.profiles[it.host.number].name));
     }
 
     /// Starts a copy of this peer's folder at another address, in place of any earlier one.

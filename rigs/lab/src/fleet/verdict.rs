@@ -1,8 +1,8 @@
 //! Looking at a fleet, and judging it at the end.
 
 use super::Fleet;
-use crate::check::{self, Annals, Evidence, LastLook, Record};
-use crate::host::Charter;
+use crate::check::{self, Evidence, FleetRecord, LastLook, Record};
+use crate::host::FleetSetup;
 use crate::report::Report;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, State};
@@ -44,7 +44,7 @@ impl Fleet {
             ledger
                 .voters()
                 .iter()
-                .map(|&voter| Some(Charter::peer_of(&ledger.roster().get(voter)?.profile.key)))
+                .map(|&voter| Some(FleetSetup::peer_of(&ledger.roster().get(voter)?.profile.key)))
                 .collect()
         })?
     }
@@ -117,7 +117,7 @@ impl Fleet {
     }
 
     /// Lets a test tamper with the evidence first, to see that the checker notices.
-    pub fn judge_after(mut self, tamper: impl FnOnce(&Annals, &mut [Record], &mut [Option<LastLook>])) -> Report {
+    pub fn judge_after(mut self, tamper: impl FnOnce(&FleetRecord, &mut [Record], &mut [Option<LastLook>])) -> Report {
         self.verdict(tamper)
     }
 
@@ -126,10 +126,10 @@ impl Fleet {
         self.verdict(|_, _, _| {})
     }
 
-    fn verdict(&mut self, tamper: impl FnOnce(&Annals, &mut [Record], &mut [Option<LastLook>])) -> Report {
+    fn verdict(&mut self, tamper: impl FnOnce(&FleetRecord, &mut [Record], &mut [Option<LastLook>])) -> Report {
         self.heal();
         let came_to_rest = self.run_until(|fleet| fleet.has_failed() || fleet.is_at_rest());
-        let (members, now, charter) = (self.in_good_standing(), self.now, self.charter.clone());
+        let (members, now, setup) = (self.in_good_standing(), self.now, self.setup.clone());
         let unclaimed = |inspector: &mut Inspector| {
             let claims = inspector.ledger()?.claims_after(Index(0));
             Some(inspector.have().without(&claims.flat_map(|(_, claim)| Vec::from(claim.ids)).collect()))
@@ -141,10 +141,10 @@ impl Fleet {
             (machine.host.last_look(now, island), std::mem::replace(&mut machine.host.record, Record::new(0, "", "")))
         };
         let (mut looks, mut records): (Vec<_>, Vec<_>) = self.machines.iter_mut().map(look).unzip();
-        tamper(&charter.annals, &mut records, &mut looks);
+        tamper(&setup.fleet_record, &mut records, &mut looks);
 
         let evidence = Evidence {
-            annals: &charter.annals,
+            fleet_record: &setup.fleet_record,
             records: &records,
             looks: &looks,
             ends: now,

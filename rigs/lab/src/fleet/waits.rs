@@ -1,7 +1,7 @@
 //! What each peer says that it is waiting for, held against what the simulator knows.
 
 use super::Fleet;
-use crate::host::Charter;
+use crate::host::FleetSetup;
 use driftline_protocol::api::{RequestId, State};
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::wait::{Cause, Remedy, Wait, Watch, Work};
@@ -26,7 +26,7 @@ pub struct Stated {
 
 impl Stated {
     fn by(peer: usize, Wait { work, reason }: Wait) -> Stated {
-        Stated { peer, work, cause: reason.cause, whom: reason.whom.iter().map(Charter::peer_of).collect() }
+        Stated { peer, work, cause: reason.cause, whom: reason.whom.iter().map(FleetSetup::peer_of).collect() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod moves;
 mod places;
-mod squall;
+mod removal_races;
 mod storm;
 mod writing;
 

@@ -1,6 +1,6 @@
 //! Old disks, and the two ways in which one comes back.
 
-use super::{Charter, Host};
+use super::{FleetSetup, Host};
 use crate::chance::generator;
 use crate::check;
 use driftline_protocol::api::Witness;
@@ -36,7 +36,7 @@ impl Backup {
     fn ledger_of_lone(&self, peer: usize) -> Option<Ledger> {
         let ledger = Council::read(&mut Store::open(Box::new(self.disk.fork())).ok()?)?;
         let &[voter] = ledger.voters() else { return None };
-        (Charter::peer_of(&ledger.roster().get(voter)?.profile.key) == peer).then_some(ledger)
+        (FleetSetup::peer_of(&ledger.roster().get(voter)?.profile.key) == peer).then_some(ledger)
     }
 }
 
@@ -55,9 +55,9 @@ impl Host {
 
     /// Another machine, with this one's key and settings and a copy of its disk. It is not running yet.
     pub fn twin(&self, copy: &Backup) -> Host {
-        let mut twin = Host::new(&self.charter, self.number);
+        let mut twin = Host::new(&self.setup, self.number);
         (twin.config, twin.met, twin.disk) = (self.config.clone(), self.met.clone(), copy.disk.fork());
-        (twin.config.storage_id, twin.rng) = (u64::MAX, generator(self.charter.seed, "twin", self.starts as usize));
+        (twin.config.storage_id, twin.rng) = (u64::MAX, generator(self.setup.seed, "twin", self.starts as usize));
         twin
     }
 

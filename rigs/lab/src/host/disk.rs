@@ -1,12 +1,12 @@
 //! A peer's disk, kept out of its heap.
 
-use super::shelf::Shelf;
+use super::blob_pool::BlobPool;
 use crate::heap::uncharged;
 use driftline_protocol::store::{Blob, Disk, DiskError, MemoryDisk};
 use std::sync::Arc;
 
 /// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
-pub(super) struct Apart(pub MemoryDisk, pub Arc<Shelf>);
+pub(super) struct UncountedDisk(pub MemoryDisk, pub Arc<BlobPool>);
 
 /// Reads at the disk's expense, and hands over a copy at the peer's.
 fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) -> T) -> Result<T, DiskError> {
@@ -16,7 +16,7 @@ fn read<T>(read: impl FnOnce() -> Result<T, DiskError>, copy: impl FnOnce(&T) ->
     Ok(copy)
 }
 
-impl Disk for Apart {
+impl Disk for UncountedDisk {
     fn choose_log(&mut self, which: usize) {
         self.0.choose_log(which);
     }

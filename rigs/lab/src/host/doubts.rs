@@ -25,7 +25,7 @@ impl Host {
         for output in &self.outputs {
             match output {
                 Output::Witness(issued @ (Witness::Issued { .. } | Witness::Renamed(_))) => {
-                    self.record.witness(&self.charter.annals, now, issued);
+                    self.record.witness(&self.setup.fleet_record, now, issued);
                     listener.output(now, output, &mut self.record);
                 }
                 Output::Witness(witness) => self.doubts.push((now, witness.clone())),
@@ -42,7 +42,7 @@ impl Host {
         };
         let Some(landed) = (!doubts.is_empty()).then(|| self.inspect(landed)).flatten() else { return };
         for ((at, witness), _) in self.doubts.drain(..).zip(landed).filter(|&(_, landed)| landed) {
-            self.record.witness(&self.charter.annals, at, &witness);
+            self.record.witness(&self.setup.fleet_record, at, &witness);
         }
         self.note_epoch();
     }

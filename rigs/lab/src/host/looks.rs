@@ -1,6 +1,6 @@
 //! Looking into a peer, for the checker.
 
-use super::{Charter, Host};
+use super::{FleetSetup, Host};
 use crate::check::{Audit, Digest, LastLook, Shown};
 use crate::heap::uncharged;
 use driftline_protocol::Inspector;
@@ -30,14 +30,14 @@ fn documents(inspector: &mut Inspector) -> BTreeMap<Arc<str>, Shown> {
 }
 
 /// By the names that they began with.
-fn removals(ledger: &Ledger, charter: &Charter) -> Vec<String> {
+fn removals(ledger: &Ledger, setup: &FleetSetup) -> Vec<String> {
     let removed = ledger
         .history()
         .iter()
         .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
         .flat_map(|epoch| &epoch.peers);
     let removed = removed.filter_map(|&id| ledger.roster().get(id));
-    removed.map(|peer| charter.profiles[Charter::peer_of(&peer.profile.key)].name.clone()).collect()
+    removed.map(|peer| setup.profiles[FleetSetup::peer_of(&peer.profile.key)].name.clone()).collect()
 }
 
 /// The members of a past epoch, each with its newest admission.
@@ -45,7 +45,7 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
     let mut members = BTreeMap::new();
     for epoch in &ledger.history()[..epoch as usize] {
         let named = epoch.peers.iter().filter_map(|&id| ledger.roster().get(id));
-        for peer in named.map(|member| Charter::peer_of(&member.profile.key)) {
+        for peer in named.map(|member| FleetSetup::peer_of(&member.profile.key)) {
             match epoch.event {
                 Event::Founded | Event::Joined | Event::Returned => _ = members.insert(peer, epoch.index),
                 Event::Removed | Event::Retired | Event::Revoked => _ = members.remove(&peer),
@@ -60,32 +60,34 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
 pub fn blockers(inspector: &Inspector) -> Vec<usize> {
     let Some(ledger) = inspector.ledger() else { return Vec::new() };
     let members = ledger.blockers().into_iter().filter_map(|blocker| ledger.roster().get(blocker.peer));
-    members.map(|member| Charter::peer_of(&member.profile.key)).collect()
+    members.map(|member| FleetSetup::peer_of(&member.profile.key)).collect()
 }
 
 impl Host {
-    /// Tells the annals who the members are, if the peer has read a new epoch.
+    /// Tells the fleet record who the members are, if the peer has read a new epoch.
     pub fn note_epoch(&mut self) {
         let known = self.epoch;
         if self.inspect(|inspector| inspector.ledger().map(Ledger::epoch)).flatten().is_none_or(|it| Some(it) == known)
         {
             return;
         }
-        let charter = self.charter.clone();
+        let setup = self.setup.clone();
         let news = self.inspect(|inspector| {
             let ledger = inspector.ledger()?;
             // One poll can pass through several epochs, and discard in any of them.
-            let passed = (known.unwrap_or(0) + 1..ledger.epoch()).filter(|&epoch| charter.annals.lacks_epoch(epoch));
-            passed.for_each(|epoch| uncharged(|| charter.annals.epoch(epoch, members_in(ledger, epoch))));
+            let passed =
+                (known.unwrap_or(0) + 1..ledger.epoch()).filter(|&epoch| setup.fleet_record.lacks_epoch(epoch));
+            passed.for_each(|epoch| uncharged(|| setup.fleet_record.epoch(epoch, members_in(ledger, epoch))));
             let roster = ledger.roster().iter();
-            let roster = roster.map(|member| (Charter::peer_of(&member.profile.key), member.standing, member.admitted));
+            let roster =
+                roster.map(|member| (FleetSetup::peer_of(&member.profile.key), member.standing, member.admitted));
             Some((ledger.epoch(), roster.collect::<Vec<_>>()))
         });
         let Some(Some((epoch, roster))) = news else { return };
         let those = |wanted| roster.iter().filter(move |&&(_, standing, _)| standing == wanted);
-        charter.annals.epoch(epoch, those(Standing::Member).map(|&(peer, _, admitted)| (peer, admitted)).collect());
-        those(Standing::Retired).for_each(|&(peer, ..)| charter.annals.retired(peer));
-        those(Standing::Revoked).for_each(|&(peer, ..)| charter.annals.revoked(peer));
+        setup.fleet_record.epoch(epoch, those(Standing::Member).map(|&(peer, _, admitted)| (peer, admitted)).collect());
+        those(Standing::Retired).for_each(|&(peer, ..)| setup.fleet_record.retired(peer));
+        those(Standing::Revoked).for_each(|&(peer, ..)| setup.fleet_record.revoked(peer));
         self.epoch = Some(epoch);
     }
 
@@ -111,7 +113,7 @@ impl Host {
 
     /// Starts a stopped peer if it must, to see what its disk holds. None if it has never run.
     pub fn last_look(&mut self, now: Time, island: Option<u32>) -> Option<LastLook> {
-        let charter = self.charter.clone();
+        let setup = self.setup.clone();
         if !self.is_running() && self.starts > 0 {
             self.start(now);
         }
@@ -138,7 +140,7 @@ impl Host {
                 stranded: health.stranded,
                 reports: inspector.reports(),
                 losses: inspector.losses().cloned().collect(),
-                removals: inspector.ledger().map(|ledger| removals(ledger, &charter)).unwrap_or_default(),
+                removals: inspector.ledger().map(|ledger| removals(ledger, &setup)).unwrap_or_default(),
             }
         })?;
         Some(LastLook { have: self.record.renames.first_ids(&look.have).into_owned(), ..look })

@@ -1,18 +1,18 @@
 //! One simulated machine: a real [`Peer`], its disk, its clocks and its heap, and the record of all that it says.
 
 mod backup;
-mod charter;
+mod blob_pool;
 mod disk;
 mod doubts;
 mod looks;
 mod operator;
 mod reach;
-mod shelf;
+mod setup;
 
 pub use backup::Backup;
-pub use charter::{Charter, Introduction};
 pub use looks::blockers;
 pub use operator::Order;
+pub use setup::{FleetSetup, Introduction};
 
 use crate::chance::generator;
 use crate::check::Record;
@@ -23,7 +23,7 @@ use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Chore, Inspector, Peer};
 use driftline_text::Version;
-use operator::Errand;
+use operator::PendingOrder;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,7 +71,7 @@ pub struct Host {
     /// Why the peer last stopped by itself.
     pub disk_error: Option<DiskError>,
     pub peak_disk_bytes: u64,
-    charter: Arc<Charter>,
+    setup: Arc<FleetSetup>,
     /// Everyone that its roster has ever had. Like the daemon's contacts, this outlives its disk.
     met: BTreeSet<usize>,
     peer: Option<Peer>,
@@ -92,7 +92,7 @@ pub struct Host {
     /// Belongs to the peer's heap.
     outputs: Vec<Output>,
     requests: u64,
-    errands: Vec<Errand>,
+    pending_orders: Vec<PendingOrder>,
     /// Belongs to the peer's heap. It is done all at once, when a second core would have finished it.
     chore: Option<(Time, Chore)>,
     /// What it did in a commit that failed.
@@ -105,19 +105,19 @@ pub struct Host {
 
 impl Host {
     /// It is not running yet.
-    pub fn new(charter: &Arc<Charter>, number: usize) -> Host {
+    pub fn new(setup: &Arc<FleetSetup>, number: usize) -> Host {
         Host {
             number,
-            record: Record::new(number, &charter.profiles[number].name, &charter.profiles[number].site),
-            disk: if number < charter.founders { charter.first_disk.fork() } else { MemoryDisk::new() },
-            config: charter.config(number),
+            record: Record::new(number, &setup.profiles[number].name, &setup.profiles[number].site),
+            disk: if number < setup.founders { setup.first_disk.fork() } else { MemoryDisk::new() },
+            config: setup.config(number),
             clock_off_by_seconds: 0,
             disk_error: None,
             peak_disk_bytes: 0,
-            charter: charter.clone(),
-            met: (0..charter.founders).filter(|_| number < charter.founders).collect(),
+            setup: setup.clone(),
+            met: (0..setup.founders).filter(|_| number < setup.founders).collect(),
             peer: None,
-            rng: generator(charter.seed, "host", number),
+            rng: generator(setup.seed, "host", number),
             starts: 0,
             polled_start: 0,
             zero_micros: 0,
@@ -132,7 +132,7 @@ impl Host {
             earlier_counts: BTreeMap::new(),
             outputs: Vec::new(),
             requests: 0,
-            errands: Vec::new(),
+            pending_orders: Vec::new(),
             chore: None,
             doubts: Vec::new(),
             epoch: None,
@@ -176,9 +176,9 @@ impl Host {
         (self.starts, self.zero_micros) = (self.starts + 1, self.rng.random_range(0..1 << 40));
         (self.syncs, self.disk_error) = (self.disk.syncs(), None);
         let (seed, local, wall) = (self.rng.random(), self.local(now), self.wall(now));
-        let disk = disk::Apart(self.disk.clone(), self.charter.shelf.clone());
+        let disk = disk::UncountedDisk(self.disk.clone(), self.setup.blob_pool.clone());
         let mut config = self.config.clone();
-        config.contacts.retain(|key| self.met.is_empty() || self.met.contains(&Charter::peer_of(key)));
+        config.contacts.retain(|key| self.met.is_empty() || self.met.contains(&FleetSetup::peer_of(key)));
         match self.heap.charge(|| Peer::open(config.clone(), Box::new(disk), seed, local, wall)) {
             Ok(peer) => self.peer = Some(peer),
             Err(error) => self.fail(error),
@@ -197,7 +197,7 @@ impl Host {
         self.disk.crash_after(None);
         (self.peer, self.outputs, self.chore, self.deadline) = (None, Vec::new(), None, Time::NEVER);
         (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
-        self.errands.iter_mut().for_each(|errand| errand.request = None);
+        self.pending_orders.iter_mut().for_each(|pending| pending.request = None);
     }
 
     /// A clean stop.
@@ -212,14 +212,14 @@ impl Host {
     }
 
     pub fn receive(&mut self, now: Time, from: usize, bytes: &[u8]) {
-        let (local, from) = (self.local(now), self.charter.profiles[from].key);
+        let (local, from) = (self.local(now), self.setup.profiles[from].key);
         self.call(|peer| peer.handle_packet(local, from, bytes));
         self.wake_by(now);
     }
 
     /// The transport's hint that another peer's process is gone.
     pub fn reset(&mut self, now: Time, from: usize) {
-        let (local, from) = (self.local(now), self.charter.profiles[from].key);
+        let (local, from) = (self.local(now), self.setup.profiles[from].key);
         self.call(|peer| peer.handle_reset(local, from));
         self.wake_by(now);
     }
@@ -233,11 +233,13 @@ impl Host {
 
     /// Lets the peer commit and speak. If its disk fails, it stops.
     pub fn poll(&mut self, now: Time, listener: &mut impl Listener) {
-        // An errand looks at the peer, and a crash in that look would take the witnesses of a request with it.
-        if self.has_unpolled_input && self.errands.iter().any(|errand| errand.request.is_none() && errand.due <= now) {
+        // An order looks at the peer, and a crash in that look would take the witnesses of a request with it.
+        if self.has_unpolled_input
+            && self.pending_orders.iter().any(|pending| pending.request.is_none() && pending.due <= now)
+        {
             self.poll_peer(now, listener);
         }
-        self.run_errands(now);
+        self.submit_orders(now);
         self.poll_peer(now, listener);
     }
 
@@ -269,7 +271,7 @@ impl Host {
             self.record.fail(now, "spins: its deadline stands still");
         }
         self.release(now, listener);
-        let waiting = self.errands.iter().filter(|errand| errand.request.is_none()).map(|errand| errand.due);
+        let waiting = self.pending_orders.iter().filter(|pending| pending.request.is_none()).map(|pending| pending.due);
         self.deadline = Time::NEVER;
         self.wake_by(waiting.fold(timer, Time::min).max(now + LEAST_TIME_BETWEEN_TIMERS));
         self.has_unpolled_input = false;
@@ -327,10 +329,10 @@ impl Host {
 
     fn meet_newcomers(&mut self) {
         let met = self.met.len();
-        if met < self.charter.profiles.len() {
+        if met < self.setup.profiles.len() {
             let roster = self.inspect(|inspector| {
                 let roster = inspector.ledger().map(|ledger| ledger.roster()).filter(|roster| roster.len() > met)?;
-                Some(roster.iter().map(|peer| Charter::peer_of(&peer.profile.key)).collect::<Vec<_>>())
+                Some(roster.iter().map(|peer| FleetSetup::peer_of(&peer.profile.key)).collect::<Vec<_>>())
             });
             self.met.extend(roster.flatten().unwrap_or_default());
         }
@@ -343,12 +345,12 @@ impl Host {
             match output {
                 Output::Packet { to, bytes } => {
                     self.heap.hand_over(bytes.capacity());
-                    listener.packet(at, Charter::peer_of(to), std::mem::take(bytes));
+                    listener.packet(at, FleetSetup::peer_of(to), std::mem::take(bytes));
                     continue;
                 }
                 Output::Decided { id, result } => self.decided(now, *id, result.is_ok()),
                 Output::Witness(witness) => {
-                    self.record.witness(&self.charter.annals, now, witness);
+                    self.record.witness(&self.setup.fleet_record, now, witness);
                     match witness {
                         Witness::Withdrawn { ids, .. } => self.record.entrust(ids),
                         Witness::Acknowledged { .. } => acknowledged = Some(place),
@@ -404,7 +406,7 @@ impl Host {
     }
 
     fn wall(&self, now: Time) -> Wall {
-        let true_seconds = charter::FOUNDED.unix_seconds + (now.micros + self.rewound_micros) / 1_000_000;
+        let true_seconds = setup::FOUNDED.unix_seconds + (now.micros + self.rewound_micros) / 1_000_000;
         Wall { unix_seconds: true_seconds.saturating_add_signed(self.clock_off_by_seconds) }
     }
 }

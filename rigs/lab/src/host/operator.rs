@@ -1,6 +1,6 @@
 //! The operator at one machine, who keeps asking until the council agrees.
 
-use super::{Charter, Host};
+use super::{FleetSetup, Host};
 use driftline_protocol::api::RequestId;
 use driftline_protocol::ledger::{Ledger, Motion, Policy};
 use driftline_protocol::time::Time;
@@ -32,8 +32,8 @@ impl Order {
     }
 
     /// None while the ledger lacks someone that it names.
-    fn motion(&self, charter: &Charter, ledger: &Ledger) -> Option<Motion> {
-        let id = |&peer: &usize| Some(ledger.roster().by_key(&charter.profiles[peer].key)?.id);
+    fn motion(&self, setup: &FleetSetup, ledger: &Ledger) -> Option<Motion> {
+        let id = |&peer: &usize| Some(ledger.roster().by_key(&setup.profiles[peer].key)?.id);
         let ids = |peers: &[usize]| peers.iter().map(id).collect::<Option<Vec<_>>>();
         Some(match self {
             Order::Remove(peers) => Motion::Remove { peers: ids(peers)?, reason: REASON.into() },
@@ -45,13 +45,13 @@ impl Order {
             Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone() },
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
-                Motion::Invite { invitation: charter.invitation(*peer), uses: 1, expires, operator: true }
+                Motion::Invite { invitation: setup.invitation(*peer), uses: 1, expires, operator: true }
             }
         })
     }
 }
 
-pub(super) struct Errand {
+pub(super) struct PendingOrder {
     order: Order,
     /// Set while the peer has the motion.
     pub request: Option<RequestId>,
@@ -60,50 +60,51 @@ pub(super) struct Errand {
 
 impl Host {
     pub fn order(&mut self, now: Time, order: Order) {
-        order.removes().iter().for_each(|&peer| self.record.removal_asked(&self.charter.profiles[peer].name));
+        order.removes().iter().for_each(|&peer| self.record.removal_asked(&self.setup.profiles[peer].name));
         self.record.was_asked_to_restore |= matches!(order, Order::RestoreCouncil);
-        self.errands.push(Errand { order, request: None, due: now });
+        self.pending_orders.push(PendingOrder { order, request: None, due: now });
         self.wake_by(now);
     }
 
-    pub fn has_errands(&self) -> bool {
-        !self.errands.is_empty()
+    pub fn has_pending_orders(&self) -> bool {
+        !self.pending_orders.is_empty()
     }
 
     pub fn undecided_motions(&self) -> impl Iterator<Item = RequestId> {
-        self.errands.iter().filter_map(|errand| errand.request)
+        self.pending_orders.iter().filter_map(|pending| pending.request)
     }
 
     /// Stops asking for what `unwanted` picks. It may be agreed all the same. Returns those orders.
     pub fn give_up(&mut self, unwanted: impl Fn(&Order) -> bool) -> Vec<Order> {
-        let errands: Vec<Errand> = self.errands.extract_if(.., |errand| unwanted(&errand.order)).collect();
-        for request in errands.iter().filter_map(|errand| errand.request) {
+        let pending_orders: Vec<PendingOrder> =
+            self.pending_orders.extract_if(.., |pending| unwanted(&pending.order)).collect();
+        for request in pending_orders.iter().filter_map(|pending| pending.request) {
             self.call(|peer| peer.retract(request));
         }
-        errands.into_iter().map(|errand| errand.order).collect()
+        pending_orders.into_iter().map(|pending| pending.order).collect()
     }
 
-    pub(super) fn run_errands(&mut self, now: Time) {
-        for number in 0..self.errands.len() {
-            let Errand { order, request: None, due } = &self.errands[number] else { continue };
+    pub(super) fn submit_orders(&mut self, now: Time) {
+        for number in 0..self.pending_orders.len() {
+            let PendingOrder { order, request: None, due } = &self.pending_orders[number] else { continue };
             if *due <= now {
-                let (order, charter) = (order.clone(), self.charter.clone());
-                let motion = self.inspect(|inspector| order.motion(&charter, inspector.ledger()?)).flatten();
+                let (order, setup) = (order.clone(), self.setup.clone());
+                let motion = self.inspect(|inspector| order.motion(&setup, inspector.ledger()?)).flatten();
                 let (id, local) = (self.next_request(), self.local(now));
                 let request =
                     motion.and_then(|motion| self.call(|peer| peer.submit(local, id, motion.clone()))).map(|()| id);
-                self.errands[number] = Errand { order, request, due: now + ASK_AGAIN_AFTER };
+                self.pending_orders[number] = PendingOrder { order, request, due: now + ASK_AGAIN_AFTER };
             }
         }
     }
 
     pub(super) fn decided(&mut self, now: Time, id: RequestId, agreed: bool) {
-        let Some(number) = self.errands.iter().position(|errand| errand.request == Some(id)) else { return };
-        let Errand { order, .. } = self.errands.remove(number);
+        let Some(number) = self.pending_orders.iter().position(|pending| pending.request == Some(id)) else { return };
+        let PendingOrder { order, .. } = self.pending_orders.remove(number);
         if agreed {
-            order.removes().iter().for_each(|&peer| self.record.removal_agreed(&self.charter.profiles[peer].name));
+            order.removes().iter().for_each(|&peer| self.record.removal_agreed(&self.setup.profiles[peer].name));
         } else {
-            self.errands.push(Errand { order, request: None, due: now + ASK_AGAIN_AFTER });
+            self.pending_orders.push(PendingOrder { order, request: None, due: now + ASK_AGAIN_AFTER });
         }
     }
 }

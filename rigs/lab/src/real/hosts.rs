@@ -49,7 +49,7 @@ impl Hosts {
     }
 
     /// The hosts on which this one's edits are timed. Every host is as likely, so the sample stays fair.
-    pub fn correspondents(&self, seed: u64) -> Vec<usize> {
+    pub fn receivers(&self, seed: u64) -> Vec<usize> {
         let wanted = if self.count() > MOST_THAT_ALL_WRITE_TO { FEW_CORRESPONDENTS } else { self.count() };
         rand::seq::index::sample(&mut generator(seed, "correspondents", self.own), self.count(), wanted).into_vec()
     }

@@ -1,7 +1,7 @@
 //! One peer's process and disk, and all that a scenario can do to them.
 
 use super::gauge::Gauge;
-use super::stage::Stage;
+use super::setup::HostSetup;
 use crate::timeline::{Action, Ending};
 use anyhow::{Context, Result, ensure};
 use driftline::Client;
@@ -21,7 +21,7 @@ pub struct Running {
 }
 
 pub struct Machine<'a> {
-    stage: &'a Stage<'a>,
+    setup: &'a HostSetup<'a>,
     peer: usize,
     folder: Folder,
     /// Only where the scenario needs to know what is synced, because it slows each write.
@@ -33,11 +33,11 @@ pub struct Machine<'a> {
 }
 
 impl<'a> Machine<'a> {
-    pub fn new(stage: &'a Stage<'a>, peer: usize) -> Machine<'a> {
-        let folder = Folder::new(&stage.folder(peer));
+    pub fn new(setup: &'a HostSetup<'a>, peer: usize) -> Machine<'a> {
+        let folder = Folder::new(&setup.folder(peer));
         let gauge = Gauge::new(folder.data());
         let (watch, running) = (None, None);
-        Machine { stage, peer, folder, watch, running, is_paused: false, clock_off_by_seconds: 0, gauge }
+        Machine { setup, peer, folder, watch, running, is_paused: false, clock_off_by_seconds: 0, gauge }
     }
 
     /// The peer's API, if it can answer now.
@@ -47,10 +47,10 @@ impl<'a> Machine<'a> {
 
     /// Prepares the folder of a new peer, as its user would.
     pub fn join(&self, ticket: &str) -> Result<()> {
-        let settings = self.stage.settings(self.peer);
-        let mut command = std::process::Command::new(&self.stage.program);
+        let settings = self.setup.settings(self.peer);
+        let mut command = std::process::Command::new(&self.setup.program);
         command.args(["join", ticket, "--name", &settings.name, "--site", &settings.site]);
-        let output = command.arg("--dir").arg(self.stage.folder(self.peer)).output()?;
+        let output = command.arg("--dir").arg(self.setup.folder(self.peer)).output()?;
         ensure!(output.status.success(), "cannot join: {}", String::from_utf8_lossy(&output.stderr));
         self.folder.save_settings(&settings)
     }
@@ -61,24 +61,24 @@ impl<'a> Machine<'a> {
             while self.folder.lock().is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
-            self.folder.save_settings(&self.stage.settings(self.peer))?;
+            self.folder.save_settings(&self.setup.settings(self.peer))?;
         }
-        Ok(Reader::resume(&self.stage.witness_file(self.peer), witness_bytes_read).ok())
+        Ok(Reader::resume(&self.setup.witness_file(self.peer), witness_bytes_read).ok())
     }
 
     pub async fn start(&mut self) -> Result<()> {
-        let (stage, witness_file) = (self.stage, self.stage.witness_file(self.peer));
+        let (setup, witness_file) = (self.setup, self.setup.witness_file(self.peer));
         let needs_watch = |action: &Action| match *action {
             Action::Stop { peer, how: Ending::PowerLoss } | Action::Backup { peer, .. } => peer == self.peer,
             _ => false,
         };
-        if self.watch.is_none() && stage.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
+        if self.watch.is_none() && setup.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
             self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
         }
         let witness_log = Reader::create(&witness_file)?;
-        let log = stage.places.logs.join(format!("{}.log", stage.name(self.peer)));
+        let log = setup.places.logs.join(format!("{}.log", setup.name(self.peer)));
         let mut process =
-            Process::start(&stage.program, &stage.folder(self.peer), stage.scenario.clock_scale, &log, |command| {
+            Process::start(&setup.program, &setup.folder(self.peer), setup.scenario.clock_scale, &log, |command| {
                 command.arg("--adjustable-clock").arg("--witness").arg(&witness_file);
                 self.watch.iter().for_each(|watch| watch.prepare(command));
             })?;
@@ -154,6 +154,6 @@ impl<'a> Machine<'a> {
     }
 
     fn beside(&self, what: &str) -> PathBuf {
-        self.stage.places.peers.join(format!("{}.{what}", self.stage.name(self.peer)))
+        self.setup.places.peers.join(format!("{}.{what}", self.setup.name(self.peer)))
     }
 }

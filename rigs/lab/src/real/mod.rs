@@ -1,24 +1,24 @@
 //! Plays a scenario on real `driftline` processes, through their public interface. `docs/lab.md` explains it.
 //!
-//! Each of the `hosts` sets a `stage` for its share of the sites, and its `cast` plays them: each peer gets a `seat`, a
-//! thread that plays its faults and its `user`. All that they see goes into the host's `diary`. Afterwards `merge` reads
-//! the diaries, and gives them to the checker. A run on one machine is a run with one host.
+//! Each host prepares its share of the sites (`setup`), and its `host_runner` plays them. Each peer gets a `peer_runner`, a
+//! thread that plays its faults and its `user`. All that they see goes into the host's `record_file`. Afterwards `merge`
+//! reads those files, and gives them to the checker. A run on one machine is a run with one host.
 
-mod cast;
-mod chronicler;
-mod clerk;
 mod clock;
-mod diary;
+mod deduplicator;
 mod gauge;
+mod host_runner;
 mod hosts;
 mod look;
 mod machine;
 mod merge;
 mod operator;
-mod post;
-mod seat;
+mod peer_runner;
+mod record_file;
+mod recorder;
+mod setup;
+mod side_channel;
 mod socket;
-mod stage;
 mod usage;
 mod user;
 
@@ -29,7 +29,7 @@ use crate::scenario::Scenario;
 use anyhow::{Context, Result};
 use driftline::local::Scratch;
 use hosts::Hosts;
-use stage::{Places, Stage};
+use setup::{HostSetup, Places};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -80,9 +80,9 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     let notes = scratch.path().join("notes");
     let logs = options.logs.clone().unwrap_or_else(|| notes.clone());
     let places = Places { peers: scratch.path().into(), notes, logs, program: options.program.clone() };
-    let stage = Stage::new(scenario, Hosts::alone(), places)?;
-    let set_up = cast::play(&stage, None)? - began;
-    let mut report = merge(scenario, &[stage.record()], &[], options.html.as_deref())?;
+    let setup = HostSetup::new(scenario, Hosts::alone(), places)?;
+    let set_up = host_runner::play(&setup, None)? - began;
+    let mut report = merge(scenario, &[setup.record()], &[], options.html.as_deref())?;
     report.note("set_up_seconds", set_up.as_secs());
     report.note("wall_seconds", began.elapsed().as_secs());
     Ok(report)
@@ -92,8 +92,8 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
 pub fn host(scenario: &Scenario, share: &Share) -> Result<()> {
     let Share { hosts, index, start, dir, notes, program } = share.clone();
     let places = Places { peers: dir, logs: notes.clone(), notes, program };
-    let stage = Stage::new(scenario, Hosts::resolve(&hosts, index)?, places)?;
-    cast::play(&stage, Some(Duration::from_secs(start))).map(drop)
+    let setup = HostSetup::new(scenario, Hosts::resolve(&hosts, index)?, places)?;
+    host_runner::play(&setup, Some(Duration::from_secs(start))).map(drop)
 }
 
 fn cores() -> usize {

@@ -1,10 +1,10 @@
 //! How a host's links, its lab and its whole machine were used, slice by slice.
 
-use super::cast::Cast;
-use super::diary::HostEntry;
 use super::gauge;
+use super::host_runner::HostRunner;
 use super::hosts::host_of;
-use super::stage::Stage;
+use super::record_file::HostEntry;
+use super::setup::HostSetup;
 use driftline_links::{Strain, Traffic};
 use serde::{Deserialize, Serialize};
 use std::time::Instant;
@@ -33,7 +33,7 @@ struct Totals {
 }
 
 impl Totals {
-    fn read(Stage { emulator, timeline, hosts, .. }: &Stage) -> Totals {
+    fn read(HostSetup { emulator, timeline, hosts, .. }: &HostSetup) -> Totals {
         let sites = (0..timeline.layout.sites.len()).filter(|&site| host_of(site, hosts.count()) == hosts.own);
         Totals {
             at: Instant::now(),
@@ -44,23 +44,23 @@ impl Totals {
     }
 }
 
-pub async fn follow(cast: &Cast<'_>) {
-    let (stage, mut then) = (cast.stage, Totals::read(cast.stage));
-    for (slice, ends) in cast.slices_to_come() {
-        cast.clock.sleep_until(ends).await;
-        let (now, is_last) = (Totals::read(stage), ends == stage.timeline.ends);
+pub async fn follow(host: &HostRunner<'_>) {
+    let (setup, mut then) = (host.setup, Totals::read(host.setup));
+    for (slice, ends) in host.slices_to_come() {
+        host.clock.sleep_until(ends).await;
+        let (now, is_last) = (Totals::read(setup), ends == setup.timeline.ends);
         let since = |((site, now), (_, then)): (&(usize, Traffic), &(usize, Traffic))| (*site, now.since(*then));
         let dropped = |sockets: &mut dyn Iterator<Item = _>| if is_last { gauge::packets_dropped(sockets) } else { 0 };
-        let trunk = stage.hosts.addresses.get(stage.hosts.own);
-        cast.diary.note(&HostEntry::Usage(Box::new(Usage {
+        let trunk = setup.hosts.addresses.get(setup.hosts.own);
+        host.record_file.note(&HostEntry::Usage(Box::new(Usage {
             slice,
             real_seconds: (now.at - then.at).as_secs_f64(),
             traffic: now.traffic.iter().zip(&then.traffic).map(since).collect(),
             lab_cpu_seconds: now.lab_cpu_seconds - then.lab_cpu_seconds,
             idle_seconds: now.idle_seconds - then.idle_seconds,
-            strain: stage.emulator.take_strain(),
-            dropped_at_emulator: dropped(&mut stage.fronts.iter().chain(trunk).copied()),
-            dropped_at_peers: dropped(&mut stage.listens.values().copied()),
+            strain: setup.emulator.take_strain(),
+            dropped_at_emulator: dropped(&mut setup.fronts.iter().chain(trunk).copied()),
+            dropped_at_peers: dropped(&mut setup.listens.values().copied()),
         })));
         then = now;
     }

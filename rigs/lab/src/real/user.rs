@@ -2,7 +2,7 @@
 //!
 //! It knows a text only from what the socket has said, so each edit names the version that it was made in.
 
-use super::clerk::Clerk;
+use super::recorder::Recorder;
 use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
 use driftline_node::ids::Version;
@@ -116,7 +116,7 @@ impl<'a> User<'a> {
     }
 
     /// Does what is due. Runs are turned away unless the peer `is_there`.
-    pub fn advance(&mut self, now: Time, is_there: bool, clerk: &mut Clerk) {
+    pub fn advance(&mut self, now: Time, is_there: bool, recorder: &mut Recorder) {
         while let Some(Reopen { closes, opens, .. }) = self.reopens.pop_front_if(|reopen| reopen.at <= now) {
             for (doc, is_open) in [(closes, false), (opens, true)] {
                 let name: Arc<str> = document_name(doc).into();
@@ -127,7 +127,7 @@ impl<'a> User<'a> {
         }
         while let Some(run) = self.runs.pop_front_if(|run| run.at <= now) {
             if !is_there {
-                clerk.turned_away(run.edits);
+                recorder.turned_away(run.edits);
                 continue;
             }
             let name: Arc<str> = document_name(run.doc).into();
@@ -138,7 +138,7 @@ impl<'a> User<'a> {
         }
         for at in 0..self.typing.len() {
             if self.typing[at].due <= now.min(self.load_ends) {
-                self.strike_key(at, now, clerk);
+                self.strike_key(at, now, recorder);
             }
         }
         self.typing
@@ -146,7 +146,7 @@ impl<'a> User<'a> {
         self.close_unused();
     }
 
-    fn strike_key(&mut self, at: usize, now: Time, clerk: &mut Clerk) {
+    fn strike_key(&mut self, at: usize, now: Time, recorder: &mut Recorder) {
         let typing = &mut self.typing[at];
         let Some(keystroke) = typing.typist.as_mut().and_then(|typist| typist.propose(self.load)) else { return };
         typing.due = typing.due + KEYSTROKE_GAP;
@@ -155,13 +155,14 @@ impl<'a> User<'a> {
         match keystroke {
             Keystroke::Patch(splice) => {
                 let (inserted, deleted) = (splice.inserted.to_string(), splice.deleted);
-                number = clerk.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
+                number = recorder.ask(now, Ask { doc: doc.clone(), inserted, deleted, has_base: true });
                 let base = self.windows[&doc].text.as_ref().map(|text| text.version);
                 request = LiveRequest::Edit { id: edit_id(number), base, patches: vec![splice.into()] };
                 typing.newest = Some(number);
             }
             Keystroke::Append(text) => {
-                number = clerk.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
+                number =
+                    recorder.ask(now, Ask { doc: doc.clone(), inserted: text.clone(), deleted: 0, has_base: false });
                 request = LiveRequest::Append { id: edit_id(number), text };
             }
         }
@@ -181,13 +182,13 @@ impl<'a> User<'a> {
         self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), request: LiveRequest::Unwatch }));
     }
 
-    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, clerk: &mut Clerk) {
+    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, recorder: &mut Recorder) {
         let Some(window) = self.windows.get_mut(doc) else { return };
         window.texts_due = window.texts_due.saturating_sub(1);
         let (mirror, length) = (Mirror::new(text), text.chars().count());
         if window.text.replace(Text { mirror: mirror.clone(), length, version }).is_some_and(|old| old.mirror != mirror)
         {
-            clerk.fail(now, format!("sent changes to {doc} that do not add up to its text"));
+            recorder.fail(now, format!("sent changes to {doc} that do not add up to its text"));
         }
         for typing in self.typing.iter_mut().filter(|typing| *typing.name == *doc && typing.typist.is_none()) {
             (typing.typist, typing.due) = (Some(Typist::new(self.load, &typing.run, length)), now);
@@ -237,7 +238,7 @@ impl<'a> User<'a> {
     }
 
     /// Returns false if the error has no excuse.
-    pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, clerk: &mut Clerk) -> bool {
+    pub fn hear_error(&mut self, now: Time, doc: &str, id: Option<&str>, code: Code, recorder: &mut Recorder) -> bool {
         let why = match code {
             // The socket is about to close, and edits will be sent again.
             Code::Stopping => return true,
@@ -248,11 +249,11 @@ impl<'a> User<'a> {
             _ => return false,
         };
         if let Some(id) = id {
-            self.take_answered(id).inspect(|edit| clerk.rejected(now, edit.number, why));
+            self.take_answered(id).inspect(|edit| recorder.rejected(now, edit.number, why));
         } else if let Some(window) = self.windows.get_mut(doc) {
             window.texts_due = window.texts_due.saturating_sub(1);
             let waiting = self.typing.extract_if(.., |typing| *typing.name == *doc && typing.typist.is_none());
-            clerk.turned_away(waiting.map(|typing| typing.run.edits).sum());
+            recorder.turned_away(waiting.map(|typing| typing.run.edits).sum());
         }
         true
     }

@@ -45,7 +45,7 @@ pub struct Site {
 
 /// The place of one peer.
 #[derive(Clone, Debug)]
-pub struct Seat {
+pub struct PeerSpec {
     /// Such as `ship.3.0`.
     pub name: String,
     pub site: usize,
@@ -58,7 +58,7 @@ pub struct Seat {
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
     pub sites: Vec<Site>,
-    pub peers: Vec<Seat>,
+    pub peers: Vec<PeerSpec>,
 }
 
 impl Layout {
@@ -78,7 +78,7 @@ impl Layout {
 
     pub(super) fn add_peer(&mut self, site: usize, joins: Option<Time>) -> usize {
         let (peer, number) = (self.peers.len(), self.sites[site].peers.len());
-        self.peers.push(Seat { name: format!("{}.{number}", self.sites[site].name), site, joins, number });
+        self.peers.push(PeerSpec { name: format!("{}.{number}", self.sites[site].name), site, joins, number });
         self.sites[site].peers.push(peer);
         peer
     }
@@ -106,13 +106,13 @@ impl Layout {
         let reaches = |range: &Option<RangeInclusive<usize>>, number| range.as_ref().is_none_or(|r| *r.end() == number);
         let matched =
             || (0..self.peers.len()).filter(|&peer| self.matches(pattern, peer)).map(|peer| &self.peers[peer]);
-        matched().any(|seat| reaches(&pattern.sites, self.sites[seat.site].number))
-            && matched().any(|seat| reaches(&pattern.peers, seat.number))
+        matched().any(|spec| reaches(&pattern.sites, self.sites[spec.site].number))
+            && matched().any(|spec| reaches(&pattern.peers, spec.number))
     }
 
     fn matches(&self, pattern: &Pattern, peer: usize) -> bool {
-        let (seat, site) = (&self.peers[peer], &self.sites[self.peers[peer].site]);
+        let (spec, site) = (&self.peers[peer], &self.sites[self.peers[peer].site]);
         let within = |range: &Option<RangeInclusive<usize>>, number| range.as_ref().is_none_or(|r| r.contains(&number));
-        site.group.name == pattern.group && within(&pattern.sites, site.number) && within(&pattern.peers, seat.number)
+        site.group.name == pattern.group && within(&pattern.sites, site.number) && within(&pattern.peers, spec.number)
     }
 }

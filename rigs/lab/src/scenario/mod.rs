@@ -6,7 +6,7 @@ mod layout;
 
 pub use clock::{parse_duration, show_seconds};
 pub use event::{Effect, Event};
-pub use layout::{Layout, Pattern, Seat, Site};
+pub use layout::{Layout, Pattern, PeerSpec, Site};
 
 use crate::report::Figures;
 use anyhow::{Context, Result, ensure};

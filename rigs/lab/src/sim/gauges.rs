@@ -1,6 +1,6 @@
 //! What is measured at one site besides delays: memory, traffic, and what follows a removal or a return.
 
-use crate::host::{Charter, Host, blockers};
+use crate::host::{FleetSetup, Host, blockers};
 use crate::report::{document_multiple, peer_multiple};
 use driftline_protocol::api::State;
 use driftline_protocol::change::Index;
@@ -91,7 +91,7 @@ impl Sweep {
 /// The oldest admission under which `peer` can be a member, by this host's roster.
 pub fn admission_due(host: &mut Host, peer: usize) -> Option<Index> {
     host.inspect(|inspector| {
-        let entry = inspector.ledger()?.roster().iter().find(|it| Charter::peer_of(&it.profile.key) == peer)?;
+        let entry = inspector.ledger()?.roster().iter().find(|it| FleetSetup::peer_of(&it.profile.key) == peer)?;
         Some(Index(entry.admitted.0 + u64::from(!entry.is_member())))
     })?
 }
@@ -101,7 +101,7 @@ type Stage = (State, usize, Option<Index>);
 
 /// One peer's way back, from when it is on the mainland.
 #[derive(Clone, Debug)]
-pub struct Homecoming {
+pub struct ReturnGauge {
     pub peer: usize,
     /// The return's place among the cues.
     pub cue: usize,
@@ -110,13 +110,13 @@ pub struct Homecoming {
     stages: Vec<(Time, Stage)>,
 }
 
-impl Homecoming {
+impl ReturnGauge {
     const LOOK_EVERY: Duration = Duration::from_secs(2);
     /// A peer that is a member again may yet find that its edits have died. It is home once nothing changes for so long.
     const SETTLES_IN: Duration = Duration::from_secs(300);
 
-    pub fn new(peer: usize, cue: usize, contact: Time) -> Homecoming {
-        Homecoming { peer, cue, contact, stages: Vec::new() }
+    pub fn new(peer: usize, cue: usize, contact: Time) -> ReturnGauge {
+        ReturnGauge { peer, cue, contact, stages: Vec::new() }
     }
 
     pub fn look(&mut self, now: Time, host: &mut Host) {

@@ -1,9 +1,9 @@
 //! Runs a scenario on virtual time, with real peers. The same scenario gives the same report on any number of threads.
 
-pub(crate) mod agenda;
 mod drawing;
+pub(crate) mod event_queue;
 mod gauges;
-mod post;
+mod network;
 mod probes;
 mod scheduler;
 mod site;
@@ -15,11 +15,11 @@ pub use drawing::draw;
 use crate::chance::generator;
 use crate::check;
 use crate::delay::{self, Odds, Sampler};
-use crate::host::Charter;
+use crate::host::FleetSetup;
 use crate::load::{Load, document_name};
 use crate::paths::Paths;
 use crate::report::Report;
-use crate::scenario::{START, Scenario, Seat};
+use crate::scenario::{PeerSpec, START, Scenario};
 use crate::timeline::Timeline;
 use driftline_protocol::ledger::Policy;
 use driftline_protocol::time::Time;
@@ -46,7 +46,7 @@ const AUDITS: std::ops::RangeInclusive<usize> = 12..=200;
 const SPANS_FOR_REACH: usize = 2_000_000;
 const LOOKS_AT_REACH: std::ops::RangeInclusive<usize> = 4..=500;
 
-/// All that the sites share. Only the annals change.
+/// All that the sites share. Only the fleet record changes.
 struct World {
     scenario: Scenario,
     timeline: Timeline,
@@ -54,7 +54,7 @@ struct World {
     paths_without_stalls: Paths,
     load: Load,
     odds: Odds,
-    charter: Arc<Charter>,
+    setup: Arc<FleetSetup>,
     names: Vec<Arc<str>>,
     /// From each site to the core.
     latencies_micros: Vec<u64>,
@@ -69,17 +69,17 @@ impl World {
     fn new(scenario: &Scenario) -> World {
         let timeline = Timeline::new(scenario);
         let (layout, load) = (&timeline.layout, Load::new(scenario, &timeline));
-        let introduce = |seat: &Seat| {
-            let site = &layout.sites[seat.site];
+        let introduce = |spec: &PeerSpec| {
+            let site = &layout.sites[spec.site];
             (
-                seat.name.clone(),
+                spec.name.clone(),
                 site.name.clone(),
                 [site.group.up_kbit, site.group.down_kbit].map(|kbit| kbit.ceil() as u32),
             )
         };
-        let founders = layout.peers.iter().filter(|seat| seat.joins.is_none()).count();
+        let founders = layout.peers.iter().filter(|spec| spec.joins.is_none()).count();
         let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();
-        let charter = Charter::new(
+        let setup = FleetSetup::new(
             scenario.seed,
             layout.peers.iter().map(introduce).collect(),
             founders,
@@ -100,7 +100,7 @@ impl World {
                 .max(Duration::from_secs(1)),
             latencies_micros: layout.sites.iter().map(|site| site.group.rtt.as_micros() as u64 / 2).collect(),
             names: (0..scenario.documents.count).map(|doc| document_name(doc).into()).collect(),
-            charter: Arc::new(charter),
+            setup: Arc::new(setup),
             odds: Odds::new(&timeline, &load),
             paths: Paths::new(&timeline),
             paths_without_stalls: Paths::new(&Timeline::without_stalls(scenario)),
@@ -150,7 +150,7 @@ fn judge(world: &World, mut sites: Vec<Site>) -> Report {
     };
     let (records, (looks, probes)): (Vec<_>, (Vec<_>, Vec<_>)) = machines.into_par_iter().map(take_apart).unzip();
     let course = check::Course { timeline, paths, grace: check::GRACE };
-    let excused = check::judge_scenario(&world.charter.annals, &records, &looks, course, &mut report);
+    let excused = check::judge_scenario(&world.setup.fleet_record, &records, &looks, course, &mut report);
     let pairs = probes.into_iter().flatten().filter(|probe| !excused.covers(probe.ids)).map(|probe| probe.pair);
     delay::judge(&Vec::from_iter(pairs), timeline, paths, &mut report);
     report.note("audits", records.iter().map(check::Record::audit_count).sum::<usize>());

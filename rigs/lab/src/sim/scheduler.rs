@@ -4,10 +4,10 @@
 //! **front**, the least of each site's next event plus its latency, and a site may run up to the front plus its own.
 //!
 //! There are no barriers. A thread takes the site of its own that holds the front back most, runs it as far as is safe,
-//! and hands in its mail. Sites stay with one thread, whose cache has their peers, unless they hold up the others. A
+//! and hands in the events for other sites. Sites stay with one thread, whose cache has their peers, unless they hold up the others. A
 //! thread that finds nothing to do sleeps, holding nothing, so busy cores slow a run but do not stall it.
 
-use super::site::{Mail, Site};
+use super::site::{RemoteEvent, Site};
 use driftline_protocol::time::Time;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
@@ -32,8 +32,8 @@ struct Place {
     latency: u64,
     /// The site's next event. While it runs, the one that it began with.
     next: u64,
-    /// The earliest of its mail.
-    first_mail: u64,
+    /// The earliest of its incoming events.
+    first_incoming: u64,
     thread: u32,
     is_running: bool,
 }
@@ -46,7 +46,7 @@ impl Place {
 
 struct Board {
     places: Vec<Place>,
-    inboxes: Vec<Vec<Mail>>,
+    inboxes: Vec<Vec<RemoteEvent>>,
     mean_turn_nanos: u64,
 }
 
@@ -67,7 +67,7 @@ pub fn run(sites: &mut [Site], until: Time, threads: usize, front: &AtomicU64) {
     let threads = threads.clamp(1, sites.len().min(MAX_THREADS));
     let place = |(number, site): (usize, &Site)| {
         let (latency, next, thread) = (site.latency_micros(), site.next().micros, (number % threads) as u32);
-        Place { latency, next, first_mail: u64::MAX, thread, is_running: false }
+        Place { latency, next, first_incoming: u64::MAX, thread, is_running: false }
     };
     let (places, inboxes) = sites.iter().enumerate().map(|site| (place(site), Vec::new())).unzip();
     let scheduler = Scheduler {
@@ -90,9 +90,9 @@ pub fn run(sites: &mut [Site], until: Time, threads: usize, front: &AtomicU64) {
 }
 
 /// Ends the run when its thread does, by a panic or otherwise.
-struct Curtain<'a>(&'a AtomicBool);
+struct StopOnDrop<'a>(&'a AtomicBool);
 
-impl Drop for Curtain<'_> {
+impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Relaxed);
     }
@@ -100,16 +100,16 @@ impl Drop for Curtain<'_> {
 
 impl Scheduler<'_, '_> {
     fn work(&self, thread: usize) {
-        let _curtain = Curtain(&self.is_over);
+        let _stop = StopOnDrop(&self.is_over);
         // The Raft library gives each thread a generator on first use, which no peer's heap should pay for.
         raft_rand::thread_rng();
-        let (mut mail, mut turns) = (Vec::<Mail>::new(), 0);
+        let (mut remote, mut turns) = (Vec::<RemoteEvent>::new(), 0);
         // The site that this thread has just run, its next event, and sometimes how long that took.
         let mut finished: Option<(usize, u64, Option<Duration>)> = None;
         while !self.is_over.load(Relaxed) {
             let (mut board, has_waited) = (self.lock(), finished.is_none());
             if let Some((site, next, took)) = finished.take() {
-                board.hand_in(site, next, &mut mail);
+                board.hand_in(site, next, &mut remote);
                 took.into_iter().for_each(|took| self.note_turn(&mut board, took));
             }
             let Some((site, horizon)) = self.hand_out(&mut board, thread, has_waited) else {
@@ -117,14 +117,14 @@ impl Scheduler<'_, '_> {
                 self.wait(thread);
                 continue;
             };
-            std::mem::swap(&mut mail, &mut board.inboxes[site]);
+            std::mem::swap(&mut remote, &mut board.inboxes[site]);
             drop(board);
 
             turns += 1;
             let began = (turns % TIME_EVERY_TURNS == 0).then(Instant::now);
             let running = &mut *self.sites[site].lock().expect("it has one thread at a time");
-            running.receive(&mut mail);
-            running.run(Time { micros: horizon }, &mut mail);
+            running.receive(&mut remote);
+            running.run(Time { micros: horizon }, &mut remote);
             finished = Some((site, running.next().micros, began.map(|began| began.elapsed())));
         }
     }
@@ -149,7 +149,7 @@ impl Scheduler<'_, '_> {
             return None;
         };
         // A turn covers between half a latency and a whole one. Shorter ones are not worth their while. Longer ones make
-        // a base and its ships take turns, each waiting for the other's mail, where they could overlap.
+        // a base and its ships take turns, each waiting for the other's events, where they could overlap.
         let wanted = self.threads_wanted.load(Relaxed);
         let is_ready =
             |place: &Place| place.next <= (front + place.latency / 2).min(self.until - 1) && !place.is_running;
@@ -158,7 +158,7 @@ impl Scheduler<'_, '_> {
         let may_take = |place: &Place| thread < wanted && (is_ours(place) || may_steal && is_urgent(place));
         let choices = board.places.iter_mut().enumerate().filter(|(_, place)| is_ready(place) && may_take(place));
         let turn = choices.min_by_key(|(_, place)| (!is_ours(place), place.at_core())).map(|(site, place)| {
-            (place.is_running, place.first_mail, place.thread) = (true, u64::MAX, thread as u32);
+            (place.is_running, place.first_incoming, place.thread) = (true, u64::MAX, thread as u32);
             (site, (front.min(place.next) + place.latency.max(1)).min(self.until))
         });
         let left = board.places.iter().filter(|place| wanted > 1 && is_ready(place));
@@ -189,13 +189,14 @@ impl Scheduler<'_, '_> {
 }
 
 impl Board {
-    fn hand_in(&mut self, site: usize, next: u64, sent: &mut Vec<Mail>) {
+    fn hand_in(&mut self, site: usize, next: u64, sent: &mut Vec<RemoteEvent>) {
         let place = &mut self.places[site];
-        (place.is_running, place.next) = (false, next.min(place.first_mail));
-        for mail in sent.drain(..) {
-            let place = &mut self.places[mail.site];
-            (place.first_mail, place.next) = (place.first_mail.min(mail.at.micros), place.next.min(mail.at.micros));
-            self.inboxes[mail.site].push(mail);
+        (place.is_running, place.next) = (false, next.min(place.first_incoming));
+        for remote in sent.drain(..) {
+            let place = &mut self.places[remote.site];
+            (place.first_incoming, place.next) =
+                (place.first_incoming.min(remote.at.micros), place.next.min(remote.at.micros));
+            self.inboxes[remote.site].push(remote);
         }
     }
 }

@@ -1,13 +1,13 @@
-//! One site of a scenario: its machines, their users and its link. It knows other sites only by their mail.
+//! One site of a scenario: its machines, their users and its link. It knows other sites only by the events that they send.
 
 use super::World;
-use super::gauges::{self, Homecoming, Sample, Sweep};
-pub use super::post::Mail;
-use super::post::{Event, Packet, Post};
+use super::gauges::{self, ReturnGauge, Sample, Sweep};
+pub use super::network::RemoteEvent;
+use super::network::{Event, Packet, SiteNetwork};
 use super::user::User;
 use crate::check::LastLook;
 use crate::host::{Backup, Host, Order};
-use crate::link::Switchboard;
+use crate::link::LinkControl;
 use crate::load::Run;
 use crate::scenario::START;
 use crate::timeline::{Action, Conditions, Ending};
@@ -36,17 +36,17 @@ pub struct Site<'w> {
     pub machines: Vec<Machine<'w>>,
     /// When to poll each machine. Apart from them, because it is scanned at every event.
     deadlines: Vec<Time>,
-    pub post: Post<'w>,
+    pub network: SiteNetwork<'w>,
     runs: Vec<Run>,
     conditions: Conditions,
-    switchboard: Switchboard,
+    link_control: LinkControl,
     pub events: u64,
     pub series: Vec<Sample>,
     /// The worst memory multiple, and where and when it was.
     pub heaviest: Option<(f64, String)>,
     /// For each removal that was asked for here, by its cue: whether status named the peers as blockers.
     pub named_blockers: Vec<(usize, bool)>,
-    pub homecomings: Vec<Homecoming>,
+    pub returns: Vec<ReturnGauge>,
     /// For each return, by its cue and peer: the oldest admission that will do, by the rosters here.
     pub admissions_due: Vec<((usize, usize), Index)>,
 }
@@ -56,7 +56,7 @@ impl<'w> Site<'w> {
     pub fn new(world: &'w World, number: usize) -> Site<'w> {
         let layout = &world.timeline.layout;
         let boot = |&peer: &usize| {
-            let (mut host, mut user) = (Host::new(&world.charter, peer), User::new(world, peer));
+            let (mut host, mut user) = (Host::new(&world.setup, peer), User::new(world, peer));
             if layout.peers[peer].joins.is_none() {
                 host.start(START);
                 user.reopen(START, START, &mut host);
@@ -69,15 +69,15 @@ impl<'w> Site<'w> {
             number,
             deadlines: machines.iter().map(|machine| machine.host.deadline()).collect(),
             machines,
-            post: Post::new(world, number),
+            network: SiteNetwork::new(world, number),
             runs: world.load.runs.iter().filter(|run| layout.peers[run.author].site == number).copied().collect(),
             conditions: Conditions::new(&world.timeline),
-            switchboard: Switchboard::default(),
+            link_control: LinkControl::default(),
             events: 0,
             series: Vec::new(),
             heaviest: None,
             named_blockers: Vec::new(),
-            homecomings: Vec::new(),
+            returns: Vec::new(),
             admissions_due: Vec::new(),
         }
     }
@@ -85,23 +85,23 @@ impl<'w> Site<'w> {
     /// Ends the set-up, which has taken until `now`: that becomes the start of the scenario.
     pub fn begin(&mut self, now: Time) {
         let world = self.world;
-        self.post.rewind(now.micros);
+        self.network.rewind(now.micros);
         self.machines.iter_mut().for_each(|machine| machine.host.rewind(now.micros));
         (0..self.machines.len()).for_each(|place| self.refresh(place));
         self.schedule_cue(0);
         self.schedule_run(0);
-        self.post.schedule(START, Event::Sample);
-        self.post.schedule(START + WEIGH_EVERY, Event::Weigh);
-        self.post.schedule(START + world.ask_reach_every, Event::AskReach);
+        self.network.schedule(START, Event::Sample);
+        self.network.schedule(START + WEIGH_EVERY, Event::Weigh);
+        self.network.schedule(START + world.ask_reach_every, Event::AskReach);
         for &peer in &world.timeline.layout.sites[self.number].peers {
             world
                 .load
                 .opens
                 .changes(peer)
                 .iter()
-                .for_each(|change| self.post.schedule(change.at, Event::Reopen { peer }));
+                .for_each(|change| self.network.schedule(change.at, Event::Reopen { peer }));
             for &(at, _, doc) in world.audits.iter().filter(|&&(_, audited, _)| audited == peer) {
-                self.post.schedule(at, Event::Audit { peer, doc });
+                self.network.schedule(at, Event::Audit { peer, doc });
             }
         }
     }
@@ -111,26 +111,26 @@ impl<'w> Site<'w> {
     }
 
     pub fn next(&self) -> Time {
-        self.deadlines.iter().copied().fold(self.post.agenda.next(), Time::min)
+        self.deadlines.iter().copied().fold(self.network.event_queue.next(), Time::min)
     }
 
-    pub fn receive(&mut self, inbox: &mut Vec<Mail>) {
-        inbox.drain(..).for_each(|Mail { at, stamp, event, .. }| self.post.agenda.add(at, stamp, event));
+    pub fn receive(&mut self, inbox: &mut Vec<RemoteEvent>) {
+        inbox.drain(..).for_each(|RemoteEvent { at, stamp, event, .. }| self.network.event_queue.add(at, stamp, event));
     }
 
-    /// Runs every event before `horizon`, and leaves the mail for other sites in the empty `sent`.
-    pub fn run(&mut self, horizon: Time, sent: &mut Vec<Mail>) {
+    /// Runs every event before `horizon`, and leaves the events for other sites in the empty `sent`.
+    pub fn run(&mut self, horizon: Time, sent: &mut Vec<RemoteEvent>) {
         loop {
             let (place, &due) =
                 self.deadlines.iter().enumerate().min_by_key(|&(_, due)| due).expect("a site has peers");
-            let next = self.post.agenda.next();
+            let next = self.network.event_queue.next();
             if due.min(next) >= horizon {
-                return std::mem::swap(sent, &mut self.post.outbox);
+                return std::mem::swap(sent, &mut self.network.outbox);
             }
             self.events += 1;
             if due < next {
                 self.poll(due, place);
-            } else if let Some((now, _, event)) = self.post.agenda.pop() {
+            } else if let Some((now, _, event)) = self.network.event_queue.pop() {
                 self.handle(now, event);
             }
         }
@@ -168,7 +168,7 @@ impl<'w> Site<'w> {
 
     fn poll(&mut self, now: Time, place: usize) {
         let Machine { host, user, .. } = &mut self.machines[place];
-        user.poll(now, host, &mut self.post);
+        user.poll(now, host, &mut self.network);
         if let Some(error) = host.disk_error.take() {
             host.record.fail(now, format!("stopped on a disk that works: {error}"));
         }
@@ -181,17 +181,17 @@ impl<'w> Site<'w> {
     }
 
     /// Acts on the machine of this peer, if it is here.
-    fn at(&mut self, peer: usize, act: impl FnOnce(&mut Machine<'w>, &mut Post<'w>)) {
+    fn at(&mut self, peer: usize, act: impl FnOnce(&mut Machine<'w>, &mut SiteNetwork<'w>)) {
         if let Some(place) = self.place_of(peer) {
-            act(&mut self.machines[place], &mut self.post);
+            act(&mut self.machines[place], &mut self.network);
             self.refresh(place);
         }
     }
 
     fn handle(&mut self, now: Time, event: Event) {
         match event {
-            Event::Descends(packet) => self.post.descend(now, packet),
-            Event::Arrives(packet) if !self.post.fabric.reaches(packet.from, packet.to) => {}
+            Event::Descends(packet) => self.network.descend(now, packet),
+            Event::Arrives(packet) if !self.network.fabric.reaches(packet.from, packet.to) => {}
             Event::Arrives(packet) => self.at(packet.to, |machine, _| match &mut machine.frozen {
                 Some(waiting) => waiting.extend((waiting.len() < FROZEN_PACKETS).then_some(packet)),
                 None => machine.host.receive(now, packet.from, &packet.bytes),
@@ -209,7 +209,7 @@ impl<'w> Site<'w> {
                 self.schedule_run(number + 1);
             }
             Event::Keystroke { peer, run } if self.conditions.is_running(peer) => {
-                self.at(peer, |Machine { host, user, .. }, post| user.keystroke(now, run, host, post));
+                self.at(peer, |Machine { host, user, .. }, network| user.keystroke(now, run, host, network));
             }
             Event::Reopen { peer } if self.conditions.is_running(peer) => {
                 self.at(peer, |Machine { host, user, .. }, _| user.reopen(now, now, host));
@@ -221,13 +221,13 @@ impl<'w> Site<'w> {
             }
             Event::Sample => {
                 self.sample(now);
-                self.post.schedule(now + self.world.sample_every, Event::Sample);
+                self.network.schedule(now + self.world.sample_every, Event::Sample);
             }
             Event::Weigh => {
                 if self.world.paths_without_stalls.is_calm(now, self.world.scenario.settle) {
                     self.weigh(now);
                 }
-                self.post.schedule(now + WEIGH_EVERY, Event::Weigh);
+                self.network.schedule(now + WEIGH_EVERY, Event::Weigh);
             }
             Event::AskReach => {
                 for place in self.all_awake(now) {
@@ -235,40 +235,45 @@ impl<'w> Site<'w> {
                     host.note_arrivals(std::mem::replace(unseen_since, now + Duration::from_micros(1)));
                     host.ask_reach(now);
                 }
-                self.post.schedule(now + self.world.ask_reach_every, Event::AskReach);
+                self.network.schedule(now + self.world.ask_reach_every, Event::AskReach);
             }
             Event::FollowReturn { peer } => self.follow_return(now, peer),
         }
     }
 
     fn schedule_cue(&mut self, number: usize) {
-        self.world.timeline.cues.get(number).into_iter().for_each(|cue| self.post.schedule(cue.at, Event::Cue(number)));
+        self.world
+            .timeline
+            .cues
+            .get(number)
+            .into_iter()
+            .for_each(|cue| self.network.schedule(cue.at, Event::Cue(number)));
     }
 
     fn schedule_run(&mut self, number: usize) {
-        self.runs.get(number).into_iter().for_each(|run| self.post.schedule(run.at, Event::Run(number)));
+        self.runs.get(number).into_iter().for_each(|run| self.network.schedule(run.at, Event::Run(number)));
     }
 
     fn play(&mut self, now: Time, cue: usize) {
         let timeline = &self.world.timeline;
         let action = &timeline.cues[cue].action;
         self.conditions.apply(timeline, action);
-        self.switchboard.apply(timeline, action, &mut self.post.fabric);
+        self.link_control.apply(timeline, action, &mut self.network.fabric);
         match *action {
             Action::Link { .. } | Action::Partition { .. } => {}
-            Action::Stop { peer, how } => self.at(peer, |machine, post| machine.stop(now, how, post)),
+            Action::Stop { peer, how } => self.at(peer, |machine, network| machine.stop(now, how, network)),
             Action::Start { peer } => self.at(peer, |machine, _| machine.start(now)),
-            Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, post| {
-                user.poll(now, host, post);
+            Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, network| {
+                user.poll(now, host, network);
                 user.end_runs(now, host);
-                user.poll(now, host, post);
+                user.poll(now, host, network);
                 *frozen = Some(Vec::new());
             }),
-            Action::Resume { peer } => self.at(peer, |Machine { host, user, frozen, .. }, post| {
+            Action::Resume { peer } => self.at(peer, |Machine { host, user, frozen, .. }, network| {
                 frozen.take().into_iter().flatten().for_each(|packet| host.receive(now, packet.from, &packet.bytes));
                 if host.is_running() {
                     user.reopen(now, now, host);
-                    user.poll(now, host, post);
+                    user.poll(now, host, network);
                 }
             }),
             Action::Backup { peer, number } => {
@@ -323,8 +328,8 @@ impl<'w> Site<'w> {
             }
             let peer = host.number;
             if let Some(contact) = self.world.paths.next_on_mainland(peer, now).filter(|_| peers.contains(&peer)) {
-                self.homecomings.push(Homecoming::new(peer, cue, contact));
-                self.post.schedule(contact, Event::FollowReturn { peer });
+                self.returns.push(ReturnGauge::new(peer, cue, contact));
+                self.network.schedule(contact, Event::FollowReturn { peer });
             }
             self.refresh(place);
         }
@@ -332,16 +337,16 @@ impl<'w> Site<'w> {
 
     fn follow_return(&mut self, now: Time, peer: usize) {
         let place = self.awake(now, peer);
-        let Some(homecoming) = self.homecomings.iter_mut().rfind(|homecoming| homecoming.peer == peer) else { return };
-        place.into_iter().for_each(|place| homecoming.look(now, &mut self.machines[place].host));
+        let Some(gauge) = self.returns.iter_mut().rfind(|gauge| gauge.peer == peer) else { return };
+        place.into_iter().for_each(|place| gauge.look(now, &mut self.machines[place].host));
         if self.conditions.is_member(peer) {
-            self.post.schedule(homecoming.next_look(now), Event::FollowReturn { peer });
+            self.network.schedule(gauge.next_look(now), Event::FollowReturn { peer });
         }
     }
 
     fn sample(&mut self, now: Time) {
         self.all_awake(now);
-        let bytes_between_sites = self.post.fabric.site_traffic(self.number).sent_bytes;
+        let bytes_between_sites = self.network.fabric.site_traffic(self.number).sent_bytes;
         let mut sample = Sample { seconds: (now - START).as_secs_f64(), bytes_between_sites, ..Sample::default() };
         self.machines.iter_mut().for_each(|machine| sample.join(&Sample::of(&mut machine.host)));
         self.series.push(sample);
@@ -374,9 +379,9 @@ impl Machine<'_> {
         self.host.restore(backup);
     }
 
-    fn stop(&mut self, now: Time, how: Ending, post: &mut Post) {
+    fn stop(&mut self, now: Time, how: Ending, network: &mut SiteNetwork) {
         match how {
-            Ending::Clean => self.user.close(now, &mut self.host, post),
+            Ending::Clean => self.user.close(now, &mut self.host, network),
             Ending::Kill | Ending::PowerLoss => self.host.kill(),
         }
         if how == Ending::PowerLoss {

@@ -1,7 +1,7 @@
 //! Turns what the sites measured into the figures of a report.
 
 use super::World;
-use super::gauges::{Homecoming, Sample};
+use super::gauges::{ReturnGauge, Sample};
 use super::site::{Machine, Site};
 use crate::report::{Report, percentile};
 use crate::scenario::START;
@@ -62,7 +62,7 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     let (mut sent, mut both_ways, mut overflows, mut routed) = (0, Vec::new(), 0, 0);
     let mut counts: BTreeMap<&str, u64> = BTreeMap::new();
     for (number, site) in sites.iter_mut().enumerate() {
-        let traffic = site.post.fabric.site_traffic(number);
+        let traffic = site.network.fabric.site_traffic(number);
         (sent, overflows) = (sent + traffic.sent_bytes, overflows + traffic.overflows);
         both_ways.push((traffic.sent_bytes + traffic.received_bytes) as f64);
         // Rows, votes and all else that the council sends or is sent.
@@ -108,12 +108,12 @@ fn removals(world: &World, sites: &[Site], report: &mut Report) {
 fn returns(world: &World, sites: &mut [Site], report: &mut Report) {
     let mut returns = Vec::new();
     let mut due = BTreeMap::new();
-    for &(homecoming, admission) in sites.iter().flat_map(|site| &site.admissions_due) {
-        due.entry(homecoming).and_modify(|newest| *newest = admission.max(*newest)).or_insert(admission);
+    for &(which, admission) in sites.iter().flat_map(|site| &site.admissions_due) {
+        due.entry(which).and_modify(|newest| *newest = admission.max(*newest)).or_insert(admission);
     }
-    for Site { homecomings, machines, .. } in sites {
-        for homecoming @ &Homecoming { peer, cue, contact, .. } in &*homecomings {
-            let to_reported = seconds(contact, homecoming.arrival(due.get(&(cue, peer)).copied()));
+    for Site { returns: gauges, machines, .. } in sites {
+        for gauge @ &ReturnGauge { peer, cue, contact, .. } in &*gauges {
+            let to_reported = seconds(contact, gauge.arrival(due.get(&(cue, peer)).copied()));
             let worst = report.figures.return_to_reported.get_or_insert(0.0);
             *worst = worst.max(to_reported);
             let host = machines.iter_mut().map(|machine| &mut machine.host).find(|host| host.number == peer);

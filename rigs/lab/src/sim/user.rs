@@ -2,7 +2,7 @@
 
 use super::World;
 use super::gauges::Sweep;
-use super::post::{Event, Packet, Post};
+use super::network::{Event, Packet, SiteNetwork};
 use super::probes::{Probe, Probes};
 use crate::chance::generator;
 use crate::check::{Ask, Mirror, Record, edit_id};
@@ -71,8 +71,8 @@ impl<'w> User<'w> {
         }
     }
 
-    pub fn poll(&mut self, now: Time, host: &mut Host, post: &mut Post) {
-        host.poll(now, &mut Hearing { user: self, post, now });
+    pub fn poll(&mut self, now: Time, host: &mut Host, network: &mut SiteNetwork) {
+        host.poll(now, &mut UserListener { user: self, network, now });
         while let Some(doc) = self.grown.pop() {
             let shown = Some(host.released(now));
             let mut take = |probe: Probe| self.shown.push(Probe { pair: Pair { shown, ..probe.pair }, ..probe });
@@ -91,8 +91,8 @@ impl<'w> User<'w> {
         self.probes.add(&self.world.names[probe.doc], probe);
     }
 
-    pub fn close(&mut self, now: Time, host: &mut Host, post: &mut Post) {
-        host.close(now, &mut Hearing { user: self, post, now });
+    pub fn close(&mut self, now: Time, host: &mut Host, network: &mut SiteNetwork) {
+        host.close(now, &mut UserListener { user: self, network, now });
     }
 
     /// The peer's process has gone, and with it every watch and every run.
@@ -123,10 +123,10 @@ impl<'w> User<'w> {
         self.sessions.push(Session { number, run, typist: None, mirror: None, last_edit_id: String::new() });
     }
 
-    pub fn keystroke(&mut self, now: Time, run: usize, host: &mut Host, post: &mut Post) {
+    pub fn keystroke(&mut self, now: Time, run: usize, host: &mut Host, network: &mut SiteNetwork) {
         // Positions refer to the current text, so the typist must have heard of every change to it.
         if host.has_unpolled_input() {
-            self.poll(now, host, post);
+            self.poll(now, host, network);
         }
         let Some(place) = self.sessions.iter().position(|session| session.number == run) else { return };
         let Session { run: Run { doc, .. }, typist: Some(typist), mirror, last_edit_id, .. } =
@@ -157,11 +157,11 @@ impl<'w> User<'w> {
         };
         self.awaited.push((host.request(now, &request), Awaited::Saved { number, doc: *doc, since: now }));
         let is_done = typist.is_done();
-        self.poll(now, host, post);
+        self.poll(now, host, network);
         if is_done {
             self.end_run(now, place, host);
         } else {
-            post.schedule(now + KEYSTROKE_GAP, Event::Keystroke { peer: self.peer, run });
+            network.schedule(now + KEYSTROKE_GAP, Event::Keystroke { peer: self.peer, run });
         }
     }
 
@@ -182,15 +182,15 @@ impl<'w> User<'w> {
 }
 
 /// A user listening to one poll.
-struct Hearing<'a, 'w, 'p> {
+struct UserListener<'a, 'w, 'p> {
     user: &'a mut User<'w>,
-    post: &'a mut Post<'p>,
+    network: &'a mut SiteNetwork<'p>,
     now: Time,
 }
 
-impl Listener for Hearing<'_, '_, '_> {
+impl Listener for UserListener<'_, '_, '_> {
     fn packet(&mut self, at: Time, to: usize, bytes: Vec<u8>) {
-        self.post.send(at, Packet { from: self.user.peer, to, bytes });
+        self.network.send(at, Packet { from: self.user.peer, to, bytes });
     }
 
     fn output(&mut self, at: Time, output: &Output, record: &mut Record) {
@@ -223,9 +223,9 @@ impl Listener for Hearing<'_, '_, '_> {
     }
 }
 
-impl Hearing<'_, '_, '_> {
+impl UserListener<'_, '_, '_> {
     fn reply(&mut self, at: Time, awaited: Awaited, result: &Result<Reply, Rejection>, record: &mut Record) {
-        let Hearing { user, post, now } = self;
+        let UserListener { user, network, now } = self;
         let (world, peer) = (user.world, user.peer);
         let has_to_join = world.timeline.layout.peers[peer].joins.is_some() || record.has_lost_a_disk();
         let is_rightly_joining = has_to_join && *result == Err(Rejection::Joining);
@@ -234,7 +234,7 @@ impl Hearing<'_, '_, '_> {
             (Awaited::Opened { doc }, Err(_)) => {
                 user.open.retain(|&open| open != doc);
                 if user.awaited.iter().all(|(_, other)| !matches!(other, Awaited::Opened { .. })) {
-                    post.schedule(*now + TRY_OPENING_AGAIN, Event::Reopen { peer });
+                    network.schedule(*now + TRY_OPENING_AGAIN, Event::Reopen { peer });
                 }
             }
             (Awaited::Text { run }, result) => {
@@ -243,7 +243,7 @@ impl Hearing<'_, '_, '_> {
                 if let Ok(Reply::Text { text, .. }) = result {
                     session.typist = Some(Typist::new(&world.load, &session.run, text.chars().count()));
                     session.mirror = user.rng.random_bool(world.share_of_runs_mirrored).then(|| Mirror::new(text));
-                    return post.schedule(*now, Event::Keystroke { peer, run });
+                    return network.schedule(*now, Event::Keystroke { peer, run });
                 }
                 record.turned_away(session.run.edits);
                 if !is_rightly_joining {
@@ -255,7 +255,7 @@ impl Hearing<'_, '_, '_> {
                 record.saved(at, number, *ids);
                 *user.save_times.entry((at - since).as_micros().next_multiple_of(100) as u64).or_default() += 1;
                 for pair in world.sampler().sample(&mut user.rng, peer, doc, at) {
-                    post.send_probe(*now, Probe { pair, doc, ids: *ids });
+                    network.send_probe(*now, Probe { pair, doc, ids: *ids });
                 }
             }
             (Awaited::Saved { number, .. }, Err(why)) => record.rejected(at, number, why),

@@ -19,7 +19,7 @@ fn of_two_operators_who_remove_each_others_side_one_prevails() {
     let (mut fleet, [voter, ada, bo]) = with_voters([0, 1, 2], &[0]);
     fleet.order(ada, Order::Remove(vec![voter, bo]));
     fleet.order(bo, Order::Remove(vec![voter, ada]));
-    assert!(fleet.run_until(|fleet| !fleet.has_errands(ada) || !fleet.has_errands(bo)));
+    assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(ada) || !fleet.has_pending_orders(bo)));
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_removal_that_would_leave_nobody_in_contact_says_whom_it_needs() {
     fleet.settle();
     assert_eq!(fleet.waits(voter, Work::Motion), [(Cause::NoSuccessor, vec![ship])]);
     fleet.heal();
-    assert!(fleet.run_until(|fleet| !fleet.has_errands(voter)));
+    assert!(fleet.run_until(|fleet| !fleet.has_pending_orders(voter)));
 }
 
 #[test]
@@ -153,7 +153,9 @@ fn a_new_leader_waits_for_the_farther_of_two_rival_operators() {
         fleet.run_to_the_moment(|fleet| fleet.voters(bo) != Some(vec![bo]));
         fleet.order(bo, Order::Remove(vec![camp, hut, ada]));
         let until = fleet.elapsed() + Duration::from_secs(600);
-        fleet.run_until(|fleet| !fleet.has_errands(ada) || !fleet.has_errands(bo) || fleet.elapsed() > until);
+        fleet.run_until(|fleet| {
+            !fleet.has_pending_orders(ada) || !fleet.has_pending_orders(bo) || fleet.elapsed() > until
+        });
         assert!(fleet.elapsed() <= until, "neither was agreed at {latency:?}");
     }
 }
@@ -169,7 +171,7 @@ fn two_voters_far_apart_do_not_split_the_vote_again_and_again() {
         fleet.run_for(Duration::from_secs(30));
         fleet.order(base, Order::Invite(base));
         fleet.run_for(Duration::from_secs(120));
-        assert!(!fleet.has_errands(base));
+        assert!(!fleet.has_pending_orders(base));
     }
 }
 

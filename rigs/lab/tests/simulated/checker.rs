@@ -1,6 +1,6 @@
 //! The checker can fail: each way of breaking a promise is written into the evidence of a sound run, and is found.
 
-use driftline_lab::check::{Annals, Ask, Assurance, Digest, LastLook, Record};
+use driftline_lab::check::{Ask, Assurance, Digest, FleetRecord, LastLook, Record};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, Reach, Rejection, Witness};
@@ -12,7 +12,7 @@ const BASE: usize = 0;
 const SHIP: usize = 3;
 
 struct Case<'a> {
-    annals: &'a Annals,
+    fleet_record: &'a FleetRecord,
     records: &'a mut [Record],
     looks: Vec<&'a mut LastLook>,
 }
@@ -36,7 +36,7 @@ impl Case<'_> {
     }
 
     fn witness(&mut self, witness: Witness) {
-        self.records[BASE].witness(self.annals, Time::default(), &witness);
+        self.records[BASE].witness(self.fleet_record, Time::default(), &witness);
     }
 }
 
@@ -48,8 +48,8 @@ fn failures(tamper: impl FnOnce(&mut Case)) -> String {
     fleet.delete(BASE, " 40");
     fleet.agree(BASE, Order::Remove(vec![SHIP]));
     fleet.settle();
-    let report = fleet.judge_after(|annals, records, looks| {
-        tamper(&mut Case { annals, records, looks: looks.iter_mut().flatten().collect() });
+    let report = fleet.judge_after(|fleet_record, records, looks| {
+        tamper(&mut Case { fleet_record, records, looks: looks.iter_mut().flatten().collect() });
     });
     report.failures.join("\n")
 }

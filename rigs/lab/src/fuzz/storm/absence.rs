@@ -13,7 +13,7 @@ impl Storm {
     /// That works in about half of the seeds. The other fleets are too small, or have no council without it.
     pub(super) fn last_calm(&mut self) -> bool {
         if !self.fleet.has_failed() && self.send_one_away() {
-            self.blow();
+            self.run();
         }
         let is_calm = self.calm();
         if self.fleet.away().is_none() {
@@ -41,8 +41,8 @@ impl Storm {
             // Inviting a member changes nothing.
             self.fleet.order(host, Order::Invite(host));
             let until = self.fleet.elapsed() + TIME_TO_AGREE;
-            self.fleet.run_until(|fleet| !fleet.has_errands(host) || fleet.elapsed() > until);
-            if self.fleet.has_errands(host) {
+            self.fleet.run_until(|fleet| !fleet.has_pending_orders(host) || fleet.elapsed() > until);
+            if self.fleet.has_pending_orders(host) {
                 self.fleet.keep_away(None);
             }
         }

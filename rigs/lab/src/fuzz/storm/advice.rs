@@ -107,7 +107,7 @@ impl Storm {
 /// It may go on for another cause, or for other peers. A removal may itself have to wait, for a reason of its own.
 fn has_ended(fleet: &mut Fleet, wait: &Stated) -> bool {
     let names_the_same = |whom: &[usize]| wait.whom.is_empty() || wait.whom.iter().any(|peer| whom.contains(peer));
-    let is_removing = wait.cause.remedy() == Remedy::ConnectOrRemove && fleet.has_errands(wait.peer);
+    let is_removing = wait.cause.remedy() == Remedy::ConnectOrRemove && fleet.has_pending_orders(wait.peer);
     (is_removing && fleet.peers().any(|peer| !fleet.waits(peer, Work::Council).is_empty()))
         || !fleet.waits(wait.peer, wait.work).iter().any(|(cause, whom)| *cause == wait.cause && names_the_same(whom))
 }

@@ -1,4 +1,4 @@
-//! One seed: a fleet, a few storms of faults with a calm after each, perhaps a squall, and the verdict.
+//! One seed: a fleet, a few storms of faults with a calm after each, perhaps a round of removal races, and the verdict.
 //!
 //! Each storm switches on only some kinds of fault, at rates of its own. An even mix of everything would mostly test a
 //! fleet that can do nothing.
@@ -13,7 +13,7 @@ mod limits;
 mod links;
 mod lost_cut;
 
-use super::squall::Squall;
+use super::removal_races::RemovalRaces;
 use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
@@ -101,22 +101,24 @@ struct Storm {
 /// The failures of one seed, and its counts.
 pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
     let mut storm = Storm::new(seed, trace);
-    let (storms, has_squall) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
+    let (storms, has_races) = (storm.rng.random_range(1..=3), storm.rng.random_bool(0.5));
     let weathered = (1..=storms).all(|number| {
-        storm.blow();
+        storm.run();
         if !storm.fleet.has_failed() && storm.rng.random_bool(0.25) {
             storm.follow_advice();
         }
-        if number == storms && !has_squall { storm.last_calm() } else { storm.calm() }
+        if number == storms && !has_races { storm.last_calm() } else { storm.calm() }
     });
-    if weathered && has_squall {
+    if weathered && has_races {
         if storm.rng.random_bool(0.05) && storm.clone_a_folder() {
             storm.counts.insert("fuzz: clone", 1);
             storm.calm();
         }
         let Storm { rng, fleet, writers, documents, counts, .. } = &mut storm;
         counts.extend(
-            Squall::new(rng, fleet, writers, documents).map(|mut squall| squall.blow()).map(|()| ("fuzz: squall", 1)),
+            RemovalRaces::new(rng, fleet, writers, documents)
+                .map(|mut removal_races| removal_races.run())
+                .map(|()| ("fuzz: removal races", 1)),
         );
         storm.last_calm();
     } else if weathered && storm.rng.random() && storm.lose_the_cut() {
@@ -188,7 +190,7 @@ impl Storm {
         }
     }
 
-    fn blow(&mut self) {
+    fn run(&mut self) {
         let rng = &mut self.rng;
         let weigh = |&(_, most, chance, _): &(_, f64, _, _)| {
             most * rng.random_range(0.2..1.0) * f64::from(rng.random_bool(chance))
@@ -232,7 +234,7 @@ impl Storm {
             self.fleet.order(host, Order::Invite(peer));
         }
         (self.voter_lost_a_disk, self.operator_acted) = (false, false);
-        let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_errands(host) && fleet.is_at_rest();
+        let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_pending_orders(host) && fleet.is_at_rest();
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
         if std::mem::take(&mut self.council_lost_its_disk) || self.has_damaged_lone_voter() {

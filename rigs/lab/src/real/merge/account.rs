@@ -1,9 +1,9 @@
 //! What a record says of one peer, read back into the checker's terms.
 
-use crate::check::{Annals, Backup, LastLook, Record};
-use crate::real::diary::Entry;
+use crate::check::{Backup, FleetRecord, LastLook, Record};
 use crate::real::gauge::Reading;
-use crate::real::post::Awaited;
+use crate::real::record_file::Entry;
+use crate::real::side_channel::Awaited;
 use anyhow::{Context, Result};
 use driftline_links::Lateness;
 use driftline_node::witness_log::{Reader, WitnessRecord};
@@ -32,7 +32,7 @@ pub struct Seen {
     pub in_contact: BTreeMap<usize, usize>,
     pub memory_multiple: Option<f64>,
     pub writes_lost: usize,
-    /// Of each wake of its seat.
+    /// Of each wake of its peer runner.
     pub late: Lateness,
 }
 
@@ -42,7 +42,7 @@ impl Account {
         peer: usize,
         (name, site): (&str, &str),
         entries: impl Iterator<Item = Result<Entry>>,
-        annals: &Annals,
+        fleet_record: &FleetRecord,
         set: impl Fn(Time) -> Time,
     ) -> Result<Account> {
         let (mut record, mut look, mut seen) = (Record::new(peer, name, site), None, Seen::default());
@@ -58,10 +58,10 @@ impl Account {
                 Entry::Rejected { at, number, why } => record.rejected(set(at), number, &why),
                 Entry::TurnedAway(edits) => record.turned_away(edits),
                 Entry::Failed(at, what) => record.fail(set(at), what),
-                Entry::Witness(at, witness) => record.witness(annals, set(at), &witness),
+                Entry::Witness(at, witness) => record.witness(fleet_record, set(at), &witness),
                 Entry::Acknowledged(at, checkpoint) => record.acknowledge(set(at), checkpoint),
                 Entry::MayDiscard { at, checkpoint, epoch } => {
-                    record.allow_discarding(annals, set(at), checkpoint, epoch)
+                    record.allow_discarding(fleet_record, set(at), checkpoint, epoch)
                 }
                 Entry::IsRemoved(is_removed) => record.is_removed = is_removed,
                 Entry::Entrusted(ids) => record.entrust(&ids),
@@ -93,12 +93,12 @@ impl Account {
         Ok(Account { record, look, seen, witness_bytes_read })
     }
 
-    /// Its host was destroyed. A seat reads a little behind its peer, so the end of the `witness` file is still news.
-    pub fn destroy(&mut self, witness: &Path, annals: &Annals, at: impl Fn(u64) -> Time) -> Result<()> {
+    /// Its host was destroyed. A peer runner reads a little behind its peer, so the end of the `witness` file is still news.
+    pub fn destroy(&mut self, witness: &Path, fleet_record: &FleetRecord, at: impl Fn(u64) -> Time) -> Result<()> {
         let unread = Reader::resume(witness, self.witness_bytes_read);
         for (unix_micros, said) in unread.with_context(|| format!("cannot read {}", witness.display()))?.read()? {
             if let WitnessRecord::Witness(witness) = said {
-                self.record.witness(annals, at(unix_micros), &witness);
+                self.record.witness(fleet_record, at(unix_micros), &witness);
             }
         }
         self.record.lose_disk(Backup::default());

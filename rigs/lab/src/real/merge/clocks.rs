@@ -4,8 +4,8 @@
 //! milliseconds of skew into seconds. The quickest packets between two hosts take about as long each way, so half the
 //! difference is their skew, give or take half their round trip. Clocks drift, so this is done for each slice.
 
-use super::story::Story;
-use crate::real::diary;
+use super::summary::HostSummary;
+use crate::real::record_file;
 use driftline_protocol::time::Time;
 use serde_json::{Value, json};
 use std::cmp::Reverse;
@@ -32,14 +32,14 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn compare(stories: &[Story], ends: Time, scale: f64) -> Clocks {
-        let half_a_slice = ends.micros / (2 * diary::SLICES as u64);
-        let each_slice = diary::slices(ends).map(|(slice, ends)| {
-            let of_host = |story: &Story| {
-                let usage = story.usage.iter().find(|usage| usage.slice == slice);
+    pub fn compare(summaries: &[HostSummary], ends: Time, scale: f64) -> Clocks {
+        let half_a_slice = ends.micros / (2 * record_file::SLICES as u64);
+        let each_slice = record_file::slices(ends).map(|(slice, ends)| {
+            let of_host = |summary: &HostSummary| {
+                let usage = summary.usage.iter().find(|usage| usage.slice == slice);
                 usage.map(|usage| usage.strain.least_transit_micros.clone()).unwrap_or_default()
             };
-            (Time { micros: ends.micros.saturating_sub(half_a_slice) }, stories.iter().map(of_host).collect())
+            (Time { micros: ends.micros.saturating_sub(half_a_slice) }, summaries.iter().map(of_host).collect())
         });
         Clocks::from_transits(&Vec::from_iter(each_slice), scale)
     }

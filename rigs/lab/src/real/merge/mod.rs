@@ -1,19 +1,19 @@
 //! Makes one report out of the records of all the hosts of a run.
 //!
-//! Each record gives the `story` of its host, and an `account` of each of its peers. Once the hosts' `clocks` are set by
+//! Each record gives the `summary` of its host, and an `account` of each of its peers. Once the hosts' `clocks` are set by
 //! one another, the checker judges those. `resources` adds what was used, and `page` draws it.
 
 mod account;
 mod clocks;
 mod page;
 mod resources;
-mod story;
+mod summary;
 
 use super::clock::Clock;
-use super::diary::{self, Opening, Record};
 use super::hosts::host_of;
-use super::stage;
-use crate::check::{self, Annals};
+use super::record_file::{self, Opening, Record};
+use super::setup;
+use crate::check::{self, FleetRecord};
 use crate::delay;
 use crate::load::Load;
 use crate::paths::Paths;
@@ -28,7 +28,7 @@ use resources::{Resources, spread};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use story::Story;
+use summary::HostSummary;
 
 /// The `destroyed` hosts lost their disks where their records stop, and their witness files lie beside those.
 pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: Option<&Path>) -> Result<Report> {
@@ -38,41 +38,42 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let clock = Clock::starting_at(start, scenario.clock_scale);
     let timeline = &Timeline::new(scenario);
     let (layout, paths) = (&timeline.layout, &Paths::new(timeline));
-    let annals = {
-        let founding = stage::founding(scenario.seed, layout, &Load::new(scenario, timeline));
-        &Annals::new(&founding.documents, &founding.cut())
+    let fleet_record = {
+        let founding = setup::founding(scenario.seed, layout, &Load::new(scenario, timeline));
+        &FleetRecord::new(&founding.documents, &founding.cut())
     };
-    let stories: Vec<Story> = records.par_iter().map(|record| Story::read(record, annals)).collect();
-    let clocks = Clocks::compare(&stories, timeline.ends, scenario.clock_scale);
+    let summaries: Vec<HostSummary> =
+        records.par_iter().map(|record| HostSummary::read(record, fleet_record)).collect();
+    let clocks = Clocks::compare(&summaries, timeline.ends, scenario.clock_scale);
     let account = |peer: usize| {
         let (host, name) = (host_of(layout.peers[peer].site, records.len()), &layout.peers[peer].name);
-        let entries = diary::entries(records[host].pages_of(peer));
+        let entries = record_file::entries(records[host].pages_of(peer));
         let site = &layout.sites[layout.peers[peer].site].name;
-        let mut account = Account::read(peer, (name, site), entries, annals, |at| clocks.set(host, at))?;
+        let mut account = Account::read(peer, (name, site), entries, fleet_record, |at| clocks.set(host, at))?;
         if destroyed.contains(&host) {
             let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
-            account.destroy(&files[host].with_file_name(stage::witness_name(name)), annals, at)?;
+            account.destroy(&files[host].with_file_name(setup::witness_name(name)), fleet_record, at)?;
         }
         Ok(account)
     };
     let mut accounts: Vec<Account> = (0..layout.peers.len()).into_par_iter().map(account).collect::<Result<_>>()?;
-    record_removals(timeline, &stories, &mut accounts);
+    record_removals(timeline, &summaries, &mut accounts);
 
     let mut report = Report::new("real");
-    for (host, story) in stories.iter().enumerate() {
+    for (host, summary) in summaries.iter().enumerate() {
         let is_gone = destroyed.contains(&host);
-        if story.has_ended == is_gone {
+        if summary.has_ended == is_gone {
             let what = if is_gone { "was not destroyed, since it reached the end" } else { "did not reach the end" };
             report.fail(format!("host {host} {what}"));
         }
     }
     let resumes =
-        stories.iter().enumerate().flat_map(|(host, story)| story.began[1..].iter().map(move |at| (host, at)));
+        summaries.iter().enumerate().flat_map(|(host, summary)| summary.began[1..].iter().map(move |at| (host, at)));
     let hosts = json!({
-        "count": stories.len(),
+        "count": summaries.len(),
         "resumed": Vec::from_iter(resumes.map(|(host, at)| json!({"host": host, "at": at.micros / 1_000_000}))),
         "destroyed": destroyed,
-        "started_late": stories.iter().filter(|story| story.began[0].micros > 0).count(),
+        "started_late": summaries.iter().filter(|summary| summary.began[0].micros > 0).count(),
         "clocks": clocks.summary(),
         "record_bytes": spread(bytes.iter().map(|bytes| bytes.len() as f64)),
     });
@@ -82,13 +83,13 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let (records, looks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
     // A sped-up clock does not make disks or processes any faster.
     let course = check::Course { timeline, paths, grace: check::GRACE.mul_f64(scenario.clock_scale.max(1.0)) };
-    let excused = check::judge_scenario(annals, &records, &looks, course, &mut report);
+    let excused = check::judge_scenario(fleet_record, &records, &looks, course, &mut report);
     let awaited = seen.iter().flat_map(|seen| &seen.awaited);
     let sampled: usize = seen.iter().map(|seen| seen.sampled).sum();
     report.note("pairs_lost_in_the_post", sampled.saturating_sub(awaited.clone().count()));
     let pairs = Vec::from_iter(awaited.filter(|awaited| !excused.covers(awaited.ids)).map(|awaited| {
         let pair = &awaited.pair;
-        let saved = clocks.set(host_of(layout.peers[pair.author].site, stories.len()), pair.saved);
+        let saved = clocks.set(host_of(layout.peers[pair.author].site, summaries.len()), pair.saved);
         delay::Pair { saved, shown: pair.shown.map(|shown| shown.max(saved)), ..pair.clone() }
     }));
     delay::judge(&pairs, timeline, paths, &mut report);
@@ -96,7 +97,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
     let mut saves = Vec::from_iter(seen.iter().flat_map(|seen| &seen.save_seconds).copied());
     report.figures.save_p99 = percentile(&mut saves, 0.99);
     report.note("save_seconds", spread(saves));
-    let resources = Resources { scenario, timeline, stories: &stories, seen: &seen, pairs: &pairs, paths };
+    let resources = Resources { scenario, timeline, summaries: &summaries, seen: &seen, pairs: &pairs, paths };
     resources.note(&mut report);
     report.check_bounds(scenario);
     if let Some(path) = html {
@@ -134,13 +135,13 @@ fn in_order<'a>(
     Ok((run.start, files, records))
 }
 
-fn record_removals(timeline: &Timeline, stories: &[Story], accounts: &mut [Account]) {
+fn record_removals(timeline: &Timeline, summaries: &[HostSummary], accounts: &mut [Account]) {
     for (place, cue) in timeline.cues.iter().enumerate() {
         let Action::Remove { peers, via } = &cue.action else { continue };
         for &peer in peers {
             let (record, name) = (&mut accounts[*via].record, &timeline.layout.peers[peer].name);
             record.removal_asked(name);
-            if stories.iter().any(|story| story.agreed.contains(&(place, peer))) {
+            if summaries.iter().any(|summary| summary.agreed.contains(&(place, peer))) {
                 record.removal_agreed(name);
             }
         }

@@ -9,7 +9,7 @@ use driftline_links::Traffic;
 const MIB: f64 = 1_048_576.0;
 
 pub fn draw(report: &Report, resources: &Resources) -> String {
-    let Resources { scenario, timeline, stories, seen, .. } = *resources;
+    let Resources { scenario, timeline, summaries, seen, .. } = *resources;
     let seconds = (timeline.ends - START).as_secs_f64();
     let usage = |slice| resources.usage().filter(move |(_, usage)| usage.slice == slice);
     let kbit = |slice, kind: fn(&Traffic) -> u64| {
@@ -45,7 +45,7 @@ pub fn draw(report: &Report, resources: &Resources) -> String {
             seen.iter().filter_map(|it| Some(*it.in_contact.get(&slice)? as f64)).collect()
         }),
         plot("A host's processor (% busy)", most, &|slice| {
-            usage(slice).map(|(story, usage)| 100.0 * busy_share(story, usage)).collect()
+            usage(slice).map(|(summary, usage)| 100.0 * busy_share(summary, usage)).collect()
         }),
     ];
     format!(
@@ -53,7 +53,7 @@ pub fn draw(report: &Report, resources: &Resources) -> String {
         verdict = if report.passed { "passed" } else { "failed" },
         peers = timeline.layout.peers.len(),
         sites = timeline.layout.sites.len(),
-        hosts = stories.len(),
+        hosts = summaries.len(),
         length = show_seconds(seconds),
         scale = scenario.clock_scale,
         plots = plots.concat(),

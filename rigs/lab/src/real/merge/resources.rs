@@ -1,11 +1,11 @@
 //! What the peers, the links and the lab itself used, in all and over time.
 
 use super::account::Seen;
-use super::story::Story;
+use super::summary::HostSummary;
 use crate::delay::Pair;
 use crate::paths::Paths;
-use crate::real::diary;
 use crate::real::gauge::{Reading, Work};
+use crate::real::record_file;
 use crate::real::usage::Usage;
 use crate::report::{Report, percentile};
 use crate::scenario::{START, Scenario};
@@ -20,7 +20,7 @@ const TOLERATED_LATENESS_SECONDS: f64 = 0.1;
 pub struct Resources<'a> {
     pub scenario: &'a Scenario,
     pub timeline: &'a Timeline,
-    pub stories: &'a [Story<'a>],
+    pub summaries: &'a [HostSummary<'a>],
     /// For each peer.
     pub seen: &'a [Seen],
     pub pairs: &'a [Pair],
@@ -35,24 +35,24 @@ pub fn spread(values: impl IntoIterator<Item = f64>) -> Value {
 }
 
 /// The share of a host's cores that was at work, for whomever.
-pub fn busy_share(story: &Story, usage: &Usage) -> f64 {
-    (1.0 - usage.idle_seconds / usage.real_seconds / story.cores as f64).max(0.0)
+pub fn busy_share(summary: &HostSummary, usage: &Usage) -> f64 {
+    (1.0 - usage.idle_seconds / usage.real_seconds / summary.cores as f64).max(0.0)
 }
 
 impl Resources<'_> {
     /// Without the set-up.
     pub fn slices(&self) -> impl Iterator<Item = (usize, Time)> {
-        diary::slices(self.timeline.ends).skip(1)
+        record_file::slices(self.timeline.ends).skip(1)
     }
 
     /// Of scenario time.
     pub fn slice_seconds(&self) -> f64 {
-        (self.timeline.ends - START).as_secs_f64() / diary::SLICES as f64
+        (self.timeline.ends - START).as_secs_f64() / record_file::SLICES as f64
     }
 
     /// Of every host, in every slice but the set-up.
-    pub fn usage(&self) -> impl Iterator<Item = (&Story<'_>, &Usage)> {
-        let all = self.stories.iter().flat_map(|story| story.usage.iter().map(move |usage| (story, *usage)));
+    pub fn usage(&self) -> impl Iterator<Item = (&HostSummary<'_>, &Usage)> {
+        let all = self.summaries.iter().flat_map(|summary| summary.usage.iter().map(move |usage| (summary, *usage)));
         all.filter(|(_, usage)| usage.slice > 0)
     }
 
@@ -78,7 +78,7 @@ impl Resources<'_> {
         self.note_peers(report);
         self.note_links(report);
         self.note_strain(report);
-        let Story { cores, file_system, .. } = self.stories[0];
+        let HostSummary { cores, file_system, .. } = self.summaries[0];
         report.note("machine", json!({"cores": cores, "file_system": file_system}));
         report.note("over_time", Vec::from_iter(self.slices().map(|(slice, ends)| self.totals(slice, ends))));
     }
@@ -130,7 +130,7 @@ impl Resources<'_> {
         let usage = Vec::from_iter(self.usage().filter(|(_, usage)| usage.slice == slice));
         let hosts = |kind: fn(&Usage) -> f64| per_second(usage.iter().map(|(_, usage)| kind(usage)).sum());
         let traffic: Traffic = usage.iter().flat_map(|(_, usage)| &usage.traffic).map(|(_, traffic)| *traffic).sum();
-        let busiest = usage.iter().map(|(story, usage)| busy_share(story, usage)).fold(0.0, f64::max);
+        let busiest = usage.iter().map(|(summary, usage)| busy_share(summary, usage)).fold(0.0, f64::max);
         json!({
             "until": ends.micros / 1_000_000,
             "delay_p99": percentile(&mut self.delays(slice, |pair| pair.among_open), 0.99),

@@ -7,20 +7,20 @@ use std::collections::BinaryHeap;
 /// Breaks ties in time: who made the entry, and how many it had made before.
 pub type Stamp = u64;
 
-pub struct Agenda<T> {
+pub struct EventQueue<T> {
     /// Small keys, so that sifting moves little. The last field is a place in `entries`.
     order: BinaryHeap<Reverse<(Time, Stamp, u32)>>,
     entries: Vec<Option<T>>,
     vacant: Vec<u32>,
 }
 
-impl<T> Default for Agenda<T> {
-    fn default() -> Agenda<T> {
-        Agenda { order: BinaryHeap::new(), entries: Vec::new(), vacant: Vec::new() }
+impl<T> Default for EventQueue<T> {
+    fn default() -> EventQueue<T> {
+        EventQueue { order: BinaryHeap::new(), entries: Vec::new(), vacant: Vec::new() }
     }
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub fn add(&mut self, at: Time, stamp: Stamp, entry: T) {
         let place = self.vacant.pop().unwrap_or_else(|| {
             self.entries.push(None);

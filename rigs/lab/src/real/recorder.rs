@@ -1,8 +1,8 @@
-//! Writes down what one peer was asked and what it said, and remembers the little of it that its seat needs.
+//! Writes down what one peer was asked and what it said, and remembers the little of it that its peer runner needs.
 
-use super::cast::Cast;
-use super::diary::{self, Entry, Page};
-use super::post::{Awaited, Letter};
+use super::host_runner::HostRunner;
+use super::record_file::{self, Entry, Page};
+use super::side_channel::{Awaited, Message};
 use super::user::Unanswered;
 use crate::chance::generator;
 use crate::check::Ask;
@@ -18,7 +18,7 @@ use driftline_text::Span;
 use rand::rngs::SmallRng;
 use std::collections::BTreeMap;
 
-/// How far a seat has come.
+/// How far a peer runner has come.
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
     pub cues_obeyed: usize,
@@ -28,8 +28,8 @@ pub struct Progress {
     may_discard: Index,
 }
 
-pub struct Clerk<'a> {
-    cast: &'a Cast<'a>,
+pub struct Recorder<'a> {
+    host: &'a HostRunner<'a>,
     peer: usize,
     page: Vec<u8>,
     rng: SmallRng,
@@ -40,15 +40,15 @@ pub struct Clerk<'a> {
     awaited: BTreeMap<u64, (usize, Span)>,
 }
 
-impl<'a> Clerk<'a> {
-    pub fn new(cast: &'a Cast<'a>, peer: usize) -> Clerk<'a> {
-        let (rng, progress) = (generator(cast.stage.scenario.seed, "pairs", peer), Progress::default());
-        Clerk { cast, peer, page: Vec::new(), rng, progress, saved: Vec::new(), awaited: BTreeMap::new() }
+impl<'a> Recorder<'a> {
+    pub fn new(host: &'a HostRunner<'a>, peer: usize) -> Recorder<'a> {
+        let (rng, progress) = (generator(host.setup.scenario.seed, "pairs", peer), Progress::default());
+        Recorder { host, peer, page: Vec::new(), rng, progress, saved: Vec::new(), awaited: BTreeMap::new() }
     }
 
-    /// Goes on where an earlier runner's clerk stopped.
+    /// Goes on where an earlier runner's recorder stopped.
     pub fn recall(&mut self, past: &[Page]) -> Result<Progress> {
-        for entry in diary::entries(past) {
+        for entry in record_file::entries(past) {
             self.remember(&entry?);
         }
         Ok(self.progress)
@@ -56,7 +56,7 @@ impl<'a> Clerk<'a> {
 
     pub fn write(&mut self, entry: Entry) {
         self.remember(&entry);
-        diary::add(&mut self.page, &entry);
+        record_file::add(&mut self.page, &entry);
     }
 
     fn remember(&mut self, entry: &Entry) {
@@ -78,7 +78,7 @@ impl<'a> Clerk<'a> {
 
     pub fn flush(&mut self) {
         if !self.page.is_empty() {
-            self.cast.diary.write(self.peer as u32, &self.page);
+            self.host.record_file.write(self.peer as u32, &self.page);
             self.page.clear();
         }
     }
@@ -103,13 +103,13 @@ impl<'a> Clerk<'a> {
 
     /// Takes in all that the peer has written to its witness file since the last call.
     pub fn read(&mut self, witness_log: &mut Reader) -> Result<()> {
-        let Cast { clock, diary, chronicler, .. } = self.cast;
+        let HostRunner { clock, record_file, deduplicator, .. } = self.host;
         for (unix_micros, said) in witness_log.read()? {
             match said {
                 WitnessRecord::Witness(witness) => self.witness(clock.at_unix_micros(unix_micros), witness),
                 WitnessRecord::Standing { state, epoch } => {
                     self.write(Entry::IsRemoved(state == State::Removed));
-                    epoch.iter().try_for_each(|(epoch, members)| chronicler.epoch(diary, *epoch, members))?;
+                    epoch.iter().try_for_each(|(epoch, members)| deduplicator.epoch(record_file, *epoch, members))?;
                 }
             }
         }
@@ -120,35 +120,35 @@ impl<'a> Clerk<'a> {
     }
 
     fn witness(&mut self, at: Time, witness: Witness) {
-        let Cast { diary, chronicler, .. } = self.cast;
+        let HostRunner { record_file, deduplicator, .. } = self.host;
         match witness {
             Witness::Acknowledged { checkpoint, cut } => {
-                chronicler.cut(diary, checkpoint, &cut);
+                deduplicator.cut(record_file, checkpoint, &cut);
                 self.write(Entry::Acknowledged(at, checkpoint));
             }
             Witness::MayDiscard { checkpoint, cut, epoch } => {
-                chronicler.cut(diary, checkpoint, &cut);
+                deduplicator.cut(record_file, checkpoint, &cut);
                 self.write(Entry::MayDiscard { at, checkpoint, epoch });
             }
             // The checker wants only the first discard, and any that had no leave.
             Witness::Discarded { ref doc, checkpoint }
-                if !chronicler.is_first_discard(doc, checkpoint, at) && checkpoint <= self.progress.may_discard => {}
+                if !deduplicator.is_first_discard(doc, checkpoint, at) && checkpoint <= self.progress.may_discard => {}
             witness => self.write(Entry::Witness(at, witness)),
         }
     }
 
-    /// [`Clerk::read`] must come first.
+    /// [`Recorder::read`] must come first.
     pub fn saved(&mut self, at: Time, Unanswered { number, doc, .. }: Unanswered, ids: Span) {
-        let Cast { stage, sampler, correspondents, .. } = self.cast;
+        let HostRunner { setup, sampler, receivers, .. } = self.host;
         self.write(Entry::Saved { at, number, doc, ids });
         let mut pairs = sampler.sample(&mut self.rng, self.peer, doc, at);
-        pairs.retain(|pair| correspondents.contains(&stage.hosts.of(&stage.timeline.layout, pair.receiver)));
+        pairs.retain(|pair| receivers.contains(&setup.hosts.of(&setup.timeline.layout, pair.receiver)));
         if !pairs.is_empty() {
             self.write(Entry::Sampled(pairs.len()));
             // Or a runner that is killed now could leave a pair whose edit was never saved.
             self.flush();
         }
-        pairs.into_iter().for_each(|pair| self.cast.send(Letter::Awaited(Awaited { doc, ids, pair })));
+        pairs.into_iter().for_each(|pair| self.host.send(Message::Awaited(Awaited { doc, ids, pair })));
     }
 
     /// Returns the question to put to the peer.

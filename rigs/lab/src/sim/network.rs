@@ -1,7 +1,7 @@
 //! How one site's events are scheduled, and its packets sent.
 
 use super::World;
-use super::agenda::{Agenda, Stamp};
+use super::event_queue::{EventQueue, Stamp};
 use super::probes::Probe;
 use crate::link;
 use driftline_links::{Fabric, Hop};
@@ -49,27 +49,34 @@ pub enum Event {
 }
 
 /// An event for another site.
-pub struct Mail {
+pub struct RemoteEvent {
     pub site: usize,
     pub at: Time,
     pub stamp: Stamp,
     pub event: Event,
 }
 
-pub struct Post<'w> {
+pub struct SiteNetwork<'w> {
     world: &'w World,
     site: usize,
     /// Each site has the whole model, and uses its own link in it.
     pub fabric: Fabric,
-    pub agenda: Agenda<Event>,
-    pub outbox: Vec<Mail>,
+    pub event_queue: EventQueue<Event>,
+    pub outbox: Vec<RemoteEvent>,
     stamp: Stamp,
 }
 
-impl<'w> Post<'w> {
-    pub fn new(world: &'w World, site: usize) -> Post<'w> {
-        let fabric = Post::fresh_fabric(world, site);
-        Post { world, site, fabric, agenda: Agenda::default(), outbox: Vec::new(), stamp: (site as u64) << 44 }
+impl<'w> SiteNetwork<'w> {
+    pub fn new(world: &'w World, site: usize) -> SiteNetwork<'w> {
+        let fabric = SiteNetwork::fresh_fabric(world, site);
+        SiteNetwork {
+            world,
+            site,
+            fabric,
+            event_queue: EventQueue::default(),
+            outbox: Vec::new(),
+            stamp: (site as u64) << 44,
+        }
     }
 
     fn fresh_fabric(world: &World, site: usize) -> Fabric {
@@ -78,23 +85,23 @@ impl<'w> Post<'w> {
 
     /// Sets the clock back, and the link's counters to zero.
     pub fn rewind(&mut self, micros: u64) {
-        self.fabric = Post::fresh_fabric(self.world, self.site);
-        let mut old = std::mem::take(&mut self.agenda);
+        self.fabric = SiteNetwork::fresh_fabric(self.world, self.site);
+        let mut old = std::mem::take(&mut self.event_queue);
         while let Some((at, stamp, event)) = old.pop() {
-            self.agenda.add(Time { micros: at.micros - micros }, stamp, event);
+            self.event_queue.add(Time { micros: at.micros - micros }, stamp, event);
         }
     }
 
     pub fn schedule(&mut self, at: Time, event: Event) {
         self.stamp += 1;
-        self.agenda.add(at, self.stamp, event);
+        self.event_queue.add(at, self.stamp, event);
     }
 
     pub fn send(&mut self, at: Time, packet: Packet) {
         match self.fabric.send(at.micros, packet.from, packet.to, packet.bytes.len() + QUIC_BYTES) {
             Hop::Dropped => {}
             Hop::Arrives(micros) => self.schedule(Time { micros }, Event::Arrives(packet)),
-            Hop::ReachesCore(micros) => self.mail(packet.to, micros, Event::Descends(packet)),
+            Hop::ReachesCore(micros) => self.remote(packet.to, micros, Event::Descends(packet)),
         }
     }
 
@@ -111,14 +118,14 @@ impl<'w> Post<'w> {
         if self.fabric.site_of(receiver) == self.site {
             self.schedule(now, Event::Probe(Box::new(probe)));
         } else {
-            self.mail(receiver, now.micros + self.world.latencies_micros[self.site], Event::Probe(Box::new(probe)));
+            self.remote(receiver, now.micros + self.world.latencies_micros[self.site], Event::Probe(Box::new(probe)));
         }
     }
 
-    fn mail(&mut self, peer: usize, at_core_micros: u64, event: Event) {
+    fn remote(&mut self, peer: usize, at_core_micros: u64, event: Event) {
         let site = self.fabric.site_of(peer);
         let at = Time { micros: at_core_micros + self.world.latencies_micros[site].max(1) };
         self.stamp += 1;
-        self.outbox.push(Mail { site, at, stamp: self.stamp, event });
+        self.outbox.push(RemoteEvent { site, at, stamp: self.stamp, event });
     }
 }

@@ -1,7 +1,7 @@
 //! What is checked or noted after every poll.
 
 use super::{Fleet, Machine};
-use crate::host::Charter;
+use crate::host::FleetSetup;
 use driftline_protocol::api::{Output, State, Witness};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{Event, Standing};
@@ -21,7 +21,7 @@ impl Fleet {
             let ledger = inspector.ledger().filter(|ledger| ledger.history().len() > known)?;
             let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == Event::Returned);
             let members = returns.flat_map(|epoch| &epoch.peers).filter_map(|&id| ledger.roster().get(id));
-            let returned = Vec::from_iter(members.map(|it| (Charter::peer_of(&it.profile.key), it.admitted)));
+            let returned = Vec::from_iter(members.map(|it| (FleetSetup::peer_of(&it.profile.key), it.admitted)));
             Some((ledger.history().len(), ledger.newest().cut.clone(), returned))
         });
         let Some(Some((epochs, cut, returned))) = news else { return };
@@ -68,7 +68,7 @@ impl Fleet {
             client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
             let had = earlier.filter(|_| !*is_damaged)?.2;
             let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
-            let is_void = |doc, ids| self.charter.annals.is_void(doc, ids, ledger.index());
+            let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, ledger.index());
             let is_hidden = |doc, ids| had.covers(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids);
             docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| is_hidden(doc, ids)))
         });
@@ -137,7 +137,7 @@ impl Fleet {
         }
     }
 
-    pub(super) fn scrutinise(&mut self, peer: usize, outputs: &[Output]) {
+    pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
             let Output::Witness(witness) = output else { continue };
@@ -185,7 +185,7 @@ impl Fleet {
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {
                 let mut all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
-                let is_void = |doc, ids| self.charter.annals.is_void(doc, ids, *checkpoint);
+                let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, *checkpoint);
                 let unseen =
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);

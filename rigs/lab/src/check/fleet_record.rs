@@ -13,21 +13,21 @@ const SHARDS: usize = 64;
 
 type Discards = FxHashMap<Arc<str>, BTreeMap<Index, Time>>;
 
-pub struct Annals {
+pub struct FleetRecord {
     /// The edit that wrote each document's first text.
     pub(super) founding: BTreeMap<Arc<str>, Edit>,
-    chronicle: Mutex<Chronicle>,
+    agreed: Mutex<Agreed>,
     /// For each document and checkpoint, when any peer first discarded its markers.
     discards: Vec<Mutex<Discards>>,
 }
 
 #[derive(Default)]
-pub(super) struct Chronicle {
+pub(super) struct Agreed {
     pub cuts: BTreeMap<Index, Arc<Version>>,
     /// The members of each epoch, and when each was last admitted.
     pub epochs: BTreeMap<u64, Vec<(usize, Index)>>,
     /// For each checkpoint and epoch, the first peer to allow itself to discard, and when.
-    pub licences: BTreeMap<(Index, u64), (Time, usize)>,
+    pub discard_permits: BTreeMap<(Index, u64), (Time, usize)>,
     pub retired: BTreeSet<usize>,
     pub revoked: BTreeSet<usize>,
     pub write_offs: BTreeMap<Index, WriteOff>,
@@ -38,9 +38,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
 }
 
-impl Annals {
+impl FleetRecord {
     /// `documents` are the names and texts that the fleet was founded with, and `first_cut` has their ids, in order.
-    pub fn new(documents: &[(String, String)], first_cut: &Version) -> Annals {
+    pub fn new(documents: &[(String, String)], first_cut: &Version) -> FleetRecord {
         let mut next = first_cut.spans().next().map(|span| span.start);
         let mut founding = BTreeMap::new();
         for (name, text) in documents {
@@ -52,7 +52,7 @@ impl Annals {
             next = Some(edit.span().end());
             founding.insert(name.as_str().into(), edit);
         }
-        Annals { founding, chronicle: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+        FleetRecord { founding, agreed: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
     }
 
     /// The ids of each document's first text.
@@ -63,49 +63,49 @@ impl Annals {
     /// A peer has read that these are the members of `epoch`, each with its newest admission.
     pub fn epoch(&self, epoch: u64, mut members: Vec<(usize, Index)>) {
         members.sort_unstable();
-        let chronicle = &mut *self.chronicle();
-        if *chronicle.epochs.entry(epoch).or_insert_with(|| members.clone()) != members {
-            chronicle.disagreements.insert(format!("peers have read different members for epoch {epoch}"));
+        let agreed = &mut *self.agreed();
+        if *agreed.epochs.entry(epoch).or_insert_with(|| members.clone()) != members {
+            agreed.disagreements.insert(format!("peers have read different members for epoch {epoch}"));
         }
     }
 
     pub fn lacks_epoch(&self, epoch: u64) -> bool {
-        !self.chronicle().epochs.contains_key(&epoch)
+        !self.agreed().epochs.contains_key(&epoch)
     }
 
     /// A peer has read that this one is retired.
     pub fn retired(&self, peer: usize) {
-        self.chronicle().retired.insert(peer);
+        self.agreed().retired.insert(peer);
     }
 
     /// A peer has read that this one is revoked.
     pub fn revoked(&self, peer: usize) {
-        self.chronicle().revoked.insert(peer);
+        self.agreed().revoked.insert(peer);
     }
 
     /// A peer has read that this is the cut of `checkpoint`.
     pub fn cut(&self, checkpoint: Index, cut: &Version) {
-        let first = self.chronicle().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
+        let first = self.agreed().cuts.entry(checkpoint).or_insert_with(|| Arc::new(cut.clone())).clone();
         if *first != *cut {
-            self.chronicle().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
+            self.agreed().disagreements.insert(format!("peers have different cuts for checkpoint {}", checkpoint.0));
         }
     }
 
     /// Whether a write-off up to this checkpoint gave up that change.
     pub fn is_void(&self, doc: &str, ids: Span, checkpoint: Index) -> bool {
-        void_in(doc, checkpoint, &self.chronicle().write_offs).covers(ids)
+        void_in(doc, checkpoint, &self.agreed().write_offs).covers(ids)
     }
 
     pub(super) fn write_off(&self, checkpoint: Index, write_off: WriteOff) {
-        let chronicle = &mut *self.chronicle();
-        if chronicle.write_offs.insert(checkpoint, write_off).is_some() {
-            chronicle.disagreements.insert(format!("checkpoint {} was written off twice", checkpoint.0));
+        let agreed = &mut *self.agreed();
+        if agreed.write_offs.insert(checkpoint, write_off).is_some() {
+            agreed.disagreements.insert(format!("checkpoint {} was written off twice", checkpoint.0));
         }
     }
 
-    pub(super) fn licence(&self, checkpoint: Index, epoch: u64, at: Time, peer: usize) {
-        let chronicle = &mut *self.chronicle();
-        let first = chronicle.licences.entry((checkpoint, epoch)).or_insert((at, peer));
+    pub(super) fn permit_discard(&self, checkpoint: Index, epoch: u64, at: Time, peer: usize) {
+        let agreed = &mut *self.agreed();
+        let first = agreed.discard_permits.entry((checkpoint, epoch)).or_insert((at, peer));
         *first = (at, peer).min(*first);
     }
 
@@ -122,11 +122,11 @@ impl Annals {
     }
 
     pub(super) fn disagreements(&self) -> BTreeSet<String> {
-        self.chronicle().disagreements.clone()
+        self.agreed().disagreements.clone()
     }
 
-    pub(super) fn chronicle(&self) -> MutexGuard<'_, Chronicle> {
-        lock(&self.chronicle)
+    pub(super) fn agreed(&self) -> MutexGuard<'_, Agreed> {
+        lock(&self.agreed)
     }
 
     fn shard(&self, doc: &str) -> MutexGuard<'_, Discards> {

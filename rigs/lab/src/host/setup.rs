@@ -1,8 +1,8 @@
 //! What all the machines of one simulated fleet share: who is who, and the disk that they were founded with.
 
-use super::shelf::Shelf;
+use super::blob_pool::BlobPool;
 use crate::chance::generator;
-use crate::check::Annals;
+use crate::check::FleetRecord;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Invitation, Key, Profile};
 use driftline_protocol::ledger::Policy;
@@ -21,24 +21,24 @@ const FAR_CONTACTS: usize = 8;
 /// A peer's name, its site's name, and that site's link in kbit/s, up and down.
 pub type Introduction = (String, String, [u32; 2]);
 
-pub struct Charter {
+pub struct FleetSetup {
     pub profiles: Vec<Profile>,
     /// The first so many are members from the start, and operators.
     pub founders: usize,
-    pub annals: Annals,
+    pub fleet_record: FleetRecord,
     pub(super) seed: u64,
     pub(super) first_disk: MemoryDisk,
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) blob_pool: Arc<BlobPool>,
 }
 
-impl Charter {
+impl FleetSetup {
     pub fn new(
         seed: u64,
         peers: Vec<Introduction>,
         founders: usize,
         documents: Vec<(String, String)>,
         policy: Policy,
-    ) -> Charter {
+    ) -> FleetSetup {
         let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| {
             let mut key = Key(generator(seed, "key", peer).random());
             key.0[28..].copy_from_slice(&(peer as u32).to_le_bytes());
@@ -55,8 +55,8 @@ impl Charter {
         let mut peer =
             Peer::open(config, Box::new(first_disk.fork()), 0, Time::default(), FOUNDED).expect("just founded");
         let inspector = peer.inspect().expect("a new disk works");
-        let annals = Annals::new(&documents, &inspector.ledger().expect("just founded").newest().cut);
-        Charter { profiles, founders, annals, seed, first_disk, shelf: Arc::default() }
+        let fleet_record = FleetRecord::new(&documents, &inspector.ledger().expect("just founded").newest().cut);
+        FleetSetup { profiles, founders, fleet_record, seed, first_disk, blob_pool: Arc::default() }
     }
 
     /// A simulated key ends with its peer's number.

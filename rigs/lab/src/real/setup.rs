@@ -38,7 +38,7 @@ pub struct Places {
     pub program: Option<PathBuf>,
 }
 
-pub struct Stage<'a> {
+pub struct HostSetup<'a> {
     pub scenario: &'a Scenario,
     pub timeline: Timeline,
     pub paths: Paths,
@@ -53,8 +53,8 @@ pub struct Stage<'a> {
     pub places: Places,
 }
 
-impl Stage<'_> {
-    pub fn new(scenario: &Scenario, hosts: Hosts, places: Places) -> Result<Stage<'_>> {
+impl HostSetup<'_> {
+    pub fn new(scenario: &Scenario, hosts: Hosts, places: Places) -> Result<HostSetup<'_>> {
         ensure!(cfg!(target_os = "linux"), "real mode needs Linux");
         let program = places.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("driftline"));
         ensure!(program.is_file(), "{} is missing; build it with `cargo build --workspace`", program.display());
@@ -86,7 +86,7 @@ impl Stage<'_> {
             opened.with_context(|| format!("cannot listen on {address}"))?;
         }
         let (paths, load) = (Paths::new(&timeline), Load::new(scenario, &timeline));
-        Ok(Stage { scenario, timeline, paths, load, hosts, listens, emulator, fronts, program, places })
+        Ok(HostSetup { scenario, timeline, paths, load, hosts, listens, emulator, fronts, program, places })
     }
 
     /// Gives each founding member here its folder.
@@ -160,7 +160,7 @@ pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
 }
 
 fn founders(layout: &Layout) -> usize {
-    layout.peers.partition_point(|seat| seat.joins.is_none())
+    layout.peers.partition_point(|runner| runner.joins.is_none())
 }
 
 /// No secret from anyone who has the scenario.
@@ -170,12 +170,12 @@ fn secret(seed: u64, peer: usize) -> Secret {
 
 /// As much as the roster has of them.
 fn public_settings(layout: &Layout, peer: usize) -> Settings {
-    let (seat, group) = (&layout.peers[peer], layout.group_of(peer));
+    let (runner, group) = (&layout.peers[peer], layout.group_of(peer));
     Settings {
         advertise: Some(ADVERTISED.into()),
         up_kbit: group.up_kbit.ceil() as u32,
         down_kbit: group.down_kbit.ceil() as u32,
-        ..Settings::new(&seat.name, &layout.sites[seat.site].name)
+        ..Settings::new(&runner.name, &layout.sites[runner.site].name)
     }
 }
 

@@ -1,13 +1,13 @@
-//! One peer's part in a run: its faults, its user, and the watch kept on both. Each seat has a thread to itself.
+//! One peer's part in a run: its faults, its user, and the watch kept on both. Each peer runner has a thread to itself.
 
-use super::cast::Cast;
-use super::clerk::Clerk;
-use super::diary::{Entry, Page};
+use super::host_runner::HostRunner;
 use super::look;
 use super::machine::Machine;
-use super::post::Letter;
+use super::record_file::{Entry, Page};
+use super::recorder::Recorder;
+use super::setup::HostSetup;
+use super::side_channel::Message;
 use super::socket::Socket;
-use super::stage::Stage;
 use super::user::User;
 use crate::check::LastLook;
 use crate::scenario::START;
@@ -27,32 +27,37 @@ use tokio::task::JoinSet;
 const ROUND: Duration = Duration::from_secs(2);
 const MINUTE: Duration = Duration::from_secs(60);
 
-pub struct Seat<'a> {
-    stage: &'a Stage<'a>,
-    cast: &'a Cast<'a>,
+pub struct PeerRunner<'a> {
+    setup: &'a HostSetup<'a>,
+    host: &'a HostRunner<'a>,
     peer: usize,
     machine: Machine<'a>,
     socket: Option<Socket>,
     user: User<'a>,
-    clerk: Clerk<'a>,
-    inbox: UnboundedReceiver<Letter>,
+    recorder: Recorder<'a>,
+    inbox: UnboundedReceiver<Message>,
     ticket: Option<String>,
     /// Questions to the peer that the user does not wait for. One that a fault cuts short has no answer.
     samples: JoinSet<Result<Entry>>,
     late: Lateness,
 }
 
-impl<'a> Seat<'a> {
-    pub fn new(cast: &'a Cast<'a>, peer: usize, machine: Machine<'a>, inbox: UnboundedReceiver<Letter>) -> Seat<'a> {
-        let stage = cast.stage;
-        Seat {
-            stage,
-            cast,
+impl<'a> PeerRunner<'a> {
+    pub fn new(
+        host: &'a HostRunner<'a>,
+        peer: usize,
+        machine: Machine<'a>,
+        inbox: UnboundedReceiver<Message>,
+    ) -> PeerRunner<'a> {
+        let setup = host.setup;
+        PeerRunner {
+            setup,
+            host,
             peer,
             machine,
             socket: None,
-            user: User::new(&stage.load, peer, cast.resumed.unwrap_or(START), stage.scenario.load_ends()),
-            clerk: Clerk::new(cast, peer),
+            user: User::new(&setup.load, peer, host.resumed.unwrap_or(START), setup.scenario.load_ends()),
+            recorder: Recorder::new(host, peer),
             inbox,
             ticket: None,
             samples: JoinSet::new(),
@@ -60,26 +65,26 @@ impl<'a> Seat<'a> {
         }
     }
 
-    /// `past` is what earlier runners recorded. Whatever goes wrong fails the run, and the other seats play on.
+    /// `past` is what earlier runners recorded. Whatever goes wrong fails the run, and the other peer runners play on.
     pub async fn perform(mut self, past: &[Page<'_>]) {
         let looked = async {
             self.play(past).await?;
             tokio::time::timeout(look::PATIENCE, self.last_look()).await.context("hangs")?
         };
         match looked.await {
-            Ok(look) => self.clerk.write(Entry::Look(Box::new(look))),
-            Err(error) => self.clerk.fail(self.cast.clock.now(), format!("{error:#}")),
+            Ok(look) => self.recorder.write(Entry::Look(Box::new(look))),
+            Err(error) => self.recorder.fail(self.host.clock.now(), format!("{error:#}")),
         }
-        self.clerk.flush();
+        self.recorder.flush();
     }
 
     async fn play(&mut self, past: &[Page<'_>]) -> Result<()> {
-        let (Stage { timeline, scenario, paths, .. }, clock) = (self.stage, self.cast.clock);
+        let (HostSetup { timeline, scenario, paths, .. }, clock) = (self.setup, self.host.clock);
         let mut cues: VecDeque<&Cue> = timeline.cues.iter().filter(|cue| self.is_concerned(&cue.action)).collect();
-        if self.cast.resumed.is_some() {
+        if self.host.resumed.is_some() {
             self.take_over(past, &mut cues).await?;
         }
-        let mut slices = self.cast.slices_to_come().peekable();
+        let mut slices = self.host.slices_to_come().peekable();
         let (mut round, mut minute) = (START, START + MINUTE);
         self.connect().await?;
         self.flush().await;
@@ -88,8 +93,8 @@ impl<'a> Seat<'a> {
             let now = clock.now();
             while let Some(cue) = cues.pop_front_if(|cue| cue.at <= now) {
                 self.obey(&cue.action).await?;
-                self.clerk.write(Entry::Obeyed);
-                self.clerk.flush();
+                self.recorder.write(Entry::Obeyed);
+                self.recorder.flush();
             }
             while let Some((slice, _)) = slices.next_if(|&(_, ends)| ends <= now) {
                 self.end_slice(slice);
@@ -97,7 +102,7 @@ impl<'a> Seat<'a> {
             if now >= timeline.ends {
                 return Ok(());
             }
-            self.user.advance(clock.now(), self.machine.client().is_some(), &mut self.clerk);
+            self.user.advance(clock.now(), self.machine.client().is_some(), &mut self.recorder);
             if round <= now {
                 round = now + ROUND.mul_f64(scenario.clock_scale);
                 self.machine.measure();
@@ -122,19 +127,19 @@ impl<'a> Seat<'a> {
                     Some(message) => self.hear(message?)?,
                     None => self.recover().await?,
                 },
-                Some(letter) = self.inbox.recv() => self.open(letter),
-                Some(Ok(Ok(sample))) = self.samples.join_next() => self.clerk.write(sample),
+                Some(message) = self.inbox.recv() => self.open(message),
+                Some(Ok(Ok(sample))) = self.samples.join_next() => self.recorder.write(sample),
             }
         }
     }
 
     /// Puts the peer as the cues that were obeyed have left it. Those that fell due since are then obeyed in a rush.
     async fn take_over(&mut self, past: &[Page<'_>], cues: &mut VecDeque<&Cue>) -> Result<()> {
-        let progress = self.clerk.recall(past)?;
+        let progress = self.recorder.recall(past)?;
         if let Some(mut witness_log) = self.machine.take_over(progress.witness_bytes_read).await? {
-            self.clerk.read(&mut witness_log)?;
+            self.recorder.read(&mut witness_log)?;
         }
-        let mut runs = self.peer < self.stage.founders();
+        let mut runs = self.peer < self.setup.founders();
         for cue in cues.drain(..progress.cues_obeyed) {
             match cue.action {
                 Action::Stop { .. } => runs = false,
@@ -149,18 +154,18 @@ impl<'a> Seat<'a> {
         if runs { self.start_machine().await } else { Ok(()) }
     }
 
-    fn open(&mut self, letter: Letter) {
-        match letter {
-            Letter::Awaited(awaited) => self.user.outbox.push(self.clerk.expect(awaited)),
-            Letter::Ticket { ticket, .. } => self.ticket = Some(ticket),
+    fn open(&mut self, message: Message) {
+        match message {
+            Message::Awaited(awaited) => self.user.outbox.push(self.recorder.expect(awaited)),
+            Message::Ticket { ticket, .. } => self.ticket = Some(ticket),
         }
     }
 
     async fn ticket(&mut self) -> Option<String> {
-        let ends = self.cast.clock.instant(self.stage.timeline.ends).into();
+        let ends = self.host.clock.instant(self.setup.timeline.ends).into();
         while self.ticket.is_none() {
-            let letter = tokio::time::timeout_at(ends, self.inbox.recv()).await.ok()??;
-            self.open(letter);
+            let message = tokio::time::timeout_at(ends, self.inbox.recv()).await.ok()??;
+            self.open(message);
         }
         self.ticket.take()
     }
@@ -192,7 +197,7 @@ impl<'a> Seat<'a> {
             }
             Action::Backup { number, .. } => {
                 self.entrust().await?;
-                self.clerk.write(Entry::BackedUp(number));
+                self.recorder.write(Entry::BackedUp(number));
                 self.machine.back_up(number)?;
             }
             // Edits that this peer holds now are not destroyed with the other's disk.
@@ -216,8 +221,8 @@ impl<'a> Seat<'a> {
 
     /// A start empties the witness file.
     async fn start_machine(&mut self) -> Result<()> {
-        self.clerk.write(Entry::WitnessBytesRead(0));
-        self.clerk.flush();
+        self.recorder.write(Entry::WitnessBytesRead(0));
+        self.recorder.flush();
         self.machine.start().await
     }
 
@@ -225,7 +230,7 @@ impl<'a> Seat<'a> {
         if let Some(client) = self.machine.client() {
             self.socket = Some(Socket::open(client).await?);
             self.user.begin();
-            self.user.outbox.extend(self.clerk.awaits());
+            self.user.outbox.extend(self.recorder.awaits());
         }
         Ok(())
     }
@@ -233,9 +238,9 @@ impl<'a> Seat<'a> {
     async fn stop(&mut self, how: Ending) -> Result<()> {
         self.user.end_runs();
         if let Some(mut stopped) = self.machine.stop(how)? {
-            self.clerk.read(&mut stopped.witness_log)?;
+            self.recorder.read(&mut stopped.witness_log)?;
             if how == Ending::PowerLoss {
-                self.clerk.write(Entry::WritesLost(self.machine.lose_unsynced()?));
+                self.recorder.write(Entry::WritesLost(self.machine.lose_unsynced()?));
             }
         }
         // What it said before it ended still counts.
@@ -250,7 +255,7 @@ impl<'a> Seat<'a> {
     /// The socket closed, and the scenario did not ask for that.
     async fn recover(&mut self) -> Result<()> {
         let words = self.machine.running.as_ref().map(|running| running.process.last_words()).unwrap_or_default();
-        self.clerk.fail(self.cast.clock.now(), format!("closed its socket or crashed: {words}"));
+        self.recorder.fail(self.host.clock.now(), format!("closed its socket or crashed: {words}"));
         self.socket = None;
         self.stop(Ending::Kill).await?;
         self.start().await
@@ -258,13 +263,13 @@ impl<'a> Seat<'a> {
 
     fn swap_disk(&mut self, backup: Option<usize>) -> Result<()> {
         self.user.give_up_edits();
-        self.clerk.write(Entry::LostDisk { backup });
+        self.recorder.write(Entry::LostDisk { backup });
         self.machine.swap_disk(backup)
     }
 
     async fn entrust(&mut self) -> Result<()> {
         if let Some(client) = self.machine.client() {
-            self.clerk.write(Entry::Entrusted(look::holdings(client).await?.0));
+            self.recorder.write(Entry::Entrusted(look::holdings(client).await?.0));
         }
         Ok(())
     }
@@ -272,19 +277,19 @@ impl<'a> Seat<'a> {
     fn end_slice(&mut self, slice: usize) {
         self.machine.measure();
         let (reading, late) = (self.machine.gauge.take(), Box::new(std::mem::take(&mut self.late)));
-        self.clerk.write(Entry::Reading { slice, reading, late });
+        self.recorder.write(Entry::Reading { slice, reading, late });
         let census = move |Status { markers, in_contact, .. }| Entry::Census { slice, markers, in_contact };
         let ask = |client| async move { look::status(&client).await.map(census) };
         self.samples.extend(self.machine.client().cloned().map(ask));
     }
 
     fn read_testimony(&mut self) -> Result<()> {
-        self.machine.running.iter_mut().try_for_each(|running| self.clerk.read(&mut running.witness_log))
+        self.machine.running.iter_mut().try_for_each(|running| self.recorder.read(&mut running.witness_log))
     }
 
     /// The record comes first, so that it has every edit that the peer was asked for.
     async fn flush(&mut self) {
-        self.clerk.flush();
+        self.recorder.flush();
         match &mut self.socket {
             Some(socket) if !self.machine.is_paused && !self.user.outbox.is_empty() => {
                 socket.send(self.user.outbox.drain(..)).await;
@@ -295,29 +300,29 @@ impl<'a> Seat<'a> {
     }
 
     fn hear(&mut self, message: FromPeer) -> Result<()> {
-        let (now, clerk) = (self.cast.clock.now(), &mut self.clerk);
+        let (now, recorder) = (self.host.clock.now(), &mut self.recorder);
         match message {
-            FromPeer::Text { doc, text, version, .. } => self.user.hear_text(now, &doc, &text, version, clerk),
+            FromPeer::Text { doc, text, version, .. } => self.user.hear_text(now, &doc, &text, version, recorder),
             FromPeer::Change { doc, version, patches, id, .. } => {
                 let splices: Vec<Splice> = patches.into_iter().map(Splice::from).collect();
                 let heard = self.user.hear_change(&doc, version, &splices, id.as_deref());
-                heard.unwrap_or_else(|what| clerk.fail(now, what));
+                heard.unwrap_or_else(|what| recorder.fail(now, what));
             }
             FromPeer::Saved { id, ids, .. } => {
                 self.read_testimony()?;
                 let edit =
                     self.user.take_answered(&id).with_context(|| format!("saved {id}, which was not waiting"))?;
-                self.clerk.saved(now, edit, ids.0);
+                self.recorder.saved(now, edit, ids.0);
             }
             FromPeer::Shown { tag, at_micros } => {
-                let at = self.cast.clock.at_unix_micros(at_micros);
-                if at <= self.stage.timeline.ends {
-                    self.clerk.shown(tag, at);
+                let at = self.host.clock.at_unix_micros(at_micros);
+                if at <= self.setup.timeline.ends {
+                    self.recorder.shown(tag, at);
                 }
             }
             FromPeer::Error { doc, id, code, detail, .. } => {
-                if !self.user.hear_error(now, &doc.unwrap_or_default(), id.as_deref(), code, clerk) {
-                    clerk.fail(now, format!("rejected a valid request: {detail}"));
+                if !self.user.hear_error(now, &doc.unwrap_or_default(), id.as_deref(), code, recorder) {
+                    recorder.fail(now, format!("rejected a valid request: {detail}"));
                 }
             }
             FromPeer::State { .. } => {}
@@ -327,7 +332,7 @@ impl<'a> Seat<'a> {
 
     /// No packets pass any more, so a peer that is down can be started and asked what its disk holds.
     async fn last_look(&mut self) -> Result<LastLook> {
-        let island = self.stage.paths.islands(self.stage.timeline.ends)[self.peer];
+        let island = self.setup.paths.islands(self.setup.timeline.ends)[self.peer];
         self.machine.resume().await?;
         if self.machine.running.is_none() {
             self.start_machine().await?;
@@ -335,7 +340,7 @@ impl<'a> Seat<'a> {
         let client = self.machine.client().expect("it was just started").clone();
         let status = look::status(&client).await?;
         if island.is_some() {
-            self.clerk.write(Entry::MemoryMultiple(look::memory_multiple(client.clone()).await?));
+            self.recorder.write(Entry::MemoryMultiple(look::memory_multiple(client.clone()).await?));
         }
 
         self.user.ask_for_texts(true);
@@ -345,7 +350,7 @@ impl<'a> Seat<'a> {
             self.hear(message)?;
         }
         self.read_testimony()?;
-        let _turn = self.cast.turns_to_look.acquire().await?;
-        look::last_look(&client, status, island, &self.clerk.saved).await
+        let _turn = self.host.turns_to_look.acquire().await?;
+        look::last_look(&client, status, island, &self.recorder.saved).await
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 const STEP: Duration = Duration::from_millis(100);
 const LONGEST_APPROACH_STEPS: usize = 400;
 
-pub struct Squall<'a> {
+pub struct RemovalRaces<'a> {
     rng: &'a mut SmallRng,
     fleet: &'a mut Fleet,
     writers: &'a mut Writers,
@@ -27,7 +27,7 @@ pub struct Squall<'a> {
     backups: Vec<(usize, Backup)>,
 }
 
-impl<'a> Squall<'a> {
+impl<'a> RemovalRaces<'a> {
     /// Takes a fleet at rest. None if it is too small, or will not seat the council.
     pub fn new(
         rng: &'a mut SmallRng,
@@ -44,16 +44,17 @@ impl<'a> Squall<'a> {
         fleet.order(council[0], Order::SetVoters(council.clone()));
         let is_seated =
             |voters: Vec<usize>| voters.len() == seats && voters.iter().all(|voter| council.contains(voter));
-        let is_ready =
-            |fleet: &mut Fleet| !fleet.has_errands(council[0]) && fleet.voters(council[0]).is_some_and(is_seated);
+        let is_ready = |fleet: &mut Fleet| {
+            !fleet.has_pending_orders(council[0]) && fleet.voters(council[0]).is_some_and(is_seated)
+        };
         fleet.run_until(is_ready).then_some(())?;
         fleet.settle();
         fleet.weather = Weather { latency: Duration::from_millis(rng.random_range(20..500)), ..Weather::FAIR };
         let (places, documents) = (vec![0; fleet.peers().len()], &documents[..rng.random_range(1..=documents.len())]);
-        Some(Squall { rng, fleet, writers, documents, council, ships, places, backups: Vec::new() })
+        Some(RemovalRaces { rng, fleet, writers, documents, council, ships, places, backups: Vec::new() })
     }
 
-    pub fn blow(&mut self) {
+    pub fn run(&mut self) {
         for _ in 0..self.rng.random_range(20..70) {
             let ship = *self.ships.choose(self.rng).expect("there are two or more");
             match self.rng.random_range(0..20) {

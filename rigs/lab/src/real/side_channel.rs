@@ -1,7 +1,7 @@
-//! The two things that one seat must tell another. They are plain data, and do not go through the link model.
+//! The two things that one peer runner must tell another. They are plain data, and do not go through the link model.
 //!
 //! Between hosts they go by UDP, one batch at a time until it is acknowledged. TCP would back off during a real
-//! partition, and its letters would come long after the edits that they are to time.
+//! partition, and its messages would come long after the edits that they are to time.
 
 use super::hosts::Hosts;
 use crate::delay::Pair;
@@ -15,10 +15,10 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 const RESEND: Duration = Duration::from_millis(200);
-/// A batch takes no more letters once it has this many bytes, so that it fits in a packet.
+/// A batch takes no more messages once it has this many bytes, so that it fits in a packet.
 const BATCH_BYTES: usize = 1000;
 
-/// A sampled pair, on its way from its author's seat to its receiver's.
+/// A sampled pair, on its way from its author's peer runner to its receiver's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Awaited {
     pub doc: usize,
@@ -27,7 +27,7 @@ pub struct Awaited {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Letter {
+pub enum Message {
     Awaited(Awaited),
     /// For a peer that is to join.
     Ticket {
@@ -36,31 +36,31 @@ pub enum Letter {
     },
 }
 
-impl Letter {
+impl Message {
     pub fn receiver(&self) -> usize {
         match self {
-            Letter::Awaited(awaited) => awaited.pair.receiver,
-            Letter::Ticket { peer, .. } => *peer,
+            Message::Awaited(awaited) => awaited.pair.receiver,
+            Message::Ticket { peer, .. } => *peer,
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 enum Packet {
-    Batch(u64, Vec<Letter>),
+    Batch(u64, Vec<Message>),
     Receipt(u64),
 }
 
 /// To and from one other host.
 #[derive(Default)]
 struct Route {
-    waiting: VecDeque<Letter>,
+    waiting: VecDeque<Message>,
     /// A batch's serial number, and its packet.
     unacknowledged: Option<(u64, Vec<u8>)>,
     newest_received: u64,
 }
 
-pub struct Office {
+pub struct SideChannel {
     socket: std::net::UdpSocket,
     addresses: Vec<SocketAddr>,
     routes: Vec<Route>,
@@ -68,25 +68,25 @@ pub struct Office {
     serial: u64,
 }
 
-impl Office {
+impl SideChannel {
     /// None for a host that is alone.
-    pub fn open(hosts: &Hosts) -> Result<Option<Office>> {
+    pub fn open(hosts: &Hosts) -> Result<Option<SideChannel>> {
         let addresses = Vec::from_iter(hosts.addresses.iter().map(|trunk| (trunk.ip(), trunk.port() + 1).into()));
         let Some(&own): Option<&SocketAddr> = addresses.get(hosts.own) else { return Ok(None) };
         let socket = std::net::UdpSocket::bind(own).with_context(|| format!("cannot listen on {own}"))?;
         socket.set_nonblocking(true)?;
         let routes = addresses.iter().map(|_| Route::default()).collect();
-        Ok(Some(Office { socket, addresses, routes, serial: driftline_node::since_1970().as_micros() as u64 }))
+        Ok(Some(SideChannel { socket, addresses, routes, serial: driftline_node::since_1970().as_micros() as u64 }))
     }
 
-    fn hear(&mut self, bytes: &[u8], source: SocketAddr, deliver: impl Fn(Letter)) {
+    fn hear(&mut self, bytes: &[u8], source: SocketAddr, deliver: impl Fn(Message)) {
         let Some(host) = self.addresses.iter().position(|address| *address == source) else { return };
         let route = &mut self.routes[host];
         match postcard::from_bytes(bytes) {
-            Ok(Packet::Batch(serial, letters)) => {
+            Ok(Packet::Batch(serial, messages)) => {
                 if serial > route.newest_received {
                     route.newest_received = serial;
-                    letters.into_iter().for_each(deliver);
+                    messages.into_iter().for_each(deliver);
                 }
                 let _ = self.socket.send_to(&encode(&Packet::Receipt(serial)), source);
             }
@@ -103,13 +103,13 @@ impl Office {
         if route.unacknowledged.is_some() || route.waiting.is_empty() {
             return;
         }
-        let (mut letters, mut bytes) = (Vec::new(), 0);
-        while let Some(letter) = route.waiting.pop_front_if(|_| bytes < BATCH_BYTES) {
-            bytes += encode(&letter).len();
-            letters.push(letter);
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        while let Some(message) = route.waiting.pop_front_if(|_| bytes < BATCH_BYTES) {
+            bytes += encode(&message).len();
+            messages.push(message);
         }
         self.serial += 1;
-        route.unacknowledged = Some((self.serial, encode(&Packet::Batch(self.serial, letters))));
+        route.unacknowledged = Some((self.serial, encode(&Packet::Batch(self.serial, messages))));
         self.send(host);
     }
 
@@ -120,19 +120,23 @@ impl Office {
     }
 }
 
-/// Takes letters, each with its host, from `outgoing`. It never ends.
-pub async fn run(office: Option<Office>, mut outgoing: UnboundedReceiver<(usize, Letter)>, deliver: impl Fn(Letter)) {
-    let Some(mut office) = office else { return std::future::pending().await };
-    let incoming = office.socket.try_clone().and_then(UdpSocket::from_std).expect("there are enough open files");
+/// Takes messages, each with its host, from `outgoing`. It never ends.
+pub async fn run(
+    channel: Option<SideChannel>,
+    mut outgoing: UnboundedReceiver<(usize, Message)>,
+    deliver: impl Fn(Message),
+) {
+    let Some(mut channel) = channel else { return std::future::pending().await };
+    let incoming = channel.socket.try_clone().and_then(UdpSocket::from_std).expect("there are enough open files");
     let (mut resend, mut buffer) = (tokio::time::interval(RESEND), vec![0; 1 << 16]);
     loop {
         tokio::select! {
-            Some((host, letter)) = outgoing.recv() => {
-                office.routes[host].waiting.push_back(letter);
-                office.send_next(host);
+            Some((host, message)) = outgoing.recv() => {
+                channel.routes[host].waiting.push_back(message);
+                channel.send_next(host);
             }
-            Ok((len, source)) = incoming.recv_from(&mut buffer) => office.hear(&buffer[..len], source, &deliver),
-            _ = resend.tick() => (0..office.routes.len()).for_each(|host| office.send(host)),
+            Ok((len, source)) = incoming.recv_from(&mut buffer) => channel.hear(&buffer[..len], source, &deliver),
+            _ = resend.tick() => (0..channel.routes.len()).for_each(|host| channel.send(host)),
         }
     }
 }

@@ -3,9 +3,9 @@
 //! It is a row of pages. Each has its writer and its length as little-endian `u32`s, and then entries in postcard. A page
 //! is written with one call before anything that follows from it happens, so a runner that is killed loses nothing.
 
-use super::chronicler::Difference;
+use super::deduplicator::Difference;
 use super::gauge::Reading;
-use super::post::Awaited;
+use super::side_channel::Awaited;
 use super::usage::Usage;
 use crate::check::{Ask, LastLook};
 use crate::scenario::Scenario;
@@ -27,7 +27,7 @@ use std::time::Duration;
 
 /// Into how many equal parts a run is cut, for all that is shown over time.
 pub const SLICES: usize = 72;
-/// The writer of the pages that are no seat's.
+/// The writer of the pages that are no peer runner's.
 const HOST: u32 = u32::MAX;
 
 /// Each slice, with the time at which it ends. Slice 0 is the set-up, and ends at the start.
@@ -78,7 +78,7 @@ pub enum HostEntry {
     Ended,
 }
 
-/// What a seat saw. Most of these stand for a call to the checker's record of its peer.
+/// What a peer runner saw. Most of these stand for a call to the checker's record of its peer.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// Edits are numbered from 1, in the order of these.
@@ -120,7 +120,7 @@ pub enum Entry {
         tag: u64,
         at: Time,
     },
-    /// How many pairs it has sampled, for other seats to await.
+    /// How many pairs it has sampled, for other peer runners to await.
     Sampled(usize),
     Reading {
         slice: usize,
@@ -164,17 +164,17 @@ fn pages(mut rest: &[u8]) -> impl Iterator<Item = (u32, Page<'_>)> {
 }
 
 /// Any thread may write in it.
-pub struct Diary(File);
+pub struct RecordFile(File);
 
-impl Diary {
+impl RecordFile {
     /// Also returns what it has so far, less any page that is torn.
-    pub fn open(path: &Path) -> Result<(Diary, Vec<u8>)> {
+    pub fn open(path: &Path) -> Result<(RecordFile, Vec<u8>)> {
         let (file, mut bytes) = (File::options().read(true).create(true).append(true).open(path), Vec::new());
         let mut file = file.with_context(|| format!("cannot write {}", path.display()))?;
         file.read_to_end(&mut bytes)?;
         bytes.truncate(pages(&bytes).map(|(_, page)| 2 * size_of::<u32>() + page.len()).sum());
         file.set_len(bytes.len() as u64)?;
-        Ok((Diary(file), bytes))
+        Ok((RecordFile(file), bytes))
     }
 
     pub fn note(&self, entry: &HostEntry) {
@@ -188,17 +188,17 @@ impl Diary {
     }
 }
 
-/// A diary, sorted by writer.
+/// A record file, sorted by writer.
 pub struct Record<'a> {
     pub host: Vec<HostEntry>,
-    seats: BTreeMap<u32, Vec<Page<'a>>>,
+    runners: BTreeMap<u32, Vec<Page<'a>>>,
 }
 
 impl<'a> Record<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Record<'a>> {
-        let mut seats = BTreeMap::<u32, Vec<_>>::new();
-        pages(bytes).for_each(|(writer, page)| seats.entry(writer).or_default().push(page));
-        Ok(Record { host: entries(&seats.remove(&HOST).unwrap_or_default()).collect::<Result<_>>()?, seats })
+        let mut runners = BTreeMap::<u32, Vec<_>>::new();
+        pages(bytes).for_each(|(writer, page)| runners.entry(writer).or_default().push(page));
+        Ok(Record { host: entries(&runners.remove(&HOST).unwrap_or_default()).collect::<Result<_>>()?, runners })
     }
 
     /// Whose it is, and of which run. None if it is empty.
@@ -208,6 +208,6 @@ impl<'a> Record<'a> {
     }
 
     pub fn pages_of(&self, peer: usize) -> &[Page<'a>] {
-        self.seats.get(&(peer as u32)).map_or(&[], Vec::as_slice)
+        self.runners.get(&(peer as u32)).map_or(&[], Vec::as_slice)
     }
 }

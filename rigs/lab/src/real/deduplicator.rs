@@ -1,6 +1,6 @@
 //! Keeps a record small. What all of a host's peers say alike is written once, and as a difference from the last.
 
-use super::diary::{Diary, HostEntry};
+use super::record_file::{HostEntry, RecordFile};
 use crate::scenario::Layout;
 use anyhow::{Context, Result};
 use driftline_protocol::change::Index;
@@ -51,7 +51,7 @@ impl<T: Copy + Ord> Series<T> {
     }
 }
 
-pub struct Chronicler<'a> {
+pub struct Deduplicator<'a> {
     numbers: FxHashMap<&'a str, usize>,
     cuts: Mutex<Series<Span>>,
     epochs: Mutex<Series<(usize, Index)>>,
@@ -59,32 +59,32 @@ pub struct Chronicler<'a> {
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no seat panics")
+    mutex.lock().expect("no peer runner panics")
 }
 
 fn hash(value: impl Hash) -> u64 {
     FxBuildHasher.hash_one(value)
 }
 
-impl Chronicler<'_> {
-    pub fn new(layout: &Layout) -> Chronicler<'_> {
-        let numbers = layout.peers.iter().map(|seat| seat.name.as_str()).zip(0..).collect();
-        Chronicler { numbers, cuts: Series::new(), epochs: Series::new(), discards: Mutex::default() }
+impl Deduplicator<'_> {
+    pub fn new(layout: &Layout) -> Deduplicator<'_> {
+        let numbers = layout.peers.iter().map(|runner| runner.name.as_str()).zip(0..).collect();
+        Deduplicator { numbers, cuts: Series::new(), epochs: Series::new(), discards: Mutex::default() }
     }
 
-    pub fn cut(&self, diary: &Diary, checkpoint: Index, cut: &Version) {
+    pub fn cut(&self, record_file: &RecordFile, checkpoint: Index, cut: &Version) {
         let (hash, mut cuts) = (hash((checkpoint, cut)), lock(&self.cuts));
         if cuts.seen.insert(hash) {
-            diary.note(&HostEntry::Cut { checkpoint, spans: cuts.step_to(cut.spans().collect()) });
+            record_file.note(&HostEntry::Cut { checkpoint, spans: cuts.step_to(cut.spans().collect()) });
         }
     }
 
-    pub fn epoch(&self, diary: &Diary, epoch: u64, members: &[(String, Index)]) -> Result<()> {
+    pub fn epoch(&self, record_file: &RecordFile, epoch: u64, members: &[(String, Index)]) -> Result<()> {
         let (hash, mut epochs) = (hash((epoch, members)), lock(&self.epochs));
         if epochs.seen.insert(hash) {
             let number = |name: &str| self.numbers.get(name).copied().with_context(|| format!("{name} is no peer"));
             let members = members.iter().map(|(name, admitted)| Ok((number(name)?, *admitted)));
-            diary.note(&HostEntry::Epoch { epoch, members: epochs.step_to(members.collect::<Result<_>>()?) });
+            record_file.note(&HostEntry::Epoch { epoch, members: epochs.step_to(members.collect::<Result<_>>()?) });
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 const LEAST_BYTES: usize = 1024;
 
 #[derive(Default)]
-pub struct Shelf([Mutex<Shard>; 32]);
+pub struct BlobPool([Mutex<Shard>; 32]);
 
 #[derive(Default)]
 struct Shard {
@@ -18,14 +18,14 @@ struct Shard {
     room_bytes: usize,
 }
 
-impl Shelf {
+impl BlobPool {
     /// A blob of these bytes, which other disks may have too.
     pub fn keep(&self, bytes: &[u8]) -> Blob {
         if bytes.len() < LEAST_BYTES {
             return bytes.into();
         }
         let hash = FxBuildHasher.hash_one(bytes);
-        let shard = &mut *self.0[hash as usize % self.0.len()].lock().expect("nothing panics at the shelf");
+        let shard = &mut *self.0[hash as usize % self.0.len()].lock().expect("nothing panics in the pool");
         if let Some(twin) = shard.by_hash.get(&hash).filter(|twin| ***twin == *bytes) {
             return twin.clone();
         }
@@ -44,12 +44,12 @@ mod tests {
 
     #[test]
     fn equal_blobs_are_shared_until_no_disk_has_them() {
-        let (shelf, bytes) = (Shelf::default(), [7; LEAST_BYTES]);
-        let first = shelf.keep(&bytes);
-        assert!(Blob::ptr_eq(&first, &shelf.keep(&bytes)));
+        let (blob_pool, bytes) = (BlobPool::default(), [7; LEAST_BYTES]);
+        let first = blob_pool.keep(&bytes);
+        assert!(Blob::ptr_eq(&first, &blob_pool.keep(&bytes)));
         let watch = Blob::downgrade(&first);
         drop(first);
-        (0..1000u32).for_each(|number| drop(shelf.keep(&number.to_le_bytes().repeat(LEAST_BYTES))));
+        (0..1000u32).for_each(|number| drop(blob_pool.keep(&number.to_le_bytes().repeat(LEAST_BYTES))));
         assert!(watch.upgrade().is_none());
     }
 }

@@ -13,6 +13,7 @@ mod examination;
 mod give_up;
 mod inspect;
 mod install;
+mod invariants;
 mod journal;
 mod losses;
 mod net_change;

@@ -198,6 +198,11 @@ impl Peer {
         self.library.find(doc).is_some_and(|doc| self.library.shows(doc, ids))
     }
 
+    /// Panics if the peer's state contradicts itself. It is slow, reads no disk, and is meant for tests to call after a poll.
+    pub fn check_invariants(&self) {
+        self.library.check_invariants();
+    }
+
     fn commit(&mut self) -> Result<(), DiskError> {
         if let Some(sink) = &mut self.witness_sink {
             for output in &self.library.outputs {

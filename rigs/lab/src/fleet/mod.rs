@@ -36,6 +36,8 @@ use std::time::Duration;
 
 const LOCAL_LATENCY: Duration = Duration::from_micros(500);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A prime, so that peers which take turns are all checked.
+const POLLS_BETWEEN_CHECKS: u64 = 17;
 
 /// The longest that a script waits for anything.
 const PATIENCE: Duration = Duration::from_secs(3600);
@@ -119,6 +121,7 @@ pub struct Fleet {
     away: Option<usize>,
     under_way: EventQueue<Packet>,
     packets_sent: u64,
+    polls: u64,
     /// The most that any peer has read.
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
@@ -182,6 +185,7 @@ impl Fleet {
             away: None,
             under_way: EventQueue::default(),
             packets_sent: 0,
+            polls: 0,
             epochs_read: 0,
             vanished: Version::default(),
             anchors: anchors::Anchors::default(),
@@ -271,6 +275,10 @@ impl Fleet {
     fn poll(&mut self, peer: usize) {
         let mut heard = Heard::default();
         self.machines[peer].host.poll(self.now, &mut heard);
+        self.polls += 1;
+        if self.polls.is_multiple_of(POLLS_BETWEEN_CHECKS) {
+            self.machines[peer].host.check_invariants();
+        }
         self.hear(peer, heard);
     }
 

@@ -277,6 +277,11 @@ impl Host {
         self.has_unpolled_input = false;
     }
 
+    /// Panics if a running peer's state contradicts itself. Call it right after a poll.
+    pub fn check_invariants(&self) {
+        self.peer.iter().for_each(Peer::check_invariants);
+    }
+
     /// What `look` sees in the peer, if that is running. It syncs first, so call it right after a poll.
     pub fn inspect<T: Clone>(&mut self, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
         // The peer's heap pays for looking, and gets it all back: the caller has a copy.

@@ -33,7 +33,7 @@ const HANDSHAKES_BEFORE_RETRY: usize = 64;
 const MAX_HANDSHAKES: usize = 256;
 /// Both ends may dial at once, and must not each forget the connection that the other keeps.
 const MAX_CONNECTIONS_PER_KEY: usize = 4;
-/// A connection takes some 60 kB, and sooner or later every member knocks at a hub.
+/// A connection takes some 60 kB, and sooner or later every member solicits a hub.
 const MAX_IDLE_CONNECTIONS: usize = 16;
 const MAX_WAITING_PACKETS: usize = 4;
 const QUICK_DIALS: u32 = 60;

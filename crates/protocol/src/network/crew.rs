@@ -14,7 +14,7 @@ use std::time::Duration;
 
 const LOCAL_AT_ONCE: usize = 8;
 const SHORTEST_GAP: Duration = Duration::from_secs(2);
-/// Knocks at other sites cost money, and slow down to this while nothing comes of them.
+/// Solicitations at other sites cost money, and slow down to this while nothing comes of them.
 const LONGEST_GAP: Duration = Duration::from_secs(300);
 
 /// Empty unless this peer is removed.
@@ -68,7 +68,7 @@ impl Network {
         Some(link.session.is_local())
     }
 
-    /// Knocks while a link, or a cheaper one, may be had. Returns when to call again.
+    /// Solicits while a link, or a cheaper one, may be had. Returns when to call again.
     pub(super) fn seek_crew(&mut self, now: Time) -> Time {
         let (link, crew) = (self.crew_link_is_local(), &self.crew);
         let (tries_local, tries_remote) =
@@ -79,19 +79,19 @@ impl Network {
             return Time::NEVER;
         }
         let search = search.get_or_insert(Search { since: now, turn: 0, local_at: now, remote_at: now });
-        let mut knocks = Vec::new();
+        let mut targets = Vec::new();
         if tries_local && now >= search.local_at {
             let first = (now.micros / SHORTEST_GAP.as_micros() as u64) as usize * LOCAL_AT_ONCE % local.len();
-            knocks.extend(local.iter().cycle().skip(first).take(LOCAL_AT_ONCE.min(local.len())));
+            targets.extend(local.iter().cycle().skip(first).take(LOCAL_AT_ONCE.min(local.len())));
             search.local_at = now + SHORTEST_GAP;
         }
         if tries_remote && now >= search.remote_at {
-            knocks.push(sought[search.turn % sought.len()]);
+            targets.push(sought[search.turn % sought.len()]);
             search.turn += 1;
             search.remote_at = now + ((now - search.since) / 8).clamp(SHORTEST_GAP, LONGEST_GAP);
         }
         let times = [tries_local.then_some(search.local_at), tries_remote.then_some(search.remote_at)];
-        knocks.into_iter().for_each(|key| self.knock(now, key));
+        targets.into_iter().for_each(|key| self.solicit(now, key));
         times.into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
 
@@ -103,7 +103,7 @@ impl Network {
             Some(is_local) => !is_local && self.crew.local.contains(&key),
         };
         let is_linked = self.links.by_key(&key).is_some_and(|link| !link.session.is_stalled());
-        let may_be_parent = offer.epoch > self.atlas.epoch() && self.place().is_adrift();
+        let may_be_parent = offer.epoch > self.topology.epoch() && self.place().is_orphaned();
         if is_needed && !is_linked && !may_be_parent && self.joining.is_none() {
             self.join(now, key, offer.clone(), rtt, Role::Crewmate);
         }

@@ -27,7 +27,7 @@ enum Kind {
 #[derive(Default)]
 pub struct Guests {
     tickets: Tickets,
-    /// The key whose knock has just shown a good ticket.
+    /// The key whose solicitation has just shown a good ticket.
     newcomer: Option<Key>,
     /// No guest that is neither trusted nor invited gets a place before this.
     next_uninvited_at: Time,
@@ -51,9 +51,9 @@ impl Network {
     }
 
     fn kind_of_guest(&self, key: &Key, invitation: Option<Invitation>) -> Kind {
-        if self.atlas.trusts(key) {
+        if self.topology.trusts(key) {
             Kind::Trusted
-        } else if self.atlas.lists(key) {
+        } else if self.topology.lists(key) {
             Kind::Expelled
         } else if invitation.is_some_and(|invitation| self.guests.tickets.honour(&invitation)) {
             Kind::Invited

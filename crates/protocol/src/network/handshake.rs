@@ -1,13 +1,13 @@
-//! How links begin and end: a knock and its answer, a join and its welcome, a reset.
+//! How links begin and end: a solicitation and its answer, a join and its welcome, a reset.
 //!
 //! The joiner's nonce ties a welcome to this attempt, and the session's id is the acceptor's own. So however old or
 //! repeated a packet is, two ends that share a session have seen both its streams from their start.
 
 use super::links::Link;
-use super::overlay::{Lineage, Offer, Teller, Tree};
+use super::overlay::{Lineage, NewsSent, Offer, Tree};
 use super::session::{Session, Terms};
 use super::twins::StartId;
-use super::wire::{Call, End, SessionId};
+use super::wire::{Control, End, SessionId};
 use super::{Event, LinkId, Network};
 use crate::identity::{Invitation, Key, PeerSet};
 use crate::time::Time;
@@ -30,11 +30,11 @@ pub enum Role {
 pub struct Joining {
     pub key: Key,
     role: Role,
-    call: Call,
+    call: Control,
     nonce: u32,
     offer: Offer,
     rtt: Duration,
-    was_adrift: bool,
+    was_orphaned: bool,
     repeat_at: Time,
     gives_up_at: Time,
 }
@@ -50,43 +50,48 @@ struct Joiner {
 }
 
 impl Network {
-    pub(super) fn handle_call(&mut self, now: Time, from: Key, call: Call) {
+    pub(super) fn handle_control(&mut self, now: Time, from: Key, call: Control) {
         match call {
-            Call::Knock { sent_micros, tree, epoch, adrift, invitation } => {
+            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation } => {
                 self.note_invitation(from, invitation);
-                self.answer(now, from, sent_micros, tree, epoch, adrift)
+                self.answer(now, from, sent_micros, tree, epoch, orphaned)
             }
-            Call::Answer { sent_micros, offer } => {
+            Control::Answer { sent_micros, offer } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, self.lag.allowance());
-                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.atlas.trusts(&from) {
+                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && self.topology.trusts(&from) {
                     self.hear_crewmate(now, from, &offer, rtt);
-                    if !self.crew.has(&from) || offer.epoch > self.atlas.epoch() {
+                    if !self.crew.has(&from) || offer.epoch > self.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
                     }
-                    self.think_at = now;
+                    self.upkeep_at = now;
                 }
             }
-            Call::Join { nonce, start, end, rtt_micros, insists, invitation } => {
+            Control::Join { nonce, start, end, rtt_micros, insists, invitation } => {
                 let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
                 let session = self.accept(now, from, Joiner { nonce, start, end, rtt, insists, invitation });
                 let (end, has_twin) = (self.end, self.starts.was_replaced(&from, start));
-                self.call(
+                self.send_control(
                     from,
-                    &session.map_or(Call::Refuse { nonce }, |session| Call::Welcome { nonce, session, end, has_twin }),
+                    &session.map_or(Control::Refuse { nonce }, |session| Control::Welcome {
+                        nonce,
+                        session,
+                        end,
+                        has_twin,
+                    }),
                 );
             }
-            Call::Welcome { nonce, session, end, has_twin } => {
+            Control::Welcome { nonce, session, end, has_twin } => {
                 self.has_twin |=
                     has_twin && self.joining.as_ref().is_some_and(|it| (it.key, it.nonce) == (from, nonce));
                 self.handle_welcome(now, from, nonce, session, end)
             }
-            Call::Refuse { nonce } => {
+            Control::Refuse { nonce } => {
                 if self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce)).is_some() {
                     self.counts.bump("join refused");
-                    self.shun(now, from);
+                    self.ignore(now, from);
                 }
             }
-            Call::Reset { session } => {
+            Control::Reset { session } => {
                 if let Some(id) = self.links.by_session(&from, session).map(|link| link.id) {
                     self.counts.bump("link reset");
                     self.forget_link(id);
@@ -95,41 +100,41 @@ impl Network {
         }
     }
 
-    pub(super) fn knock(&mut self, now: Time, key: Key) {
+    pub(super) fn solicit(&mut self, now: Time, key: Key) {
         let place = self.place();
-        let (tree, adrift) = (self.atlas.me().map(|_| place.lineage().tree), place.is_adrift());
-        let (epoch, invitation) = (self.atlas.epoch(), self.atlas.invitation());
-        self.call(key, &Call::Knock { sent_micros: now.micros, tree, epoch, adrift, invitation });
+        let (tree, orphaned) = (self.topology.me().map(|_| place.lineage().tree), place.is_orphaned());
+        let (epoch, invitation) = (self.topology.epoch(), self.topology.invitation());
+        self.send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation });
     }
 
-    fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, epoch: u64, adrift: bool) {
-        let (place, caller) = (self.place(), self.atlas.member(&from));
-        let (ours, is_member) = (place.lineage().tree, self.atlas.me().is_some());
+    fn answer(&mut self, now: Time, from: Key, sent_micros: u64, theirs: Option<Tree>, epoch: u64, orphaned: bool) {
+        let (place, caller) = (self.place(), self.topology.member(&from));
+        let (ours, is_member) = (place.lineage().tree, self.topology.me().is_some());
         let is_apart = caller.is_none_or(|caller| !place.branch.contact().contains(caller.id));
-        // It may be able to dial us when we cannot dial it, so a knock is also an invitation to knock back.
+        // It may be able to dial us when we cannot dial it, so a solicitation is also an invitation to solicit back.
         let is_tempting = match is_member {
             // A caller with a newer roster may have the fleet behind it, whatever our own says of it or of our tree.
-            true => theirs.is_some_and(|theirs| theirs.beats(ours) || (is_apart && epoch > self.atlas.epoch())),
-            false => place.is_adrift() && (theirs.is_some() || epoch > self.atlas.epoch()),
+            true => theirs.is_some_and(|theirs| theirs.beats(ours) || (is_apart && epoch > self.topology.epoch())),
+            false => place.is_orphaned() && (theirs.is_some() || epoch > self.topology.epoch()),
         };
         let shares_our_parent =
-            adrift && !place.is_gateway() && caller.is_some_and(|caller| self.atlas.is_mate(caller));
-        if is_member || self.crew.has(&from) || (epoch < self.atlas.epoch() && self.atlas.may_be_told(&from)) {
+            orphaned && !place.is_gateway() && caller.is_some_and(|caller| self.topology.is_mate(caller));
+        if is_member || self.crew.has(&from) || (epoch < self.topology.epoch() && self.topology.may_be_told(&from)) {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let offer = Offer {
                 lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
-                epoch: self.atlas.epoch(),
+                epoch: self.topology.epoch(),
                 is_settled: self.branch.is_settled(now) && !self.is_behind,
                 lag: self.lag.allowance(),
                 is_full: self.is_full(),
-                crew: place.is_gateway().then(|| place.crew()),
+                mates_served: place.is_gateway().then(|| place.mates_served()),
             };
-            self.call(from, &Call::Answer { sent_micros, offer });
+            self.send_control(from, &Control::Answer { sent_micros, offer });
         }
-        if is_tempting && self.atlas.trusts(&from) && !self.offers.has_heard(now, &from) {
-            self.knock(now, from);
-            self.scout.note_caller(now, from);
-            self.think_at = now;
+        if is_tempting && self.topology.trusts(&from) && !self.offers.has_heard(now, &from) {
+            self.solicit(now, from);
+            self.discovery.note_caller(now, from);
+            self.upkeep_at = now;
         }
         if let Some(parent) = self.parent.filter(|_| shares_our_parent).and_then(|id| self.links.get_mut(id)) {
             parent.session.doubt(now);
@@ -138,7 +143,7 @@ impl Network {
 
     fn is_full(&self) -> bool {
         let remote_children = self.links.iter().filter(|link| link.is_branch() && !link.session.is_local());
-        remote_children.count() >= self.atlas.max_remote_children()
+        remote_children.count() >= self.topology.max_remote_children()
     }
 
     fn accept(&mut self, now: Time, from: Key, joiner: Joiner) -> Option<SessionId> {
@@ -149,15 +154,16 @@ impl Network {
             None => {}
         }
         self.refresh_branch(now);
-        let peer = self.atlas.member(&from).map(|member| member.id);
-        // Of two that ask each other, the lower key gives way. If both refused, they might meet again at every round of knocks.
-        let has_priority = self.joining.as_ref().is_some_and(|joining| joining.key == from && *self.atlas.key() > from);
+        let peer = self.topology.member(&from).map(|member| member.id);
+        // Of two that ask each other, the lower key gives way. If both refused, they might meet again at every round of solicitations.
+        let has_priority =
+            self.joining.as_ref().is_some_and(|joining| joining.key == from && *self.topology.key() > from);
         let makes_cycle = self.place().lineage().is_cycle_for(peer) || has_priority;
         let is_one_too_many = match peer {
             Some(_) => end.site != self.end.site && !insists && self.is_full(),
             None => !self.make_space_for_guest(now, &from, invitation),
         };
-        let may_host = self.atlas.me().is_some() || self.atlas.may_be_told(&from);
+        let may_host = self.topology.me().is_some() || self.topology.may_be_told(&from);
         if !may_host || makes_cycle || is_one_too_many {
             return None;
         }
@@ -176,11 +182,11 @@ impl Network {
             self.end_link(stale.id);
         }
         let (nonce, rtt_micros) = (self.rng.random(), rtt.as_micros() as u32);
-        let invitation = self.atlas.invitation();
+        let invitation = self.topology.invitation();
         self.joining = Some(Joining {
             key,
             role,
-            call: Call::Join {
+            call: Control::Join {
                 nonce,
                 start: self.start,
                 end: self.end,
@@ -191,7 +197,7 @@ impl Network {
             nonce,
             offer,
             rtt,
-            was_adrift: self.place().is_adrift(),
+            was_orphaned: self.place().is_orphaned(),
             repeat_at: now,
             gives_up_at: now + (2 * (rtt + self.lag.allowance()) + 4 * JOIN_GAP),
         });
@@ -201,7 +207,7 @@ impl Network {
     pub(super) fn pursue_join(&mut self, now: Time) -> Time {
         if let Some(joining) = self.joining.take_if(|joining| now >= joining.gives_up_at) {
             self.counts.bump("join unanswered");
-            self.shun(now, joining.key);
+            self.ignore(now, joining.key);
         }
         let Some(joining) = &mut self.joining else { return Time::NEVER };
         let is_due = now >= joining.repeat_at;
@@ -210,7 +216,7 @@ impl Network {
         }
         let (key, call, wake_at) = (joining.key, joining.call.clone(), joining.repeat_at);
         if is_due {
-            self.call(key, &call);
+            self.send_control(key, &call);
         }
         wake_at
     }
@@ -223,7 +229,7 @@ impl Network {
         let joining = self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce));
         if let Some(joining) = joining.as_ref().filter(|joining| joining.role == Role::Crewmate) {
             if !self.crew.has(&from) {
-                return self.call(from, &Call::Reset { session });
+                return self.send_control(from, &Control::Reset { session });
             }
             self.counts.bump("crew linked");
             self.crew.link.into_iter().for_each(|old| self.end_link(old));
@@ -231,30 +237,30 @@ impl Network {
             return;
         }
         // If the old parent has come back meanwhile, its session is worth more than a new one.
-        let is_needed = |joining: &Joining| !joining.was_adrift || self.place().is_adrift();
+        let is_needed = |joining: &Joining| !joining.was_orphaned || self.place().is_orphaned();
         // Our roster may have changed since the offer.
-        let is_fit = |joining: &Joining| self.atlas.may_attach(&from, joining.offer.epoch);
+        let is_fit = |joining: &Joining| self.topology.may_attach(&from, joining.offer.epoch);
         let Some(joining) = joining.filter(|joining| is_needed(joining) && is_fit(joining)) else {
-            return self.call(from, &Call::Reset { session });
+            return self.send_control(from, &Control::Reset { session });
         };
         if let Some(old) = self.parent {
-            self.counts.bump(if joining.was_adrift { "parent replaced" } else { "parent bettered" });
+            self.counts.bump(if joining.was_orphaned { "parent replaced" } else { "parent bettered" });
             self.end_link(old);
         }
         self.parent = Some(self.open_link(now, from, true, nonce, self.terms(session, true, end, joining.rtt)));
-        self.offers.note_attached(now, self.atlas.member(&from).map(|member| member.id), joining.offer.epoch);
+        self.offers.note_attached(now, self.topology.member(&from).map(|member| member.id), joining.offer.epoch);
         self.branch.set_above(Some((joining.offer.lineage, PeerSet::default())));
-        self.scout.note_moved(now);
+        self.discovery.note_moved(now);
     }
 
     fn terms(&self, id: SessionId, upward: bool, theirs: End, rtt: Duration) -> Terms {
         let local = theirs.site == self.end.site;
         let kbit = if local { LOCAL_KBIT } else { self.up_kbit.min(theirs.down_kbit) };
-        Terms { id, local, dials: upward || !(local || self.atlas.has_address()), kbit, rtt }
+        Terms { id, local, dials: upward || !(local || self.topology.has_address()), kbit, rtt }
     }
 
     fn open_link(&mut self, now: Time, key: Key, upward: bool, nonce: u32, terms: Terms) -> LinkId {
-        let (id, peer) = (self.links.next_id(), self.atlas.member(&key).map(|member| member.id));
+        let (id, peer) = (self.links.next_id(), self.topology.member(&key).map(|member| member.id));
         self.links.add(Link {
             id,
             key,
@@ -266,7 +272,7 @@ impl Network {
             session: Session::new(now, &terms),
             nonce,
             beneath: PeerSet::default(),
-            teller: Teller::default(),
+            news_sent: NewsSent::default(),
             told_lag: Duration::ZERO,
             wants_room: false,
         });
@@ -278,7 +284,7 @@ impl Network {
     /// Ends a link, and tells the other end. If that is lost, its next packet gets the same reply.
     pub(super) fn end_link(&mut self, id: LinkId) {
         if let Some(link) = self.forget_link(id) {
-            self.call(link.key, &Call::Reset { session: link.session.id() });
+            self.send_control(link.key, &Control::Reset { session: link.session.id() });
         }
     }
 
@@ -295,9 +301,9 @@ impl Network {
     }
 
     /// For a random while, so that peers that were turned away together do not come back together.
-    pub(super) fn shun(&mut self, now: Time, key: Key) {
-        self.offers.shun(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
-        self.think_at = now;
+    pub(super) fn ignore(&mut self, now: Time, key: Key) {
+        self.offers.ignore(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
+        self.upkeep_at = now;
     }
 }
 

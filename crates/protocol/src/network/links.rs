@@ -1,8 +1,8 @@
 //! The table of links. A hub has dozens and is polled for every packet, so it keeps each link's next deadline in one
 //! short array, and looks into a link only when that has come.
 
-use super::overlay::{News, Teller};
-use super::session::{Lane, Pacer, Session, Trust, Turn};
+use super::overlay::{News, NewsSent};
+use super::session::{Lane, Pacer, Session, Trust, TurnLength};
 use super::twins::StartId;
 use super::wire::SessionId;
 use super::{LinkId, Traffic};
@@ -27,7 +27,7 @@ pub struct Link {
     pub nonce: u32,
     /// What a child has reported.
     pub beneath: PeerSet,
-    pub teller: Teller,
+    pub news_sent: NewsSent,
     pub told_lag: Duration,
     pub wants_room: bool,
 }
@@ -153,7 +153,7 @@ impl Links {
         link.session.room(self.share_bytes_per_second)
     }
 
-    pub fn transmit(&mut self, now: Time, turn: Turn, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
+    pub fn transmit(&mut self, now: Time, turn: TurnLength, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
         // One packet from each link in turn, until none has more.
         let mut has_more = true;
         while std::mem::take(&mut has_more) {

@@ -30,18 +30,18 @@ use guests::Guests;
 use handshake::Joining;
 use lag::Lag;
 use links::Links;
-use overlay::{Atlas, Branch, Offers, Scout};
+use overlay::{Branch, Discovery, Offers, Topology};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use session::{Lane, Reader, Trust, Turn};
+use session::{Lane, Reader, Trust, TurnLength};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 use twins::{StartId, Starts};
-use wire::{Call, End, Packet, Parity, Segment, SessionId};
+use wire::{Control, End, Packet, Parity, Segment, SessionId};
 
 /// Calls beyond this many between two polls go unanswered. Untrusted keys can cause only a quarter of them.
-const MAX_CALLS: usize = 1024;
+const MAX_CONTROLS: usize = 1024;
 
 /// Never reused within one start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,10 +114,10 @@ pub struct Network {
     has_twin: bool,
     guests: Guests,
     untrusted_bytes: u64,
-    atlas: Atlas,
+    topology: Topology,
     branch: Branch,
     offers: Offers,
-    scout: Scout,
+    discovery: Discovery,
     crew: crew::Crew,
     lag: Lag,
     /// The most on any link that answers.
@@ -125,8 +125,8 @@ pub struct Network {
     is_behind: bool,
     /// The branch is out of date.
     is_reshaped: bool,
-    think_at: Time,
-    turn: Turn,
+    upkeep_at: Time,
+    turn: TurnLength,
     events: VecDeque<Event>,
     calls: Vec<(Key, Vec<u8>)>,
     rng: SmallRng,
@@ -137,7 +137,7 @@ pub struct Network {
 impl Network {
     /// The seed must be fresh at each start.
     pub fn new(config: &Config, seed: u64, now: Time) -> Network {
-        let (profile, atlas, mut rng) = (&config.profile, Atlas::new(config), SmallRng::seed_from_u64(seed));
+        let (profile, topology, mut rng) = (&config.profile, Topology::new(config), SmallRng::seed_from_u64(seed));
         let site = *blake3::hash(profile.site.as_bytes()).as_bytes().first_chunk().expect("a hash is longer");
         Network {
             end: End { site, down_kbit: profile.down_kbit },
@@ -150,17 +150,17 @@ impl Network {
             has_twin: false,
             guests: Guests::default(),
             untrusted_bytes: config.thresholds.limits.untrusted_bytes,
-            branch: Branch::new(now, &atlas),
-            atlas,
+            branch: Branch::new(now, &topology),
+            topology,
             offers: Offers::default(),
-            scout: Scout::new(now, &mut rng),
+            discovery: Discovery::new(now, &mut rng),
             crew: crew::Crew::default(),
             lag: Lag::new(now),
             neighbourhood_lag: Duration::ZERO,
             is_behind: false,
             is_reshaped: true,
-            think_at: now,
-            turn: Turn::default(),
+            upkeep_at: now,
+            turn: TurnLength::default(),
             events: VecDeque::new(),
             calls: Vec::new(),
             rng,
@@ -174,19 +174,19 @@ impl Network {
     /// but for those that are removed too.
     /// A link begins again if its key has come to be trusted, and some of what it sent went unread.
     pub fn set_roster(&mut self, now: Time, roster: &Roster) {
-        let was_me = self.atlas.me();
-        self.atlas.read(roster);
-        self.crew.read(roster, self.atlas.key());
+        let was_me = self.topology.me();
+        self.topology.read(roster);
+        self.crew.read(roster, self.topology.key());
         let (mut unfit, untrusted) = (Vec::new(), Trust::FirstBytes(self.untrusted_bytes));
         for link in self.links.iter_mut() {
-            let peer = self.atlas.member(&link.key).map(|member| member.id);
-            if (peer, self.atlas.me()) != (link.peer, was_me) {
-                link.teller.start_over();
+            let peer = self.topology.member(&link.key).map(|member| member.id);
+            if (peer, self.topology.me()) != (link.peer, was_me) {
+                link.news_sent.start_over();
             }
-            (link.peer, link.trust) = (peer, if self.atlas.trusts(&link.key) { Trust::Full } else { untrusted });
+            (link.peer, link.trust) = (peer, if self.topology.trusts(&link.key) { Trust::Full } else { untrusted });
             let is_fit = match link.upward {
-                true => self.atlas.may_attach(&link.key, self.atlas.epoch()),
-                false => self.crew.has(&link.key) || (self.atlas.me().is_some() && self.crew.link != Some(link.id)),
+                true => self.topology.may_attach(&link.key, self.topology.epoch()),
+                false => self.crew.has(&link.key) || (self.topology.me().is_some() && self.crew.link != Some(link.id)),
             };
             if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
                 unfit.push(link.id);
@@ -198,7 +198,7 @@ impl Network {
     }
 
     fn trust_in(&self, key: &Key) -> Trust {
-        if self.atlas.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
+        if self.topology.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
     }
 
     /// A peer that is catching up is a poor parent, and says so to those that ask.
@@ -209,7 +209,7 @@ impl Network {
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         self.lag.note_due(now);
         match Packet::decode(bytes) {
-            Some(Packet::Call(call)) => self.handle_call(now, from, call),
+            Some(Packet::Control(call)) => self.handle_control(now, from, call),
             Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
                 self.handle_session_packet(now, from, session, &packet, bytes.len());
             }
@@ -221,7 +221,7 @@ impl Network {
         let Some(link) = self.links.by_session(&from, session) else {
             // A new parent's first segments may overtake its welcome.
             if self.joining.as_ref().is_none_or(|joining| joining.key != from) {
-                self.call(from, &Call::Reset { session });
+                self.send_control(from, &Control::Reset { session });
             }
             return;
         };
@@ -245,7 +245,7 @@ impl Network {
                     self.counts.bump("packet rebuilt from a parity")
                 }
             }),
-            Packet::Call(_) => unreachable!("a call belongs to no session"),
+            Packet::Control(_) => unreachable!("a call belongs to no session"),
         };
         if link.session.has_discarded() && !had_discarded {
             self.counts.bump("untrusted key read no further");
@@ -277,7 +277,7 @@ impl Network {
         if let Some(key) = self.links.get(link).map(|link| link.key) {
             self.counts.bump("link dropped for garbage");
             self.end_link(link);
-            self.shun(now, key);
+            self.ignore(now, key);
         }
     }
 
@@ -295,7 +295,7 @@ impl Network {
                 self.note_reshaped();
             }
         }
-        if now >= self.think_at {
+        if now >= self.upkeep_at {
             self.think(now);
         }
     }
@@ -305,7 +305,7 @@ impl Network {
     }
 
     /// Reliable and ordered. Any message is accepted, so it is the caller that keeps the queue short, by heeding
-    /// [`Self::room`] or [`Self::is_swamped`]. A link that is down swallows it.
+    /// [`Self::room`] or [`Self::is_congested`]. A link that is down swallows it.
     pub fn send(&mut self, link: LinkId, bytes: Vec<u8>) {
         if let Some(link) = self.links.get_mut(link) {
             link.session.send(Lane::Payload, &bytes, &mut self.traffic);
@@ -318,8 +318,8 @@ impl Network {
     }
 
     /// So much is waiting that a message which can be sent later should not join it.
-    pub fn is_swamped(&self, link: LinkId) -> bool {
-        self.links.get(link).is_some_and(|link| link.session.is_swamped())
+    pub fn is_congested(&self, link: LinkId) -> bool {
+        self.links.get(link).is_some_and(|link| link.session.is_congested())
     }
 
     /// Says since when something has been crossing this link in many messages, which would have to begin again on
@@ -371,10 +371,10 @@ impl Network {
         self.neighbourhood_lag
     }
 
-    fn call(&mut self, key: Key, call: &Call) {
-        if self.calls.len() < MAX_CALLS / 4 || (self.calls.len() < MAX_CALLS && self.atlas.trusts(&key)) {
+    fn send_control(&mut self, key: Key, call: &Control) {
+        if self.calls.len() < MAX_CONTROLS / 4 || (self.calls.len() < MAX_CONTROLS && self.topology.trusts(&key)) {
             let packet = call.encode();
-            if self.atlas.member(&key).is_none_or(|member| !self.atlas.is_mate(member)) {
+            if self.topology.member(&key).is_none_or(|member| !self.topology.is_mate(member)) {
                 self.traffic.tree += (packet.len() + CARRIER_BYTES) as u64;
             }
             self.calls.push((key, packet));
@@ -394,7 +394,7 @@ impl Network {
 
     pub fn deadline(&self) -> Time {
         let is_waiting = !self.calls.is_empty() || !self.events.is_empty();
-        if is_waiting { Time::default() } else { self.think_at.min(self.links.due_at()) }
+        if is_waiting { Time::default() } else { self.upkeep_at.min(self.links.due_at()) }
     }
 
     /// Says goodbye, so that neighbours look elsewhere at once.

@@ -24,11 +24,11 @@ impl Network {
     pub(super) fn place(&self) -> Place<'_> {
         let parent = self.parent.and_then(|id| self.links.get(id));
         let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
-        Place { atlas: &self.atlas, branch: &self.branch, parent }
+        Place { topology: &self.topology, branch: &self.branch, parent }
     }
 
     pub(super) fn note_reshaped(&mut self) {
-        (self.is_reshaped, self.think_at) = (true, Time::default());
+        (self.is_reshaped, self.upkeep_at) = (true, Time::default());
     }
 
     pub(super) fn refresh_branch(&mut self, now: Time) {
@@ -36,7 +36,7 @@ impl Network {
             let parent_answers = self.place().parent.is_some_and(|parent| !parent.session.is_stalled());
             let children = self.links.iter().filter(|link| link.is_branch());
             let children = children.map(|link| (&link.beneath, !link.session.is_local()));
-            self.branch.update(now, &self.atlas, parent_answers, children);
+            self.branch.update(now, &self.topology, parent_answers, children);
             let contact = self.branch.contact();
             let is_replaced = |link: &&Link| {
                 let is_long_silent = link.session.is_stalled() && now - link.session.heard_at() > CONTACT_LAGS_BY;
@@ -52,16 +52,16 @@ impl Network {
         let Some(link) = self.links.get_mut(id) else { return Ok(()) };
         match (postcard::from_bytes(bytes).map_err(|_| Garbled)?, link.upward) {
             (News::Beneath(runs), false) => link.beneath = runs.peers(),
-            (News::Above { lineage, .. }, true) if lineage.is_cycle_for(self.atlas.me()) => {
+            (News::Above { lineage, .. }, true) if lineage.is_cycle_for(self.topology.me()) => {
                 let key = link.key;
                 self.counts.bump("cycle broken");
                 self.end_link(id);
-                self.shun(now, key);
+                self.ignore(now, key);
             }
             (News::Above { lineage, contact }, true) => {
                 // A parent that has only now recognised this peer may have left its earlier news unread.
                 if !self.branch.has_ancestors() && !lineage.path.is_empty() {
-                    link.teller.start_over();
+                    link.news_sent.start_over();
                     link.told_lag = Duration::ZERO;
                 }
                 self.branch.set_above(Some((lineage, contact.peers())));
@@ -103,21 +103,21 @@ impl Network {
         }
         let seeks_at = self.seek(now).min(self.seek_crew(now));
         self.refresh_branch(now);
-        self.think_at = seeks_at.min(leaves_at).min(self.spread_news(now));
+        self.upkeep_at = seeks_at.min(leaves_at).min(self.spread_news(now));
     }
 
     /// A peer that has most of the fleet beneath it becomes the root, if its parent is gone or belongs beneath it.
     fn leaves_parent_at(&self) -> Time {
-        match self.place().parent.filter(|_| self.branch.carries_the_fleet()) {
+        match self.place().parent.filter(|_| self.branch.has_majority_beneath()) {
             Some(parent) if parent.session.is_stalled() => parent.session.heard_at() + OUTLIVES_PARENT_BY,
-            Some(parent) if self.atlas.member(&parent.key).is_some_and(|parent| self.atlas.outranks(parent)) => {
+            Some(parent) if self.topology.member(&parent.key).is_some_and(|parent| self.topology.outranks(parent)) => {
                 self.offers.attached_at() + ROSTERS_MEET_IN
             }
             _ => Time::NEVER,
         }
     }
 
-    /// Knocks, and takes the best offer once it has stood long enough. Returns when to call again.
+    /// Solicits, and takes the best offer once it has stood long enough. Returns when to call again.
     fn seek(&mut self, now: Time) -> Time {
         let joins_at = self.pursue_join(now);
         if self.joining.is_some() {
@@ -125,7 +125,7 @@ impl Network {
         }
         let parent = self.parent.and_then(|id| self.links.get(id));
         let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
-        let place = Place { atlas: &self.atlas, branch: &self.branch, parent };
+        let place = Place { topology: &self.topology, branch: &self.branch, parent };
         self.offers.note_place(now, &place);
         if self.offers.can_wait(now, &place) {
             return now + TRANSFER_CHECK;
@@ -136,27 +136,27 @@ impl Network {
             self.join(now, heard.key, heard.offer.clone(), heard.rtt, Role::Parent);
             return self.pursue_join(now);
         }
-        let mut knocks = Vec::new();
-        let knocks_at = self.scout.plan(now, &place, &self.offers, &mut knocks);
-        knocks.sort_unstable();
-        knocks.dedup();
-        knocks.into_iter().for_each(|key| self.knock(now, key));
-        knocks_at.min(ripe_at)
+        let mut targets = Vec::new();
+        let solicits_at = self.discovery.plan(now, &place, &self.offers, &mut targets);
+        targets.sort_unstable();
+        targets.dedup();
+        targets.into_iter().for_each(|key| self.solicit(now, key));
+        solicits_at.min(ripe_at)
     }
 
     fn spread_news(&mut self, now: Time) -> Time {
         self.spread_lag();
         let mut next_at = Time::NEVER;
         // A guest has nobody beneath it, and no children to tell.
-        for link in self.links.iter_mut().filter(|link| self.atlas.me().is_some() && !link.session.is_suspect()) {
+        for link in self.links.iter_mut().filter(|link| self.topology.me().is_some() && !link.session.is_suspect()) {
             let (session, is_guest) = (&link.session, link.peer.is_none());
-            let news_at = self.branch.news_at(&link.teller, link.upward, session.is_local(), session.is_busy());
+            let news_at = self.branch.news_at(&link.news_sent, link.upward, session.is_local(), session.is_busy());
             if now < news_at {
                 next_at = next_at.min(news_at);
-            } else if session.is_swamped() {
+            } else if session.is_congested() {
                 next_at = next_at.min(now + Duration::from_secs(1));
             } else {
-                let news = self.branch.tell(now, &mut link.teller, link.upward, is_guest);
+                let news = self.branch.tell(now, &mut link.news_sent, link.upward, is_guest);
                 link.tell(&news, &mut self.traffic);
             }
         }

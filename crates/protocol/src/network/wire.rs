@@ -1,6 +1,6 @@
 //! What travels in a packet. The first byte holds the protocol's version and the packet's kind.
 //!
-//! A [`Segment`] belongs to a session and is coded by hand, because nearly every packet is one. A [`Call`] stands
+//! A [`Segment`] belongs to a session and is coded by hand, because nearly every packet is one. A [`Control`] stands
 //! alone: it asks after a parent, or opens or ends a session.
 
 use super::overlay::Offer;
@@ -20,7 +20,7 @@ pub const CARRIER_BYTES: usize = 75;
 pub const MAX_ISLANDS: usize = 48;
 
 const VERSION: u8 = 2;
-const CALL: u8 = 0;
+const CONTROL: u8 = 0;
 const ACK_ONLY: u8 = 1;
 const PARITY: u8 = 5;
 const ACK_DELAY_UNIT_MICROS: u64 = 4_000;
@@ -34,7 +34,7 @@ pub struct SessionId(pub u32);
 pub enum Packet<'a> {
     Segment(Segment<'a>),
     Parity(Parity<'a>),
-    Call(Call),
+    Control(Control),
 }
 
 #[derive(Debug, PartialEq)]
@@ -88,9 +88,9 @@ pub struct Parity<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Call {
+pub enum Control {
     /// "Would you be my parent?" It commits nobody, and keeps the transport's connection warm.
-    Knock {
+    Solicit {
         /// The sender's clock, echoed in the answer.
         sent_micros: u64,
         /// The sender's own tree, if it is a member: the receiver may find it the better one.
@@ -98,7 +98,7 @@ pub enum Call {
         /// Of the sender's roster.
         epoch: u64,
         /// The sender's parent has fallen silent.
-        adrift: bool,
+        orphaned: bool,
         /// From a peer that its own roster lacks.
         invitation: Option<Invitation>,
     },
@@ -140,9 +140,9 @@ pub struct End {
     pub down_kbit: u32,
 }
 
-impl Call {
+impl Control {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION << 4 | CALL]).expect("a call can be coded")
+        postcard::to_extend(self, vec![VERSION << 4 | CONTROL]).expect("a call can be coded")
     }
 }
 
@@ -194,7 +194,7 @@ impl Packet<'_> {
     pub fn decode(bytes: &[u8]) -> Option<Packet<'_>> {
         let (&first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_PACKET_BYTES)?;
         let urgency = match (first >> 4, first & 0xf) {
-            (VERSION, CALL) => return postcard::from_bytes(rest).ok().map(Packet::Call),
+            (VERSION, CONTROL) => return postcard::from_bytes(rest).ok().map(Packet::Control),
             (VERSION, PARITY) => return Parity::decode(rest).map(Packet::Parity),
             (VERSION, ACK_ONLY) => None,
             (VERSION, 2) => Some(Urgency::Ordinary),

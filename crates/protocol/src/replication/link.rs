@@ -261,10 +261,10 @@ impl Link {
 
     /// Whether to say now what could as well be said later, and then only once.
     fn is_listening(&self, network: &Network) -> bool {
-        network.is_alive(self.id()) && !network.is_swamped(self.id())
+        network.is_alive(self.id()) && !network.is_congested(self.id())
     }
 
-    /// A link that is down or swamped is told nothing, so that it gets one update for however long that lasted.
+    /// A link that is down or congested is told nothing, so that it gets one update for however long that lasted.
     pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut Surroundings) {
         let behind = self.their_read.filter(|&read| read < ledger.index() && self.known);
         let Some(read) = behind.filter(|_| self.is_listening(cx.network)) else { return };

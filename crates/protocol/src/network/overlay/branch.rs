@@ -4,7 +4,7 @@
 //! root, which shows up a cycle, and who is in contact. Both are states, not events, so news that a silent link has
 //! missed is never queued: the newest is sent when it comes back.
 
-use super::{Atlas, Lineage, Tree};
+use super::{Lineage, Topology, Tree};
 use crate::identity::{PeerId, PeerSet};
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ pub enum News {
         contact: Runs,
     },
     Beneath(Runs),
-    /// The teller may answer this much later than a sound peer would.
+    /// The sender may answer this much later than a sound peer would.
     Lag(Duration),
 }
 
@@ -67,14 +67,14 @@ struct Edition {
 
 /// What one neighbour has been told, and when.
 #[derive(Default)]
-pub struct Teller {
+pub struct NewsSent {
     told: Option<Edition>,
     told_at: Time,
     /// Runs ahead of the clock by one idle gap for each piece of news.
     spent_until: Time,
 }
 
-impl Teller {
+impl NewsSent {
     pub fn start_over(&mut self) {
         self.told = None;
     }
@@ -97,8 +97,8 @@ pub struct Branch {
 }
 
 impl Branch {
-    pub fn new(now: Time, atlas: &Atlas) -> Branch {
-        let lineage = Lineage { tree: Tree { lacks_majority: true, root: atlas.rank() }, path: Vec::new() };
+    pub fn new(now: Time, topology: &Topology) -> Branch {
+        let lineage = Lineage { tree: Tree { lacks_majority: true, root: topology.rank() }, path: Vec::new() };
         Branch {
             above: None,
             as_root: lineage.clone(),
@@ -124,24 +124,24 @@ impl Branch {
     pub fn update<'a>(
         &mut self,
         now: Time,
-        atlas: &Atlas,
+        topology: &Topology,
         parent_answers: bool,
         children: impl Iterator<Item = (&'a PeerSet, bool)>,
     ) {
-        let mut beneath: PeerSet = atlas.me().into_iter().collect();
+        let mut beneath: PeerSet = topology.me().into_iter().collect();
         let mut has_remote_child = false;
         for (peers, is_remote) in children {
             beneath.merge(peers);
             has_remote_child |= is_remote;
         }
         let count = beneath.len();
-        self.spans_sites = has_remote_child || count > atlas.mates().len() + 1;
-        let tree = Tree { lacks_majority: 2 * count <= atlas.members().len(), root: atlas.rank() };
-        self.as_root = Lineage { tree, path: atlas.me().into_iter().collect() };
+        self.spans_sites = has_remote_child || count > topology.mates().len() + 1;
+        let tree = Tree { lacks_majority: 2 * count <= topology.members().len(), root: topology.rank() };
+        self.as_root = Lineage { tree, path: topology.me().into_iter().collect() };
 
         let (mut lineage, mut contact) = (self.as_root.clone(), beneath.clone());
         match self.above.as_ref().filter(|_| parent_answers) {
-            Some((above, _)) if atlas.me().is_none() => lineage.tree = above.tree,
+            Some((above, _)) if topology.me().is_none() => lineage.tree = above.tree,
             Some((above, others)) if !above.path.is_empty() => {
                 lineage = Lineage { tree: above.tree, path: [&above.path[..], &lineage.path].concat() };
                 contact.merge(others);
@@ -202,7 +202,7 @@ impl Branch {
     }
 
     /// Most of the fleet is beneath this peer, so it is for the rest to find it.
-    pub fn carries_the_fleet(&self) -> bool {
+    pub fn has_majority_beneath(&self) -> bool {
         self.spans_sites && !self.as_root.tree.lacks_majority
     }
 
@@ -220,28 +220,28 @@ impl Branch {
     }
 
     /// When a neighbour should next be told. `is_cheap` if the news costs no packet that anyone pays for.
-    pub fn news_at(&self, teller: &Teller, upward: bool, is_local: bool, is_cheap: bool) -> Time {
+    pub fn news_at(&self, news_sent: &NewsSent, upward: bool, is_local: bool, is_cheap: bool) -> Time {
         let edition = if upward { self.upward } else { self.downward };
-        match teller.told {
+        match news_sent.told {
             Some(told) if told == edition => Time::NEVER,
             None => Time::default(),
             Some(_) if is_local => Time::default(),
-            Some(told) if told.pressing != edition.pressing => teller.told_at + BUSY_NEWS_GAP / 4,
-            Some(_) if is_cheap => teller.told_at + BUSY_NEWS_GAP,
+            Some(told) if told.pressing != edition.pressing => news_sent.told_at + BUSY_NEWS_GAP / 4,
+            Some(_) if is_cheap => news_sent.told_at + BUSY_NEWS_GAP,
             Some(_) => {
                 let burst_micros = (IDLE_NEWS_GAP * IDLE_NEWS_BURST).as_micros() as u64;
-                (teller.told_at + BUSY_NEWS_GAP)
-                    .max(Time { micros: teller.spent_until.micros.saturating_sub(burst_micros) })
+                (news_sent.told_at + BUSY_NEWS_GAP)
+                    .max(Time { micros: news_sent.spent_until.micros.saturating_sub(burst_micros) })
             }
         }
     }
 
     /// A guest is told only which tree this is.
-    pub fn tell(&self, now: Time, teller: &mut Teller, upward: bool, is_guest: bool) -> News {
-        teller.told = Some(if upward { self.upward } else { self.downward });
-        teller.spent_until =
-            (teller.spent_until.max(now) + IDLE_NEWS_GAP).min(now + IDLE_NEWS_GAP * (IDLE_NEWS_BURST + 1));
-        teller.told_at = now;
+    pub fn tell(&self, now: Time, news_sent: &mut NewsSent, upward: bool, is_guest: bool) -> News {
+        news_sent.told = Some(if upward { self.upward } else { self.downward });
+        news_sent.spent_until =
+            (news_sent.spent_until.max(now) + IDLE_NEWS_GAP).min(now + IDLE_NEWS_GAP * (IDLE_NEWS_BURST + 1));
+        news_sent.told_at = now;
         match (upward, is_guest) {
             (true, _) => News::Beneath(Runs::of(&self.beneath)),
             (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },

@@ -1,21 +1,21 @@
 //! The overlay: peers form a tree, so that each edit crosses a site's link once.
 //!
-//! Each peer chooses at most one parent, and nothing else is decided. The [`Atlas`] says where the roster would have it
-//! attach, the [`Branch`] where it is now, the [`Scout`] whom to ask, and [`Offers`] which answer to take.
+//! Each peer chooses at most one parent, and nothing else is decided. The [`Topology`] says where the roster would have it
+//! attach, the [`Branch`] where it is now, the [`Discovery`] whom to ask, and [`Offers`] which answer to take.
 //!
 //! A peer only ever moves to a better [`Tree`], or to a better place in its own. Every member of a tree that lacks a
 //! majority keeps asking absent members. So two trees that can reach each other at any point become one.
 
-mod atlas;
 mod branch;
+mod discovery;
 mod offers;
 mod plan;
-mod scout;
+mod topology;
 
-pub use atlas::Atlas;
-pub use branch::{Branch, News, Teller};
+pub use branch::{Branch, News, NewsSent};
+pub use discovery::Discovery;
 pub use offers::Offers;
-pub use scout::Scout;
+pub use topology::Topology;
 
 use super::session::Session;
 use crate::identity::{Key, PeerId};
@@ -48,7 +48,7 @@ impl Tree {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
     pub tree: Tree,
-    /// From the root down to the teller. Empty if the listener is not a member by the teller's roster.
+    /// From the root down to the sender. Empty if the listener is not a member by the sender's roster.
     pub path: Vec<PeerId>,
 }
 
@@ -58,7 +58,7 @@ impl Lineage {
     }
 }
 
-/// The answer to a knock.
+/// The answer to a solicitation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub lineage: Lineage,
@@ -71,12 +71,12 @@ pub struct Offer {
     /// Its uplink has as many children as it can feed.
     pub is_full: bool,
     /// If it is a gateway, how many of its site's peers it serves.
-    pub crew: Option<u16>,
+    pub mates_served: Option<u16>,
 }
 
 /// Everything that the choice of a parent depends on.
 pub struct Place<'a> {
-    pub atlas: &'a Atlas,
+    pub topology: &'a Topology,
     pub branch: &'a Branch,
     pub parent: Option<Parent<'a>>,
 }
@@ -90,13 +90,13 @@ pub struct Parent<'a> {
 impl Place<'_> {
     /// Whether the parent answers, and takes this peer for what it takes itself for.
     fn is_attached(&self) -> bool {
-        let is_recognised = self.atlas.me().is_none() || self.branch.has_ancestors();
+        let is_recognised = self.topology.me().is_none() || self.branch.has_ancestors();
         self.parent.is_some_and(|parent| !parent.session.is_suspect()) && is_recognised
     }
 
     /// Whether this peer needs a parent.
-    pub fn is_adrift(&self) -> bool {
-        !self.is_attached() && !self.branch.carries_the_fleet()
+    pub fn is_orphaned(&self) -> bool {
+        !self.is_attached() && !self.branch.has_majority_beneath()
     }
 
     /// The peer speaks for its site: its parent, if any, is elsewhere.
@@ -105,8 +105,8 @@ impl Place<'_> {
     }
 
     /// How many other peers of this site are beneath this one.
-    pub fn crew(&self) -> u16 {
-        self.atlas.mates().iter().filter(|mate| self.branch.beneath().contains(mate.id)).count() as u16
+    pub fn mates_served(&self) -> u16 {
+        self.topology.mates().iter().filter(|mate| self.branch.beneath().contains(mate.id)).count() as u16
     }
 
     /// A peer that suspects its parent no longer vouches for the tree above it.

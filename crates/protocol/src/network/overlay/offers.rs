@@ -1,4 +1,4 @@
-//! Which answer to a knock to take, and when.
+//! Which answer to a solicitation to take, and when.
 //!
 //! Every flaw of an offer is a time to wait. A flawless one is taken at once; a poor one only if it still stands after
 //! the better ones have had time to arrive. So the plan is followed while it can be, and any parent beats none.
@@ -43,7 +43,7 @@ const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
 const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]
-pub struct Heard {
+pub struct HeardOffer {
     pub key: Key,
     pub offer: Offer,
     pub rtt: Duration,
@@ -53,9 +53,9 @@ pub struct Heard {
 
 #[derive(Default)]
 pub struct Offers {
-    heard: Vec<Heard>,
-    shunned: Vec<(Key, Time)>,
-    adrift_since: Option<Time>,
+    heard: Vec<HeardOffer>,
+    ignored: Vec<(Key, Time)>,
+    orphaned_since: Option<Time>,
     attached_at: Time,
     /// The parent that has fallen silent or gone away.
     lost: Option<PeerId>,
@@ -72,7 +72,7 @@ impl Offers {
         let earlier = self.heard.iter().position(|heard| heard.key == key).map(|at| self.heard.remove(at));
         if self.heard.len() < MAX_OFFERS {
             let first_at = earlier.map_or(now, |earlier| earlier.first_at);
-            self.heard.push(Heard { key, offer, rtt, first_at, lapses_at: now + (rtt + lag + STANDS_FOR) });
+            self.heard.push(HeardOffer { key, offer, rtt, first_at, lapses_at: now + (rtt + lag + STANDS_FOR) });
         }
     }
 
@@ -81,9 +81,9 @@ impl Offers {
     }
 
     /// Takes no offer of this peer's for a while.
-    pub fn shun(&mut self, key: Key, until: Time) {
+    pub fn ignore(&mut self, key: Key, until: Time) {
         self.heard.retain(|heard| heard.key != key);
-        self.shunned.push((key, until));
+        self.ignored.push((key, until));
     }
 
     /// What was offered before says nothing about the new place.
@@ -97,16 +97,16 @@ impl Offers {
         self.wasted += time_in_transfer;
     }
 
-    /// Whether the parent is doing what another would only begin again, so that none is worth asking after. The knocks
+    /// Whether the parent is doing what another would only begin again, so that none is worth asking after. The solicitations
     /// alone could fill a thin link.
     pub fn can_wait(&self, now: Time, place: &Place<'_>) -> bool {
         let Some(parent) = place.parent.filter(|parent| !parent.session.is_suspect()) else { return false };
-        let is_member = place.atlas.me().is_some();
+        let is_member = place.topology.me().is_some();
         if is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority {
             // It is cut off from the fleet, and people are waiting.
             return false;
         }
-        let owes_us_a_roster = is_member && self.parent_epoch > place.atlas.epoch() && !self.has_waited(now);
+        let owes_us_a_roster = is_member && self.parent_epoch > place.topology.epoch() && !self.has_waited(now);
         owes_us_a_roster || !parent.session.time_in_transfer().is_zero()
     }
 
@@ -122,9 +122,9 @@ impl Offers {
     }
 
     pub fn note_place(&mut self, now: Time, place: &Place<'_>) {
-        self.adrift_since = place.is_adrift().then(|| self.adrift_since.unwrap_or(now));
+        self.orphaned_since = place.is_orphaned().then(|| self.orphaned_since.unwrap_or(now));
         self.heard.retain(|heard| now < heard.lapses_at);
-        self.shunned.retain(|&(_, until)| now < until);
+        self.ignored.retain(|&(_, until)| now < until);
         if self.has_waited(now) && place.parent.is_some_and(|parent| parent.session.time_in_transfer().is_zero()) {
             self.wasted = Duration::ZERO;
         }
@@ -134,59 +134,59 @@ impl Offers {
         self.attached_at
     }
 
-    pub fn adrift_since(&self) -> Option<Time> {
-        self.adrift_since
+    pub fn orphaned_since(&self) -> Option<Time> {
+        self.orphaned_since
     }
 
     /// Whether a better-ranked peer of this site has answered, and is not beneath us.
     pub fn has_senior_mate(&self, place: &Place<'_>) -> bool {
-        let atlas = place.atlas;
-        self.heard.iter().filter(|heard| !heard.offer.lineage.is_cycle_for(atlas.me())).any(|heard| {
-            atlas.member(&heard.key).is_some_and(|member| atlas.is_mate(member) && member.rank < atlas.rank())
+        let topology = place.topology;
+        self.heard.iter().filter(|heard| !heard.offer.lineage.is_cycle_for(topology.me())).any(|heard| {
+            topology.member(&heard.key).is_some_and(|member| topology.is_mate(member) && member.rank < topology.rank())
         })
     }
 
     /// The best offer, and when it may be taken if it still stands.
-    pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&Heard, Time)> {
+    pub fn best(&self, now: Time, place: &Place<'_>) -> Option<(&HeardOffer, Time)> {
         let open = self.heard.iter().filter(|heard| {
-            !heard.offer.lineage.is_cycle_for(place.atlas.me())
-                && place.atlas.may_attach(&heard.key, heard.offer.epoch)
+            !heard.offer.lineage.is_cycle_for(place.topology.me())
+                && place.topology.may_attach(&heard.key, heard.offer.epoch)
                 && place.parent.is_none_or(|parent| parent.key != heard.key)
-                && self.shunned.iter().all(|&(key, _)| key != heard.key)
+                && self.ignored.iter().all(|&(key, _)| key != heard.key)
         });
         let (heard, wait) = open
             .filter_map(|heard| Some((heard, self.wait(now, place, heard)?)))
             .min_by_key(|&(heard, wait)| (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len()))?;
-        // A site cannot tell whose link has failed. The answer shows that its own worked when it knocked, so the parent
+        // A site cannot tell whose link has failed. The answer shows that its own worked when it solicited, so the parent
         // gets as long as its probes from then on would take. The join's own round trip counts towards that, because a
         // welcome is turned down if the parent has answered by then.
-        let grace = match (self.adrift_since, place.parent) {
+        let grace = match (self.orphaned_since, place.parent) {
             (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(2 * heard.rtt),
             _ => Duration::ZERO,
         };
         let wait = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));
-        Some((heard, heard.first_at.max(self.adrift_since.unwrap_or_default()) + wait))
+        Some((heard, heard.first_at.max(self.orphaned_since.unwrap_or_default()) + wait))
     }
 
     /// `None` if the offer is no improvement.
-    fn wait(&self, now: Time, place: &Place<'_>, heard: &Heard) -> Option<Duration> {
+    fn wait(&self, now: Time, place: &Place<'_>, heard: &HeardOffer) -> Option<Duration> {
         let (Offer { lineage, .. }, ours) = (&heard.offer, place.lineage().tree);
-        let is_adrift = self.adrift_since.is_some();
+        let is_orphaned = self.orphaned_since.is_some();
         let has_waited = self.has_waited(now);
-        let is_stranger = lineage.path.is_empty() || place.atlas.member(&heard.key).is_none();
-        let wait = if place.atlas.me().is_none() {
-            let may_move = is_adrift || (ours.lacks_majority && has_waited);
+        let is_stranger = lineage.path.is_empty() || place.topology.member(&heard.key).is_none();
+        let wait = if place.topology.me().is_none() {
+            let may_move = is_orphaned || (ours.lacks_majority && has_waited);
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
-        } else if is_stranger && heard.offer.epoch > place.atlas.epoch() {
+        } else if is_stranger && heard.offer.epoch > place.topology.epoch() {
             // We have been removed, or it has joined since. Our tree, however large it looks, may be as out of date.
             return Some(AHEAD_OF_US);
         } else if lineage.path.is_empty() {
             let is_alone = place.parent.is_none_or(|parent| parent.session.is_suspect() || has_waited);
-            (is_adrift && is_alone).then_some(BEHIND_THE_TIMES)?
+            (is_orphaned && is_alone).then_some(BEHIND_THE_TIMES)?
         } else if lineage.tree.beats(ours) {
             let mut ancestors = lineage.path.iter().rev().skip(1);
-            let is_through_lost = is_adrift && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
-            let desertion = place.parent.filter(|_| !is_adrift).map(|parent| DESERTION + 2 * parent.session.lag());
+            let is_through_lost = is_orphaned && ancestors.any(|&ancestor| Some(ancestor) == self.lost);
+            let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
         } else {
             return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
@@ -194,12 +194,12 @@ impl Offers {
         Some(wait + self.flaws(place, heard))
     }
 
-    fn flaws(&self, place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> Duration {
-        let Some(member) = place.atlas.member(key) else { return LESSER_CHOICE };
-        if place.atlas.is_mate(member) {
+    fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {
+        let Some(member) = place.topology.member(key) else { return LESSER_CHOICE };
+        if place.topology.is_mate(member) {
             return MATE;
         }
-        place.atlas.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
+        place.topology.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
             + flaw(!offer.is_settled || offer.lag > ON_TIME, UNSETTLED)
             + flaw(offer.is_full, FULL)
             + flaw(self.has_senior_mate(place), OUT_OF_TURN)
@@ -212,20 +212,20 @@ fn flaw(applies: bool, wait: Duration) -> Duration {
 
 /// Within one tree only a gateway moves: beneath another gateway of its site, to a site that the plan prefers, or away
 /// from a slow parent.
-fn is_better_place(place: &Place<'_>, Heard { key, offer, .. }: &Heard) -> bool {
-    let atlas = place.atlas;
+fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
+    let topology = place.topology;
     let parent = place.parent.filter(|_| place.is_gateway());
-    let (Some(parent), Some(member)) = (parent, atlas.member(key)) else { return false };
-    if atlas.member(&parent.key).is_some_and(|parent| atlas.is_mate(parent)) {
+    let (Some(parent), Some(member)) = (parent, topology.member(key)) else { return false };
+    if topology.member(&parent.key).is_some_and(|parent| topology.is_mate(parent)) {
         // One of the two has moved, and the roster does not have it yet. By the plan this peer would only come back.
         return false;
     }
-    if atlas.is_mate(member) {
-        // The larger crew stays, so a gateway that wakes from a pause, alone and far behind, gives way.
-        let is_larger = |crew| (crew, atlas.rank()) > (place.crew(), member.rank);
-        return place.lineage().path.contains(&member.id) || offer.crew.is_some_and(is_larger);
+    if topology.is_mate(member) {
+        // The one that serves more of the site stays, so a gateway that wakes from a pause, alone and far behind, gives way.
+        let is_larger = |served| (served, topology.rank()) > (place.mates_served(), member.rank);
+        return place.lineage().path.contains(&member.id) || offer.mates_served.is_some_and(is_larger);
     }
-    let is_preferred = atlas.member(&parent.key).is_none_or(|parent| atlas.prefers(member, parent));
+    let is_preferred = topology.member(&parent.key).is_none_or(|parent| topology.prefers(member, parent));
     // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
     let lag = parent.session.their_lag();
     let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };

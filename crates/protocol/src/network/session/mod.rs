@@ -4,23 +4,23 @@
 //! held meanwhile. It ends only when one end says so, or restarts.
 
 mod inbox;
+mod liveness;
 mod outbox;
 mod pace;
 mod parity;
-mod pulse;
 
 pub use inbox::{Garbled, Reader, Trust};
-pub use pace::{Pacer, Turn};
+pub use pace::{Pacer, TurnLength};
 
 use super::Traffic;
 use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;
 use inbox::Inbox;
+use liveness::{Lapse, Liveness};
 use outbox::Outbox;
 use pace::{Pace, Rtt};
 use parity::Guard;
-use pulse::{Lapse, Pulse};
 use std::time::Duration;
 
 /// An acknowledgement of its own costs as much as some twenty edits, so it waits for a packet to ride on.
@@ -34,9 +34,9 @@ const QUEUE_BYTES: (u64, u64) = (1200, 256 << 10);
 const VERY_THIN_BYTES_PER_SECOND: u64 = 2_000;
 /// A probe carries bytes that are waiting only if it is cheap to lose: an outage swallows thousands.
 const TAIL_BYTES: u64 = 1200;
-/// A link is swamped once this much waits, or on a thin one, this many seconds' worth.
-const SWAMPED_BYTES: u64 = 512 << 10;
-const SWAMPED_SECONDS: u64 = 30;
+/// A link is congested once this much waits, or on a thin one, this many seconds' worth.
+const CONGESTED_BYTES: u64 = 512 << 10;
+const CONGESTED_SECONDS: u64 = 30;
 /// No more than this much lag widens the window, since all of it may wait in the other end's socket.
 const WINDOW_LAG: Duration = Duration::from_secs(4);
 /// Whatever has been crossing for longer than this is a transfer, and not worth beginning again.
@@ -83,7 +83,7 @@ pub struct Session {
     guard: Guard,
     pace: Pace,
     rtt: Rtt,
-    pulse: Pulse,
+    liveness: Liveness,
     window_bytes: u64,
     our_lag: Duration,
     their_lag: Duration,
@@ -104,7 +104,7 @@ impl Session {
             guard: Guard::default(),
             pace: Pace::new(now, terms.kbit),
             rtt: Rtt::new(terms.rtt),
-            pulse: Pulse::new(now, terms.dials, terms.local, terms.kbit),
+            liveness: Liveness::new(now, terms.dials, terms.local, terms.kbit),
             window_bytes: 0,
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
@@ -123,12 +123,12 @@ impl Session {
 
     pub fn allow_for_our_lag(&mut self, lag: Duration) {
         self.our_lag = lag;
-        self.pulse.allow_for(self.lag());
+        self.liveness.allow_for(self.lag());
     }
 
     pub fn allow_for_their_lag(&mut self, lag: Duration) {
         self.their_lag = lag;
-        self.pulse.allow_for(self.lag());
+        self.liveness.allow_for(self.lag());
     }
 
     /// How much later than between sound peers an answer may be heard.
@@ -149,11 +149,11 @@ impl Session {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.pulse.is_stalled()
+        self.liveness.is_stalled()
     }
 
     pub fn is_suspect(&self) -> bool {
-        self.pulse.is_suspect()
+        self.liveness.is_suspect()
     }
 
     pub fn is_delivered(&self) -> bool {
@@ -174,7 +174,7 @@ impl Session {
     }
 
     pub fn heard_at(&self) -> Time {
-        self.pulse.heard_at()
+        self.liveness.heard_at()
     }
 
     pub fn rtt(&self) -> Duration {
@@ -191,33 +191,33 @@ impl Session {
 
     /// If the other end could be reached at some moment, two probes would have been answered this long after it.
     pub fn patience(&self, now: Time) -> Duration {
-        self.pulse.patience(now, &self.rtt)
+        self.liveness.patience(now, &self.rtt)
     }
 
     /// Somebody else has missed the other end.
     pub fn doubt(&mut self, now: Time) {
-        if now - self.pulse.heard_at() > self.rtt.longest() + self.lag() {
-            self.pulse.doubt(now);
+        if now - self.liveness.heard_at() > self.rtt.longest() + self.lag() {
+            self.liveness.doubt(now);
         }
     }
 
     /// Those beyond this silent link are back by another way, so nobody is waiting for it.
     pub fn expect_little(&mut self) {
-        self.pulse.expect_little();
+        self.liveness.expect_little();
     }
 
     /// Whether packets pass so often that a little more can ride on them.
     pub fn is_busy(&self) -> bool {
-        self.pulse.is_busy()
+        self.liveness.is_busy()
     }
 
     pub fn is_backlogged(&self) -> bool {
-        !self.pulse.is_stalled() && self.outbox.is_ready(self.window_bytes)
+        !self.liveness.is_stalled() && self.outbox.is_ready(self.window_bytes)
     }
 
     /// So much is waiting that messages which can be repeated later should not join it.
-    pub fn is_swamped(&self) -> bool {
-        self.outbox.queued_bytes() > SWAMPED_BYTES.min(SWAMPED_SECONDS * self.bytes_per_second())
+    pub fn is_congested(&self) -> bool {
+        self.outbox.queued_bytes() > CONGESTED_BYTES.min(CONGESTED_SECONDS * self.bytes_per_second())
     }
 
     pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {
@@ -231,16 +231,16 @@ impl Session {
         }
     }
 
-    pub fn set_turn(&mut self, turn: Turn) {
+    pub fn set_turn(&mut self, turn: TurnLength) {
         self.pace.turn = turn;
     }
 
     /// It opens only when the queue is down to its last packet and a turn's worth, so that messages are not cut small.
     pub fn has_room(&self) -> bool {
-        let is_doubtful = self.pulse.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
+        let is_doubtful = self.liveness.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
         let enough_bytes =
             MAX_PACKET_BYTES as u64 + self.pace.pacer.bytes_in(self.pace.turn).min(self.window_bytes / 2);
-        !self.pulse.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < enough_bytes
+        !self.liveness.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < enough_bytes
     }
 
     /// Bytes worth queueing, given this session's share of the site's link.
@@ -251,8 +251,8 @@ impl Session {
     }
 
     pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
-        let was_stalled = self.pulse.is_stalled();
-        let resumes = self.pulse.hear(now);
+        let was_stalled = self.liveness.is_stalled();
+        let resumes = self.liveness.hear(now);
         if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
             let sent_at = progress.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
@@ -264,17 +264,17 @@ impl Session {
             self.guard.observe(progress.delivered_packets, progress.lost_packets);
             self.size_window();
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
-            self.pulse.confirm(overdue_at.max(now) + ack_delay(self.local));
+            self.liveness.confirm(overdue_at.max(now) + ack_delay(self.local));
         }
-        if was_stalled && (resumes || !self.pulse.is_stalled()) {
+        if was_stalled && (resumes || !self.liveness.is_stalled()) {
             self.outbox.presume_lost(u64::MAX);
             self.pace.forget_round(now);
-            self.pulse.start_afresh(now);
+            self.liveness.start_afresh(now);
             self.guard.hurry(now);
         }
         let Some(data) = &segment.data else { return Ok(()) };
         if data.urgency == Urgency::Stalled {
-            self.pulse.doubt(now);
+            self.liveness.doubt(now);
         }
         self.inbox.receive(now, data, reader)
     }
@@ -285,7 +285,7 @@ impl Session {
     }
 
     pub fn advance(&mut self, now: Time, counts: &mut Counts) {
-        match self.pulse.advance(now, &self.rtt) {
+        match self.liveness.advance(now, &self.rtt) {
             Lapse::Nothing => {}
             // If the last packet was lost, no later one will show the gap. So the first probe repeats it.
             Lapse::Overdue if self.outbox.flight_bytes() <= TAIL_BYTES => self.outbox.presume_lost(TAIL_BYTES),
@@ -296,7 +296,7 @@ impl Session {
 
     /// When [`Self::advance`] has work.
     pub fn deadline(&self) -> Time {
-        self.pulse.deadline()
+        self.liveness.deadline()
     }
 
     fn data_at(&self, uplink: &Pacer) -> Time {
@@ -309,7 +309,7 @@ impl Session {
 
     fn probe_at(&self, uplink: &Pacer) -> Time {
         let takes_turns = self.is_stalled() && !self.local && uplink.bytes_per_second() < VERY_THIN_BYTES_PER_SECOND;
-        if takes_turns { self.pulse.probe_at().max(uplink.free_at()) } else { self.pulse.probe_at() }
+        if takes_turns { self.liveness.probe_at().max(uplink.free_at()) } else { self.liveness.probe_at() }
     }
 
     /// When [`Self::next_packet`] has one.
@@ -344,7 +344,7 @@ impl Session {
 
     fn next_segment(&mut self, now: Time, uplink: &Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let has_data = now >= self.data_at(uplink);
-        let urgency = if now >= self.probe_at(uplink) { self.pulse.take_urgency(now) } else { Urgency::Ordinary };
+        let urgency = if now >= self.probe_at(uplink) { self.liveness.take_urgency(now) } else { Urgency::Ordinary };
         let is_numbered = has_data || urgency != Urgency::Ordinary;
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
@@ -375,7 +375,8 @@ impl Session {
         }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
-            self.pulse.expect(now + (self.rtt.longest() + held_for + self.pace.crossing(packet.len() + CARRIER_BYTES)));
+            self.liveness
+                .expect(now + (self.rtt.longest() + held_for + self.pace.crossing(packet.len() + CARRIER_BYTES)));
         }
         Some(packet)
     }

@@ -28,11 +28,11 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 250;
 /// How long this peer takes to get round to its links again. Unless each is given that much to go on with, a slow disk
 /// makes a slow link.
 #[derive(Clone, Copy, Default)]
-pub struct Turn {
+pub struct TurnLength {
     micros: u64,
 }
 
-impl Turn {
+impl TurnLength {
     pub fn observe(&mut self, took: Duration) {
         self.micros = (3 * self.micros + (took.as_micros() as u64).min(LONGEST_TURN_MICROS)) / 4;
     }
@@ -70,11 +70,11 @@ impl Pacer {
         self.free_at
     }
 
-    pub fn bytes_in(&self, turn: Turn) -> u64 {
+    pub fn bytes_in(&self, turn: TurnLength) -> u64 {
         self.bytes_per_second * turn.micros / SECOND_MICROS
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize, turn: Turn) {
+    pub fn charge(&mut self, now: Time, bytes: usize, turn: TurnLength) {
         let from = self.free_at.micros.max(now.micros.saturating_sub(self.burst_micros + turn.micros));
         // Acknowledgements do not wait for the pacer, and must not shut data out for long.
         self.free_at.micros = from.min(now.micros + SECOND_MICROS) + self.micros_for(bytes as u64);
@@ -140,7 +140,7 @@ struct Round {
 
 pub struct Pace {
     pub pacer: Pacer,
-    pub turn: Turn,
+    pub turn: TurnLength,
     ceiling: u64,
     round: Round,
     lossy_rounds: u32,
@@ -153,7 +153,7 @@ impl Pace {
         Pace {
             ceiling: pacer.bytes_per_second,
             pacer,
-            turn: Turn::default(),
+            turn: TurnLength::default(),
             round: Round { began: now, ..Round::default() },
             lossy_rounds: 0,
             was_backlogged_before: false,

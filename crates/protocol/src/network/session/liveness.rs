@@ -49,7 +49,7 @@ pub enum Lapse {
     Stalled,
 }
 
-pub struct Pulse {
+pub struct Liveness {
     state: State,
     /// This end has to notice a failure, and get through again afterwards.
     dials: bool,
@@ -67,10 +67,10 @@ pub struct Pulse {
     may_resume_on_trust: bool,
 }
 
-impl Pulse {
-    pub fn new(now: Time, dials: bool, local: bool, kbit: u32) -> Pulse {
+impl Liveness {
+    pub fn new(now: Time, dials: bool, local: bool, kbit: u32) -> Liveness {
         let keepalive = if local { LOCAL_KEEPALIVE } else { KEEPALIVE };
-        Pulse {
+        Liveness {
             state: State::Alive,
             dials,
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },

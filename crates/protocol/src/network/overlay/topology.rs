@@ -13,7 +13,7 @@ const PEERS_PER_UPLINK: usize = 5;
 const FASTEST_KBIT: u32 = (1 << 28) - 1;
 
 #[derive(Clone, Copy)]
-pub struct Entry {
+pub struct RankedMember {
     pub id: PeerId,
     pub key: Key,
     pub rank: Rank,
@@ -22,14 +22,14 @@ pub struct Entry {
     pub has_address: bool,
 }
 
-pub struct Atlas {
+pub struct Topology {
     profile: Profile,
     contacts: Vec<Key>,
     invitation: Option<Invitation>,
     epoch: u64,
-    me: Option<Entry>,
+    me: Option<RankedMember>,
     /// Best first.
-    members: Vec<Entry>,
+    members: Vec<RankedMember>,
     /// A position in `members`, or `None` for a peer that was removed or revoked.
     by_key: FxHashMap<Key, Option<usize>>,
     /// Removed and not revoked, so they may have returned since this roster was read.
@@ -37,23 +37,23 @@ pub struct Atlas {
     site: usize,
     hubs: usize,
     /// The members at this site, best first, without this peer.
-    mates: Vec<Entry>,
+    mates: Vec<RankedMember>,
     uplink_sites: Vec<usize>,
     /// The members of those sites that can be dialled, in the order to try them.
-    uplinks: Vec<Entry>,
+    uplinks: Vec<RankedMember>,
     capacity: usize,
 }
 
 /// A site as the roster has it. One whose peers were all removed keeps its place, so that the others need not move.
-struct Crew<'a> {
+struct SiteMembers<'a> {
     first: PeerId,
     link: Site,
     members: Vec<(PeerId, &'a Profile)>,
 }
 
-impl Atlas {
-    pub fn new(config: &Config) -> Atlas {
-        Atlas {
+impl Topology {
+    pub fn new(config: &Config) -> Topology {
+        Topology {
             profile: config.profile.clone(),
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             invitation: config.invitation,
@@ -72,35 +72,35 @@ impl Atlas {
     }
 
     pub fn read(&mut self, roster: &Roster) {
-        let crew = |first, profile: &Profile| Crew {
+        let group = |first, profile: &Profile| SiteMembers {
             first,
             link: Site { can_be_dialled: false, up_kbit: profile.up_kbit, down_kbit: profile.down_kbit },
             members: Vec::new(),
         };
-        let mut crews = BTreeMap::new();
+        let mut groups = BTreeMap::new();
         for peer in roster.iter() {
             let profile = &peer.profile;
-            let crew = crews.entry(profile.site.as_str()).or_insert_with(|| crew(peer.id, profile));
+            let group = groups.entry(profile.site.as_str()).or_insert_with(|| group(peer.id, profile));
             if peer.standing == Standing::Member {
-                if crew.members.is_empty() {
-                    (crew.link.up_kbit, crew.link.down_kbit) = (profile.up_kbit, profile.down_kbit);
+                if group.members.is_empty() {
+                    (group.link.up_kbit, group.link.down_kbit) = (profile.up_kbit, profile.down_kbit);
                 }
-                crew.members.push((peer.id, profile));
+                group.members.push((peer.id, profile));
             }
-            crew.link.can_be_dialled |= profile.address.is_some();
+            group.link.can_be_dialled |= profile.address.is_some();
         }
         let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
-        crews.entry(&home.site).or_insert_with(|| crew(PeerId(u16::MAX), home));
-        let mut crews: Vec<_> = crews.into_iter().collect();
-        crews.sort_by_key(|(_, crew)| crew.rank());
-        self.site = crews.iter().position(|(name, _)| *name == home.site).expect("it was just added");
+        groups.entry(&home.site).or_insert_with(|| group(PeerId(u16::MAX), home));
+        let mut groups: Vec<_> = groups.into_iter().collect();
+        groups.sort_by_key(|(_, group)| group.rank());
+        self.site = groups.iter().position(|(name, _)| *name == home.site).expect("it was just added");
 
         self.members.clear();
-        for (site, (_, crew)) in crews.iter().enumerate() {
-            self.members.extend(crew.members.iter().map(|&(id, profile)| {
+        for (site, (_, group)) in groups.iter().enumerate() {
+            self.members.extend(group.members.iter().map(|&(id, profile)| {
                 let has_address = profile.address.is_some();
-                let rank = Rank(crew.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
-                Entry { id, key: profile.key, rank, site, has_address }
+                let rank = Rank(group.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
+                RankedMember { id, key: profile.key, rank, site, has_address }
             }));
         }
         self.members.sort_by_key(|member| member.rank);
@@ -111,7 +111,7 @@ impl Atlas {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.me = self.member(&self.profile.key).copied();
 
-        let sites: Vec<Site> = crews.iter().map(|(_, crew)| crew.link).collect();
+        let sites: Vec<Site> = groups.iter().map(|(_, group)| group.link).collect();
         self.follow(&Plan::new(&sites));
     }
 
@@ -155,19 +155,19 @@ impl Atlas {
         self.profile.address.is_some()
     }
 
-    pub fn member(&self, key: &Key) -> Option<&Entry> {
+    pub fn member(&self, key: &Key) -> Option<&RankedMember> {
         self.by_key.get(key)?.map(|at| &self.members[at])
     }
 
-    pub fn members(&self) -> &[Entry] {
+    pub fn members(&self) -> &[RankedMember] {
         &self.members
     }
 
-    pub fn mates(&self) -> &[Entry] {
+    pub fn mates(&self) -> &[RankedMember] {
         &self.mates
     }
 
-    pub fn uplinks(&self) -> &[Entry] {
+    pub fn uplinks(&self) -> &[RankedMember] {
         &self.uplinks
     }
 
@@ -202,26 +202,26 @@ impl Atlas {
         self.trusts(parent) && (its_epoch > self.epoch || !self.removed.contains(parent))
     }
 
-    pub fn is_mate(&self, member: &Entry) -> bool {
+    pub fn is_mate(&self, member: &RankedMember) -> bool {
         member.site == self.site
     }
 
-    pub fn can_dial(&self, member: &Entry) -> bool {
+    pub fn can_dial(&self, member: &RankedMember) -> bool {
         member.key != self.profile.key && (member.has_address || self.is_mate(member))
     }
 
     /// Lower is better, and `None` is not in the plan at all. To a hub, one hub is as good as another.
-    pub fn preference(&self, parent: &Entry) -> Option<usize> {
+    pub fn preference(&self, parent: &RankedMember) -> Option<usize> {
         let choice = self.uplink_sites.iter().position(|&site| site == parent.site)?;
         Some(if self.site < self.hubs { 0 } else { choice })
     }
 
-    pub fn prefers(&self, one: &Entry, other: &Entry) -> bool {
+    pub fn prefers(&self, one: &RankedMember, other: &RankedMember) -> bool {
         self.preference(one).is_some_and(|one| self.preference(other).is_none_or(|other| one < other))
     }
 
     /// Whether the plan has this peer's site above that one.
-    pub fn outranks(&self, other: &Entry) -> bool {
+    pub fn outranks(&self, other: &RankedMember) -> bool {
         self.site < other.site && other.site >= self.hubs
     }
 
@@ -232,7 +232,7 @@ impl Atlas {
     }
 }
 
-impl Crew<'_> {
+impl SiteMembers<'_> {
     fn rank(&self) -> u64 {
         let slowness = FASTEST_KBIT - self.link.up_kbit.min(FASTEST_KBIT);
         u64::from(!self.link.can_be_dialled) << 44 | u64::from(slowness) << 16 | u64::from(self.first.0)

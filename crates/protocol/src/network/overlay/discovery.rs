@@ -1,0 +1,289 @@
+//! Whom to solicit, and when.
+//!
+//! Solicitations inside the site are free. One at another site may cost a handshake of the transport's, so those slow down the
+//! longer nothing comes of them. The exception is a site with no way out at all, for which time matters most.
+
+use super::topology::RankedMember;
+use super::{Offers, Place};
+use crate::identity::Key;
+use crate::time::Time;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use std::time::Duration;
+
+const MATES_AT_ONCE: usize = 8;
+/// A peer with no parent first sees whether one at its own site will do.
+const MATES_FIRST_MILLIS: u64 = 50;
+const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
+/// Keeps the transport's connection to the spare open.
+const SPARE_GAP_MILLIS: u64 = 100_000;
+const SECOND_TRY: Duration = Duration::from_millis(100);
+const FOR_EVER: Duration = Duration::from_secs(1 << 30);
+const CALL_BACK_FOR: Duration = Duration::from_secs(15);
+/// Prime, and larger than any roster, so that steps of this size visit every member.
+const STRIDE: usize = 65_537;
+
+/// One reason to solicit, again and again.
+#[derive(Default)]
+struct Retry {
+    last_at: Option<Time>,
+    /// Starts at zero whenever the reason arises anew.
+    turn: usize,
+}
+
+/// A retry's backoff. It slows to an eighth of the time that it has been going, within its bounds.
+struct Backoff {
+    since: Time,
+    delay: Duration,
+    shortest: Duration,
+    longest: Duration,
+}
+
+fn backoff(since: Time, delay_millis: u64, shortest_millis: u64, longest_millis: u64) -> Backoff {
+    let [delay, shortest, longest] = [delay_millis, shortest_millis, longest_millis].map(Duration::from_millis);
+    Backoff { since, delay, shortest, longest }
+}
+
+impl Retry {
+    /// Whether to solicit now. Lowers `wake_at` to the time after that.
+    fn is_due(&mut self, now: Time, backoff: Backoff, wake_at: &mut Time) -> bool {
+        let after = |last_at: Time| last_at + ((last_at - backoff.since) / 8).clamp(backoff.shortest, backoff.longest);
+        let last_at = self.last_at.filter(|&at| at >= backoff.since);
+        let due_at = last_at.map_or(backoff.since + backoff.delay, after);
+        let is_due = now >= due_at;
+        if is_due {
+            (self.last_at, self.turn) = (Some(now), last_at.map_or(0, |_| self.turn + 1));
+        }
+        *wake_at = (*wake_at).min(if is_due { after(now) } else { due_at });
+        is_due
+    }
+}
+
+#[derive(Default)]
+pub struct Discovery {
+    mates: Retry,
+    first_uplink: Retry,
+    /// The first solicitation or its answer may be lost, and people are waiting.
+    second_try: Retry,
+    uplinks: Retry,
+    spare: Retry,
+    search: Retry,
+    /// Asks again after an offer that waits to be taken.
+    recheck: Retry,
+    spare_key: Option<Key>,
+    /// Who last solicited from a better tree, and when.
+    caller: Option<(Key, Time)>,
+    call_back: Retry,
+    /// The search's position among the members.
+    cursor: usize,
+    /// When this peer last took a parent.
+    placed_at: Time,
+    /// Spreads a fleet that started together.
+    spare_delay_millis: u64,
+}
+
+impl Discovery {
+    pub fn new(now: Time, rng: &mut SmallRng) -> Discovery {
+        let (cursor, spare_delay_millis) = (rng.random::<u16>().into(), rng.random_range(3000..15_000));
+        Discovery { cursor, spare_delay_millis, placed_at: now, ..Discovery::default() }
+    }
+
+    pub fn note_moved(&mut self, now: Time) {
+        self.placed_at = now;
+    }
+
+    /// The caller may not solicit again for minutes, and may be our only way, so one lost packet must not end the matter.
+    pub fn note_caller(&mut self, now: Time, key: Key) {
+        if self.caller.is_none_or(|(caller, _)| caller != key) {
+            self.caller = Some((key, now));
+        }
+    }
+
+    /// Adds the peers to solicit now, and returns when to call again if nothing changes.
+    pub fn plan(&mut self, now: Time, place: &Place<'_>, offers: &Offers, targets: &mut Vec<Key>) -> Time {
+        let mut round = Round { now, place, targets, wake_at: Time::NEVER };
+        match offers.orphaned_since() {
+            Some(since) => {
+                self.ask_mates(&mut round, since);
+                self.ask_uplinks(&mut round, since, offers.has_senior_mate(place));
+            }
+            None if place.topology.me().is_some() => {
+                self.find_other_gateways(&mut round);
+                self.keep_spare(&mut round);
+            }
+            None if place.lineage().tree.lacks_majority => self.try_other_hosts(&mut round),
+            None => {}
+        }
+        self.search_absent(&mut round, offers.orphaned_since());
+        self.caller = self.caller.filter(|&(_, at)| now - at < CALL_BACK_FOR && at >= self.placed_at);
+        if let Some((key, at)) = self.caller
+            && round.is_due(&mut self.call_back, backoff(at, 1000, 1000, 2000))
+        {
+            round.targets.push(key);
+        }
+        if let Some((heard, _)) = offers.best(now, place)
+            && round.is_due(&mut self.recheck, backoff(heard.first_at, 400, 400, 400))
+        {
+            round.targets.push(heard.key);
+        }
+        round.wake_at
+    }
+
+    fn ask_mates(&mut self, round: &mut Round<'_>, since: Time) {
+        let place = round.place;
+        let mates = place.topology.mates().iter().filter(|mate| is_outside(place, mate));
+        let backoff = backoff(since, 0, 200, if place.parent.is_some() { 10_000 } else { 2000 });
+        if mates.clone().next().is_some() && round.is_due(&mut self.mates, backoff) {
+            round.solicit_in_turn(mates.map(|mate| mate.key), MATES_AT_ONCE, self.mates.turn);
+        }
+    }
+
+    /// One of them is asked often, the spare if there was one, and the others in turn.
+    fn ask_uplinks(&mut self, round: &mut Round<'_>, since: Time, has_senior_mate: bool) {
+        let place = round.place;
+        let planned = || place.topology.uplinks().iter().filter(|member| is_outside(place, member));
+        let uplinks = planned().map(|member| member.key).chain(place.topology.strange_contacts());
+        let spare = self.spare_key.filter(|&key| planned().any(|member| member.key == key));
+        let Some(first) = spare.or(uplinks.clone().next()) else { return };
+        let (often, in_turn) = match place.parent {
+            // Most likely the site's own link is out, and the session's probes will notice when it is back.
+            Some(_) if place.is_gateway() && !place.branch.spans_sites() => {
+                (backoff(since, 0, 700, 10_000), backoff(since, 1500, 2000, 30_000))
+            }
+            _ => {
+                let delay = if has_senior_mate { SENIOR_MATE_FIRST_MILLIS } else { MATES_FIRST_MILLIS };
+                let longest = if place.branch.spans_sites() { 15_000 } else { 1000 };
+                (backoff(since, delay, 500, longest), backoff(since, delay, 500, 2 * longest))
+            }
+        };
+        let once = Backoff { delay: often.delay + SECOND_TRY, shortest: FOR_EVER, longest: FOR_EVER, since };
+        if round.is_due(&mut self.first_uplink, often) | round.is_due(&mut self.second_try, once) {
+            round.targets.push(first);
+        }
+        let others = uplinks.filter(|&key| key != first);
+        if others.clone().next().is_some() && round.is_due(&mut self.uplinks, in_turn) {
+            round.solicit_in_turn(others, 1, self.uplinks.turn);
+        }
+    }
+
+    /// A mate that is in contact but not beneath this gateway has a way out of its own, and one of the two should go.
+    fn find_other_gateways(&mut self, round: &mut Round<'_>) {
+        let place = round.place;
+        let apart = place.topology.mates().iter().filter(|mate| is_elsewhere_in_tree(place, mate));
+        if place.is_gateway()
+            && apart.clone().next().is_some()
+            && round.is_due(&mut self.mates, backoff(self.placed_at, 1000, 3000, 10_000))
+        {
+            round.solicit_in_turn(apart.map(|mate| mate.key), MATES_AT_ONCE, self.mates.turn);
+        }
+    }
+
+    /// The gateway keeps a spare at another site than its parent's. Its standby keeps one too, to take over quickly.
+    fn keep_spare(&mut self, round: &mut Round<'_>) {
+        let (place, topology) = (round.place, round.place.topology);
+        let Some(parent) = place.parent.and_then(|parent| topology.member(&parent.key)) else { return };
+        let is_senior = |mate: &RankedMember| mate.id != parent.id && mate.rank < topology.rank();
+        let mut mates = topology.mates().iter().filter(|mate| place.branch.contact().contains(mate.id));
+        if !place.is_gateway() && mates.any(is_senior) {
+            return;
+        }
+        let spares = topology.uplinks().iter().filter(|spare| is_elsewhere_in_tree(place, spare));
+        let Some(spare) = spares.min_by_key(|spare| (spare.site == parent.site, topology.preference(spare))) else {
+            return;
+        };
+        self.spare_key = Some(spare.key);
+        let gap =
+            if place.is_gateway() && topology.prefers(spare, parent) { SPARE_GAP_MILLIS / 4 } else { SPARE_GAP_MILLIS };
+        if round.is_due(&mut self.spare, backoff(self.placed_at, self.spare_delay_millis, gap, gap)) {
+            round.targets.push(spare.key);
+        }
+    }
+
+    fn try_other_hosts(&mut self, round: &mut Round<'_>) {
+        let topology = round.place.topology;
+        let hosts =
+            topology.mates().iter().chain(topology.uplinks()).map(|host| host.key).chain(topology.strange_contacts());
+        if round.is_due(&mut self.uplinks, backoff(self.placed_at, 20_000, 2000, 60_000)) {
+            round.solicit_in_turn(hosts, 2, self.uplinks.turn);
+        }
+    }
+
+    /// Any member that is not in contact may be the one way to the rest of the fleet.
+    fn search_absent(&mut self, round: &mut Round<'_>, orphaned_since: Option<Time>) {
+        let (place, topology) = (round.place, round.place.topology);
+        let since = place.branch.minority_since().unwrap_or_default().max(self.placed_at);
+        // Two trees can each be the majority of their own roster. But one of them then has at most half of all peers, the
+        // removed included, and there every peer searches as a root does.
+        let is_outnumbered = 2 * place.branch.contact().len() <= topology.members().len() + topology.removed().len();
+        let is_root = !place.branch.has_ancestors() || (is_outnumbered && place.branch.minority_since().is_none());
+        let backoff = if place.branch.minority_since().is_none() {
+            // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.
+            // The larger the fleet, the less likely that this peer is their only way.
+            let scale = (topology.members().len() as u64 / 16).max(1);
+            if topology.me().is_none() || (topology.has_address() && !is_root) {
+                return;
+            }
+            let since = if is_root || scale == 1 { since.max(place.branch.lost_contact_at()) } else { since };
+            backoff(since, 5000 * scale, 5000 * scale, if is_root { 60_000 } else { 600_000 } * scale)
+        } else if place.branch.contact().len() > topology.mates().len() + 1 || place.branch.spans_sites() {
+            // The site's link works, so the fleet is split.
+            if is_root { backoff(since, 3000, 1000, 10_000) } else { backoff(since, 10_000, 2000, 30_000) }
+        } else if orphaned_since.is_none() {
+            backoff(since, 15_000, 8000, 30_000)
+        } else if topology.uplinks().is_empty() {
+            backoff(since, 1000, 1000, 2000)
+        } else {
+            backoff(since, 10_000, 4000, 15_000)
+        };
+        let is_absent =
+            |member: &&RankedMember| !place.branch.contact().contains(member.id) && topology.can_dial(member);
+        let members = topology.members();
+        let removed = if is_root { topology.removed() } else { &[] };
+        let is_anyone_absent = place.branch.contact().len() != members.len()
+            || topology.strange_contacts().next().is_some()
+            || !removed.is_empty();
+        if !is_anyone_absent || !round.is_due(&mut self.search, backoff) {
+            return;
+        }
+        // A contact that the roster lacks is a sign that the roster is old.
+        round.solicit_in_turn(topology.strange_contacts(), 1, self.search.turn);
+        // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.
+        round.solicit_in_turn(removed.iter().copied(), 1, self.search.turn);
+        // Those that the gateway has failed to reach are still the likeliest way out.
+        let planned = topology.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
+        let steps = (0..members.len()).map(|_| {
+            self.cursor = (self.cursor + STRIDE) % members.len();
+            &members[self.cursor]
+        });
+        let mut absent = planned.skip(self.search.turn / 2).take(1).chain(steps).filter(is_absent);
+        round.targets.extend(absent.next().map(|member| member.key));
+    }
+}
+
+struct Round<'a> {
+    now: Time,
+    place: &'a Place<'a>,
+    targets: &'a mut Vec<Key>,
+    wake_at: Time,
+}
+
+impl Round<'_> {
+    fn is_due(&mut self, retry: &mut Retry, backoff: Backoff) -> bool {
+        retry.is_due(self.now, backoff, &mut self.wake_at)
+    }
+
+    /// Solicits some of them, and at the next few on the next turn.
+    fn solicit_in_turn(&mut self, keys: impl Iterator<Item = Key> + Clone, some: usize, turn: usize) {
+        let count = keys.clone().count();
+        self.targets.extend(keys.cycle().skip(turn * some % count.max(1)).take(some.min(count)));
+    }
+}
+
+/// Neither the parent, which the session probes, nor a descendant.
+fn is_outside(place: &Place<'_>, member: &RankedMember) -> bool {
+    !place.branch.beneath().contains(member.id) && place.parent.is_none_or(|parent| parent.key != member.key)
+}
+
+fn is_elsewhere_in_tree(place: &Place<'_>, member: &RankedMember) -> bool {
+    is_outside(place, member) && place.branch.contact().contains(member.id)
+}

@@ -4,9 +4,9 @@
 //! one more link, to a removed peer with a lower number. Such links cannot form a cycle, and they join all who can reach
 //! each other directly.
 
-use super::handshake::Role;
-use super::overlay::Offer;
-use super::{LinkId, Network};
+use super::event::LinkId;
+use super::neighbours::Neighbours;
+use super::offer::Offer;
 use crate::identity::Key;
 use crate::ledger::{Member, Roster, Standing};
 use crate::time::Time;
@@ -59,27 +59,24 @@ impl Crew {
     pub fn has(&self, key: &Key) -> bool {
         self.others.contains(key)
     }
-}
 
-impl Network {
-    /// None without a link that answers, and otherwise whether that stays within the site.
-    fn crew_link_is_local(&self) -> Option<bool> {
-        let link = self.links.get(self.crew.link?).filter(|link| !link.session.is_stalled())?;
+    /// `None` without a link that answers, and otherwise whether that stays within the site.
+    fn link_is_local(&self, neighbours: &Neighbours) -> Option<bool> {
+        let link = neighbours.links.get(self.link?).filter(|link| !link.session.is_stalled())?;
         Some(link.session.is_local())
     }
 
-    /// Solicits while a link, or a cheaper one, may be had. Returns when to call again.
-    pub(super) fn seek_crew(&mut self, now: Time) -> Time {
-        let (link, crew) = (self.crew_link_is_local(), &self.crew);
+    /// Adds the peers to solicit now, while a link or a cheaper one may be had. Returns when to call again.
+    pub fn plan(&mut self, now: Time, neighbours: &Neighbours, targets: &mut Vec<Key>) -> Time {
+        let link = self.link_is_local(neighbours);
+        let Crew { local, sought, search, .. } = self;
         let (tries_local, tries_remote) =
-            (link != Some(true) && !crew.local.is_empty(), link.is_none() && !crew.sought.is_empty());
-        let Crew { local, sought, search, .. } = &mut self.crew;
+            (link != Some(true) && !local.is_empty(), link.is_none() && !sought.is_empty());
         if !tries_local && !tries_remote {
             *search = None;
             return Time::NEVER;
         }
         let search = search.get_or_insert(Search { since: now, turn: 0, local_at: now, remote_at: now });
-        let mut targets = Vec::new();
         if tries_local && now >= search.local_at {
             let first = (now.micros / SHORTEST_GAP.as_micros() as u64) as usize * LOCAL_AT_ONCE % local.len();
             targets.extend(local.iter().cycle().skip(first).take(LOCAL_AT_ONCE.min(local.len())));
@@ -91,21 +88,18 @@ impl Network {
             search.remote_at = now + ((now - search.since) / 8).clamp(SHORTEST_GAP, LONGEST_GAP);
         }
         let times = [tries_local.then_some(search.local_at), tries_remote.then_some(search.remote_at)];
-        targets.into_iter().for_each(|key| self.solicit(now, key));
         times.into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
 
-    /// Takes up an answer from a removed peer, if a link to it is needed. One with a newer roster may be back in the
-    /// fleet, and is of more use as a parent.
-    pub(super) fn hear_crewmate(&mut self, now: Time, key: Key, offer: &Offer, rtt: Duration) {
-        let is_needed = match self.crew_link_is_local() {
-            None => self.crew.local.contains(&key) || self.crew.remote.contains(&key),
-            Some(is_local) => !is_local && self.crew.local.contains(&key),
+    /// Whether to take up a removed peer's offer. One with a newer roster may be back in the fleet, and is of more use as
+    /// a parent.
+    pub fn wants(&self, neighbours: &Neighbours, key: &Key, offer: &Offer) -> bool {
+        let is_needed = match self.link_is_local(neighbours) {
+            None => self.local.contains(key) || self.remote.contains(key),
+            Some(is_local) => !is_local && self.local.contains(key),
         };
-        let is_linked = self.links.by_key(&key).is_some_and(|link| !link.session.is_stalled());
-        let may_be_parent = offer.epoch > self.topology.epoch() && self.place().is_orphaned();
-        if is_needed && !is_linked && !may_be_parent && self.joining.is_none() {
-            self.join(now, key, offer.clone(), rtt, Role::Crewmate);
-        }
+        let is_linked = neighbours.links.by_key(key).is_some_and(|link| !link.session.is_stalled());
+        let may_be_parent = offer.epoch > neighbours.topology.epoch() && neighbours.place().is_orphaned();
+        is_needed && !is_linked && !may_be_parent
     }
 }

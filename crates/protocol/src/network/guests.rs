@@ -3,8 +3,9 @@
 //! Anyone can make a key, so strangers could take any number of places. Each kind of guest therefore has places of its
 //! own, and a newcomer shows its invitation in its first packet.
 
-use super::Network;
 use super::links::Link;
+use super::neighbours::Neighbours;
+use super::overlay::Topology;
 use crate::identity::{Invitation, Key};
 use crate::ledger::Tickets;
 use crate::time::Time;
@@ -33,29 +34,28 @@ pub struct Guests {
     next_uninvited_at: Time,
 }
 
-impl Network {
-    /// Call it whenever the ledger changes.
+impl Guests {
     pub fn set_tickets(&mut self, tickets: Tickets) {
-        self.guests.tickets = tickets;
+        self.tickets = tickets;
     }
 
-    pub(super) fn note_invitation(&mut self, key: Key, invitation: Option<Invitation>) {
-        if invitation.is_some() && self.kind_of_guest(&key, invitation) == Kind::Invited {
-            self.guests.newcomer = Some(key);
+    pub fn note_invitation(&mut self, topology: &Topology, key: Key, invitation: Option<Invitation>) {
+        if invitation.is_some() && self.kind_of(topology, &key, invitation) == Kind::Invited {
+            self.newcomer = Some(key);
         }
     }
 
     /// The sender of the last packet, if that showed a good ticket. A transport with few places should keep its connection.
     pub fn take_newcomer(&mut self) -> Option<Key> {
-        self.guests.newcomer.take()
+        self.newcomer.take()
     }
 
-    fn kind_of_guest(&self, key: &Key, invitation: Option<Invitation>) -> Kind {
-        if self.topology.trusts(key) {
+    fn kind_of(&self, topology: &Topology, key: &Key, invitation: Option<Invitation>) -> Kind {
+        if topology.trusts(key) {
             Kind::Trusted
-        } else if self.topology.lists(key) {
+        } else if topology.lists(key) {
             Kind::Expelled
-        } else if invitation.is_some_and(|invitation| self.guests.tickets.honour(&invitation)) {
+        } else if invitation.is_some_and(|invitation| self.tickets.honour(&invitation)) {
             Kind::Invited
         } else {
             Kind::Stranger
@@ -63,21 +63,28 @@ impl Network {
     }
 
     /// Whether this guest can have a link. One of its kind that has fallen silent gives way.
-    pub(super) fn make_space_for_guest(&mut self, now: Time, key: &Key, invitation: Option<Invitation>) -> bool {
-        let kind = self.kind_of_guest(key, invitation);
+    pub fn make_space(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        key: &Key,
+        invitation: Option<Invitation>,
+    ) -> bool {
+        let kind = self.kind_of(&neighbours.topology, key, invitation);
         if matches!(kind, Kind::Expelled | Kind::Stranger) {
-            if now < self.guests.next_uninvited_at {
+            if now < self.next_uninvited_at {
                 return false;
             }
-            self.guests.next_uninvited_at = now + UNINVITED_GAP;
+            self.next_uninvited_at = now + UNINVITED_GAP;
         }
-        let is_alike = |link: &&Link| link.is_guest() && self.kind_of_guest(&link.key, link.invitation) == kind;
-        if self.links.iter().filter(is_alike).count() < PLACES_OF_EACH_KIND {
+        let is_alike =
+            |link: &&Link| link.is_guest() && self.kind_of(&neighbours.topology, &link.key, link.invitation) == kind;
+        if neighbours.links.iter().filter(is_alike).count() < PLACES_OF_EACH_KIND {
             return true;
         }
-        let silent = self.links.iter().filter(is_alike).filter(|link| link.session.is_stalled());
+        let silent = neighbours.links.iter().filter(is_alike).filter(|link| link.session.is_stalled());
         let silent = silent.min_by_key(|link| link.session.heard_at()).map(|link| link.id);
-        self.counts.bump("guests at their limit");
-        silent.map(|id| self.end_link(id)).is_some()
+        neighbours.counts.bump("guests at their limit");
+        silent.map(|id| neighbours.end_link(id)).is_some()
     }
 }

@@ -1,11 +1,11 @@
 //! The table of links. A hub has dozens and is polled for every packet, so it keeps each link's next deadline in one
 //! short array, and looks into a link only when that has come.
 
+use super::event::{LinkId, Traffic};
 use super::overlay::{News, NewsSent};
 use super::session::{Lane, Pacer, Session, Trust, TurnLength};
 use super::twins::StartId;
 use super::wire::SessionId;
-use super::{LinkId, Traffic};
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;
 use std::time::Duration;
@@ -151,6 +151,16 @@ impl Links {
 
     pub fn room(&self, link: &Link) -> usize {
         link.session.room(self.share_bytes_per_second)
+    }
+
+    /// Panics unless the table can be searched as it is, and each key has one link.
+    pub fn check_invariants(&self) {
+        assert!(self.slots.is_sorted_by(|one, next| one.id < next.id), "links are in the order of their ids");
+        for (at, slot) in self.slots.iter().enumerate() {
+            assert_eq!((slot.id, slot.session), (slot.link.id, slot.link.session.id()));
+            assert!(self.due_at <= slot.due_at, "no link is due before the table");
+            assert!(self.slots[..at].iter().all(|other| other.link.key != slot.link.key), "a key has one link");
+        }
     }
 
     pub fn transmit(&mut self, now: Time, turn: TurnLength, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {

@@ -6,12 +6,18 @@
 //!
 //! Call it in this order: any inputs, [`Network::advance`], [`Network::next_event`] until there is none, any sends,
 //! [`Network::transmit`]. Do so again after the next input, or at [`Network::deadline`].
+//!
+//! Each part uses only those after it: `upkeep` decides which links to have, `handshake` opens them, `neighbours` holds
+//! them, `overlay` knows the shape of the tree, and a `session` carries one link's bytes.
 
 mod crew;
+mod event;
 mod guests;
 mod handshake;
 mod lag;
 mod links;
+mod neighbours;
+mod offer;
 mod overlay;
 mod routing;
 mod session;
@@ -19,153 +25,38 @@ mod twins;
 mod upkeep;
 mod wire;
 
+pub use event::{Event, LinkId, LinkStatus, Traffic};
+pub use upkeep::CatchUp;
 pub use wire::{CARRIER_BYTES, MAX_PACKET_BYTES};
 
 use crate::config::Config;
-use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
-use crate::ledger::Roster;
+use crate::ledger::{Roster, Tickets};
 use crate::time::Time;
-use guests::Guests;
-use handshake::Joining;
 use lag::Lag;
-use links::Links;
-use overlay::{Branch, Discovery, Offers, Topology};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use neighbours::Neighbours;
 use session::{Lane, Reader, Trust, TurnLength};
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use std::time::Duration;
-use twins::{StartId, Starts};
-use wire::{Control, End, Packet, Parity, Segment, SessionId};
+use upkeep::Upkeep;
+use wire::{Control, Packet, Parity, Segment, SessionId};
 
-/// Calls beyond this many between two polls go unanswered. Untrusted keys can cause only a quarter of them.
-const MAX_CONTROLS: usize = 1024;
-
-/// Never reused within one start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(u32);
-
-#[derive(Debug, PartialEq, Eq)]
-pub enum Event {
-    /// `local` if the neighbour is at the same site, and `upward` if it is our parent.
-    Up {
-        link: LinkId,
-        key: Key,
-        local: bool,
-        upward: bool,
-    },
-    Down {
-        link: LinkId,
-    },
-    Message {
-        link: LinkId,
-        bytes: Vec<u8>,
-    },
-    Routed {
-        from: PeerId,
-        bytes: Vec<u8>,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LinkStatus {
-    pub link: LinkId,
-    pub key: Key,
-    /// `None` unless it is a member.
-    pub peer: Option<PeerId>,
-    pub local: bool,
-    pub upward: bool,
-    pub alive: bool,
-    pub silent_for: Duration,
-    pub rtt: Duration,
-    pub rate_kbit: u32,
-    pub queued_bytes: u64,
-    /// Headers included.
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-}
-
-/// Bytes sent to other sites since the start, by purpose. Each packet counts [`CARRIER_BYTES`] more than its length.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Traffic {
-    /// Pings, probes, and acknowledgements that found no packet to ride on.
-    pub keepalive: u64,
-    /// Finding a parent, and news of who is where.
-    pub tree: u64,
-    pub routed: u64,
-    pub payload: u64,
-    pub resent: u64,
-    /// Parities, and small packets' bytes repeated in the next.
-    pub redundant: u64,
-    /// Of the packets that carried any part of a stream.
-    pub headers: u64,
-}
-
+/// One peer's end of the network.
 pub struct Network {
-    end: End,
-    up_kbit: u32,
-    links: Links,
-    parent: Option<LinkId>,
-    joining: Option<Joining>,
-    start: StartId,
-    starts: Starts,
-    has_twin: bool,
-    guests: Guests,
-    untrusted_bytes: u64,
-    topology: Topology,
-    branch: Branch,
-    offers: Offers,
-    discovery: Discovery,
-    crew: crew::Crew,
+    neighbours: Neighbours,
+    upkeep: Upkeep,
     lag: Lag,
-    /// The most on any link that answers.
-    neighbourhood_lag: Duration,
-    is_behind: bool,
-    /// The branch is out of date.
-    is_reshaped: bool,
-    upkeep_at: Time,
     turn: TurnLength,
-    events: VecDeque<Event>,
-    calls: Vec<(Key, Vec<u8>)>,
-    rng: SmallRng,
-    traffic: Traffic,
-    counts: Counts,
 }
 
 impl Network {
     /// The seed must be fresh at each start.
     pub fn new(config: &Config, seed: u64, now: Time) -> Network {
-        let (profile, topology, mut rng) = (&config.profile, Topology::new(config), SmallRng::seed_from_u64(seed));
-        let site = *blake3::hash(profile.site.as_bytes()).as_bytes().first_chunk().expect("a hash is longer");
         Network {
-            end: End { site, down_kbit: profile.down_kbit },
-            up_kbit: profile.up_kbit,
-            links: Links::new(profile.up_kbit),
-            parent: None,
-            joining: None,
-            start: StartId(rng.random()),
-            starts: Starts::default(),
-            has_twin: false,
-            guests: Guests::default(),
-            untrusted_bytes: config.thresholds.limits.untrusted_bytes,
-            branch: Branch::new(now, &topology),
-            topology,
-            offers: Offers::default(),
-            discovery: Discovery::new(now, &mut rng),
-            crew: crew::Crew::default(),
+            neighbours: Neighbours::new(config, now),
+            upkeep: Upkeep::new(config, seed, now),
             lag: Lag::new(now),
-            neighbourhood_lag: Duration::ZERO,
-            is_behind: false,
-            is_reshaped: true,
-            upkeep_at: now,
             turn: TurnLength::default(),
-            events: VecDeque::new(),
-            calls: Vec::new(),
-            rng,
-            traffic: Traffic::default(),
-            counts: Counts::default(),
         }
     }
 
@@ -174,65 +65,52 @@ impl Network {
     /// but for those that are removed too.
     /// A link begins again if its key has come to be trusted, and some of what it sent went unread.
     pub fn set_roster(&mut self, now: Time, roster: &Roster) {
-        let was_me = self.topology.me();
-        self.topology.read(roster);
-        self.crew.read(roster, self.topology.key());
-        let (mut unfit, untrusted) = (Vec::new(), Trust::FirstBytes(self.untrusted_bytes));
-        for link in self.links.iter_mut() {
-            let peer = self.topology.member(&link.key).map(|member| member.id);
-            if (peer, self.topology.me()) != (link.peer, was_me) {
-                link.news_sent.start_over();
-            }
-            (link.peer, link.trust) = (peer, if self.topology.trusts(&link.key) { Trust::Full } else { untrusted });
-            let is_fit = match link.upward {
-                true => self.topology.may_attach(&link.key, self.topology.epoch()),
-                false => self.crew.has(&link.key) || (self.topology.me().is_some() && self.crew.link != Some(link.id)),
-            };
-            if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
-                unfit.push(link.id);
-            }
-        }
-        unfit.into_iter().for_each(|id| self.end_link(id));
-        self.note_reshaped();
-        self.refresh_branch(now);
+        self.upkeep.set_roster(now, &mut self.neighbours, roster);
     }
 
-    fn trust_in(&self, key: &Key) -> Trust {
-        if self.topology.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
+    /// Says which invitations earn a newcomer a place. Call it whenever the ledger changes.
+    pub fn set_tickets(&mut self, tickets: Tickets) {
+        self.upkeep.handshake.guests.set_tickets(tickets);
+    }
+
+    /// The sender of the last packet, if that showed a good ticket. A transport with few places should keep its connection.
+    pub fn take_newcomer(&mut self) -> Option<Key> {
+        self.upkeep.handshake.guests.take_newcomer()
     }
 
     /// A peer that is catching up is a poor parent, and says so to those that ask.
-    pub fn set_behind(&mut self, is_behind: bool) {
-        self.is_behind = is_behind;
+    pub fn set_catch_up(&mut self, catch_up: CatchUp) {
+        self.upkeep.catch_up = catch_up;
     }
 
+    /// Takes a packet that the transport has proved to be from that key.
     pub fn handle_packet(&mut self, now: Time, from: Key, bytes: &[u8]) {
         self.lag.note_due(now);
         match Packet::decode(bytes) {
-            Some(Packet::Control(call)) => self.handle_control(now, from, call),
+            Some(Packet::Control(control)) => self.upkeep.handle_control(now, &mut self.neighbours, from, control),
             Some(packet @ (Packet::Segment(Segment { session, .. }) | Packet::Parity(Parity { session, .. }))) => {
                 self.handle_session_packet(now, from, session, &packet, bytes.len());
             }
-            None => self.counts.bump("packet unreadable"),
+            None => self.neighbours.counts.bump("packet unreadable"),
         }
     }
 
     fn handle_session_packet(&mut self, now: Time, from: Key, session: SessionId, packet: &Packet<'_>, length: usize) {
-        let Some(link) = self.links.by_session(&from, session) else {
+        let Some(link) = self.neighbours.links.by_session(&from, session) else {
             // A new parent's first segments may overtake its welcome.
-            if self.joining.as_ref().is_none_or(|joining| joining.key != from) {
-                self.send_control(from, &Control::Reset { session });
+            if self.upkeep.handshake.joining().is_none_or(|joining| joining.key != from) {
+                self.neighbours.send_control(from, &Control::Reset { session });
             }
             return;
         };
         let (id, health) = (link.id, link.health());
         if let Some(start) = link.unheard_start.take().filter(|_| link.peer.is_some()) {
-            self.starts.note_in_use(from, start);
+            self.upkeep.handshake.starts.note_in_use(from, start);
         }
         let (trust, had_discarded) = (link.trust, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let deliver = &mut |lane, bytes| match lane {
-            Lane::Payload => self.events.push_back(Event::Message { link: id, bytes }),
+            Lane::Payload => self.neighbours.events.push_back(Event::Message { link: id, bytes }),
             Lane::Routed | Lane::Tree if trust == Trust::Full => for_us.push((lane, bytes)),
             Lane::Routed | Lane::Tree => {}
         };
@@ -242,21 +120,21 @@ impl Network {
             Packet::Segment(segment) => link.session.receive(now, segment, reader),
             Packet::Parity(parity) => link.session.repair(now, parity, reader).map(|filled| {
                 if filled {
-                    self.counts.bump("packet rebuilt from a parity")
+                    self.neighbours.counts.bump("packet rebuilt from a parity")
                 }
             }),
-            Packet::Control(_) => unreachable!("a call belongs to no session"),
+            Packet::Control(_) => unreachable!("a control packet belongs to no session"),
         };
         if link.session.has_discarded() && !had_discarded {
-            self.counts.bump("untrusted key read no further");
+            self.neighbours.counts.bump("untrusted key read no further");
         }
         if link.health() != health {
-            self.note_reshaped();
+            self.neighbours.note_reshaped();
         }
         for (lane, bytes) in for_us {
             result = result.and_then(|()| match lane {
-                Lane::Tree => self.handle_news(now, id, &bytes),
-                _ => self.handle_routed(id, bytes),
+                Lane::Tree => self.upkeep.handle_news(now, &mut self.neighbours, id, &bytes),
+                _ => routing::receive(&mut self.neighbours, id, bytes),
             });
         }
         if result.is_err() {
@@ -266,145 +144,147 @@ impl Network {
 
     /// The transport knows that this peer's process is gone.
     pub fn handle_reset(&mut self, now: Time, from: Key) {
-        if let Some(link) = self.links.by_key(&from) {
-            self.end_link(link.id);
-            self.refresh_branch(now);
+        if let Some(link) = self.neighbours.links.by_key(&from) {
+            self.neighbours.end_link(link.id);
+            self.neighbours.refresh_branch(now);
         }
     }
 
     /// Ends a link whose other end sent garbage.
     pub fn drop_link(&mut self, now: Time, link: LinkId) {
-        if let Some(key) = self.links.get(link).map(|link| link.key) {
-            self.counts.bump("link dropped for garbage");
-            self.end_link(link);
-            self.ignore(now, key);
+        if let Some(key) = self.neighbours.links.get(link).map(|link| link.key) {
+            self.neighbours.counts.bump("link dropped for garbage");
+            self.neighbours.end_link(link);
+            self.upkeep.ignore(now, &mut self.neighbours, key);
         }
     }
 
+    /// Runs the timers that are due.
     pub fn advance(&mut self, now: Time) {
         self.lag.note_due(now);
-        if now >= self.links.due_at() {
+        if now >= self.neighbours.links.due_at() {
             let mut has_changed = false;
-            for link in self.links.due(now) {
+            for link in self.neighbours.links.due(now) {
                 let health = link.health();
-                link.session.advance(now, &mut self.counts);
+                link.session.advance(now, &mut self.neighbours.counts);
                 has_changed |= link.health() != health;
                 link.wants_room &= !link.session.has_room();
             }
             if has_changed {
-                self.note_reshaped();
+                self.neighbours.note_reshaped();
             }
         }
-        if now >= self.upkeep_at {
-            self.think(now);
+        if now >= self.neighbours.upkeep_at {
+            self.upkeep.run(now, &mut self.neighbours);
         }
     }
 
+    /// What has happened, in order.
     pub fn next_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.neighbours.events.pop_front()
     }
 
     /// Reliable and ordered. Any message is accepted, so it is the caller that keeps the queue short, by heeding
     /// [`Self::room`] or [`Self::is_congested`]. A link that is down swallows it.
     pub fn send(&mut self, link: LinkId, bytes: Vec<u8>) {
-        if let Some(link) = self.links.get_mut(link) {
-            link.session.send(Lane::Payload, &bytes, &mut self.traffic);
+        if let Some(link) = self.neighbours.links.get_mut(link) {
+            link.session.send(Lane::Payload, &bytes, &mut self.neighbours.traffic);
         }
     }
 
     /// Bytes worth queueing now: none while a fifth of a second's worth is waiting, or the other end is silent.
     pub fn room(&self, link: LinkId) -> usize {
-        self.links.get(link).map_or(0, |link| self.links.room(link))
+        self.neighbours.links.get(link).map_or(0, |link| self.neighbours.links.room(link))
     }
 
     /// So much is waiting that a message which can be sent later should not join it.
     pub fn is_congested(&self, link: LinkId) -> bool {
-        self.links.get(link).is_some_and(|link| link.session.is_congested())
+        self.neighbours.links.get(link).is_some_and(|link| link.session.is_congested())
     }
 
     /// Says since when something has been crossing this link in many messages, which would have to begin again on
     /// another link. Of single messages the network knows by itself.
     pub fn set_transfer(&mut self, link: LinkId, since: Option<Time>) {
-        if self.links.get(link).is_some_and(|link| link.session.transfer_since != since) {
-            self.links.get_mut(link).expect("it was just found").session.transfer_since = since;
+        if self.neighbours.links.get(link).is_some_and(|link| link.session.transfer_since != since) {
+            self.neighbours.links.get_mut(link).expect("it was just found").session.transfer_since = since;
         }
     }
 
     /// Makes the deadline come, once, when the link has room.
     pub fn wake_on_room(&mut self, link: LinkId) {
-        if self.links.get(link).is_some_and(|link| !link.wants_room) {
-            self.links.get_mut(link).expect("it was just found").wants_room = true;
+        if self.neighbours.links.get(link).is_some_and(|link| !link.wants_room) {
+            self.neighbours.links.get_mut(link).expect("it was just found").wants_room = true;
         }
     }
 
+    /// Whether the link is up, and its other end answers.
     pub fn is_alive(&self, link: LinkId) -> bool {
-        self.links.get(link).is_some_and(|link| !link.session.is_stalled())
+        self.neighbours.links.get(link).is_some_and(|link| !link.session.is_stalled())
     }
 
     /// The rate that it sends at now, which is lower than configured if the link delivers less.
     pub fn rate_kbit(&self, link: LinkId) -> u32 {
-        self.links.get(link).map_or(0, |link| (link.session.bytes_per_second() / 125) as u32)
+        self.neighbours.links.get(link).map_or(0, |link| (link.session.bytes_per_second() / 125) as u32)
     }
 
     /// Whether all that was sent has been acknowledged.
     pub fn is_delivered(&self, link: LinkId) -> bool {
-        self.links.get(link).is_some_and(|link| link.session.is_delivered())
+        self.neighbours.links.get(link).is_some_and(|link| link.session.is_delivered())
     }
 
     /// The next hop towards the root. `None` at the root, for a guest, and while the parent is silent.
     pub fn parent(&self) -> Option<PeerId> {
-        self.branch.lineage().path.iter().nth_back(1).copied()
+        self.neighbours.branch.lineage().path.iter().nth_back(1).copied()
     }
 
     /// The members in this peer's tree, itself included, and not counting those behind a silent link.
     pub fn contact(&self) -> &PeerSet {
-        self.branch.contact()
+        self.neighbours.branch.contact()
     }
 
     /// Whether a parent has seen another process with this peer's key, since this one started.
     pub fn has_twin(&self) -> bool {
-        self.has_twin
+        self.upkeep.has_twin
     }
 
     /// How much later than in a sound fleet a neighbour's answer may be heard, because either end is overloaded.
     pub fn lag(&self) -> Duration {
-        self.neighbourhood_lag
+        self.neighbours.worst_lag()
     }
 
-    fn send_control(&mut self, key: Key, call: &Control) {
-        if self.calls.len() < MAX_CONTROLS / 4 || (self.calls.len() < MAX_CONTROLS && self.topology.trusts(&key)) {
-            let packet = call.encode();
-            if self.topology.member(&key).is_none_or(|member| !self.topology.is_mate(member)) {
-                self.traffic.tree += (packet.len() + CARRIER_BYTES) as u64;
-            }
-            self.calls.push((key, packet));
-        }
+    /// Sends a message to any member by way of the tree. It is dropped if the way is blocked.
+    pub fn route(&mut self, to: PeerId, bytes: Vec<u8>) {
+        routing::send(&mut self.neighbours, to, bytes);
     }
 
+    /// Hands out the packets that may leave now, and ends the turn.
     pub fn transmit(&mut self, now: Time, mut out: impl FnMut(Key, Vec<u8>)) {
-        self.note_lag(now);
-        if !self.calls.is_empty() {
-            self.calls.drain(..).for_each(|(key, packet)| out(key, packet));
+        self.turn.observe(self.lag.end_turn(now));
+        self.neighbours.set_own_lag(self.lag.allowance());
+        if !self.neighbours.controls.is_empty() {
+            self.neighbours.controls.drain(..).for_each(|(key, packet)| out(key, packet));
         }
-        if now >= self.links.due_at() {
-            self.links.transmit(now, self.turn, &mut self.traffic, &mut out);
+        if now >= self.neighbours.links.due_at() {
+            self.neighbours.links.transmit(now, self.turn, &mut self.neighbours.traffic, &mut out);
         }
         self.lag.note_due(self.deadline().max(now));
     }
 
+    /// When to call again if no input comes.
     pub fn deadline(&self) -> Time {
-        let is_waiting = !self.calls.is_empty() || !self.events.is_empty();
-        if is_waiting { Time::default() } else { self.upkeep_at.min(self.links.due_at()) }
+        let is_waiting = !self.neighbours.controls.is_empty() || !self.neighbours.events.is_empty();
+        if is_waiting { Time::default() } else { self.neighbours.upkeep_at.min(self.neighbours.links.due_at()) }
     }
 
     /// Says goodbye, so that neighbours look elsewhere at once.
     pub fn close(&mut self, mut out: impl FnMut(Key, Vec<u8>)) {
-        let links: Vec<LinkId> = self.links.iter().map(|link| link.id).collect();
-        self.calls.clear();
-        links.into_iter().for_each(|id| self.end_link(id));
-        self.calls.drain(..).for_each(|(key, packet)| out(key, packet));
+        let links: Vec<LinkId> = self.neighbours.links.iter().map(|link| link.id).collect();
+        self.neighbours.controls.clear();
+        links.into_iter().for_each(|id| self.neighbours.end_link(id));
+        self.neighbours.controls.drain(..).for_each(|(key, packet)| out(key, packet));
     }
 
+    /// The state of each link, for people to read.
     pub fn links(&self, now: Time) -> Vec<LinkStatus> {
         let status = |link: &links::Link| LinkStatus {
             link: link.id,
@@ -420,14 +300,21 @@ impl Network {
             sent_bytes: link.session.sent_bytes,
             received_bytes: link.session.received_bytes,
         };
-        self.links.iter().map(status).collect()
+        self.neighbours.links.iter().map(status).collect()
     }
 
+    /// What has been sent to other sites.
     pub fn traffic(&self) -> Traffic {
-        self.traffic
+        self.neighbours.traffic
     }
 
+    /// How often each rare path has run.
     pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> + '_ {
-        self.counts.iter()
+        self.neighbours.counts.iter()
+    }
+
+    /// Panics if the links disagree with the roster or with each other. It is slow, and meant for tests.
+    pub fn check_invariants(&self) {
+        self.neighbours.check_invariants();
     }
 }

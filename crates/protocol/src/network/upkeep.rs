@@ -1,116 +1,303 @@
-//! Keeps the tree in shape. It runs when a link, the roster or a neighbour's news has changed, or one of its own timers
-//! has come, and never for an ordinary packet.
+//! Decides which links to have: it solicits offers and answers solicitations, joins the best parent, and leaves a bad one.
+//!
+//! It runs when a control packet comes, when a link, the roster or a neighbour's news has changed, and at its own timers,
+//! but never for an ordinary packet.
 
-use super::handshake::Role;
+use super::crew::Crew;
+use super::event::LinkId;
+use super::handshake::{Handshake, Joiner};
 use super::lag::LONGEST_LAG;
-use super::links::Link;
-use super::overlay::{News, Parent, Place};
-use super::session::Garbled;
-use super::{LinkId, Network};
+use super::neighbours::{Neighbours, Role};
+use super::offer::{Lineage, Offer, Tree};
+use super::overlay::{Discovery, Listener, News, Offers};
+use super::session::{Garbled, Trust};
+use super::wire::{Control, End, SessionId};
+use crate::config::Config;
+use crate::identity::{Key, PeerSet};
+use crate::ledger::Roster;
 use crate::time::Time;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
+/// An answer that took longer sat out a pause or an outage.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
 /// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
 const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 /// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that
 /// is put right.
 const ROSTERS_MEET_IN: Duration = Duration::from_secs(60);
-/// News from above goes on naming a silent child until our own has been up the tree and back.
-const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
 /// How often a peer that stays for the sake of a transfer looks whether that is over.
 const TRANSFER_CHECK: Duration = Duration::from_secs(1);
 
-impl Network {
-    pub(super) fn place(&self) -> Place<'_> {
-        let parent = self.parent.and_then(|id| self.links.get(id));
-        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
-        Place { topology: &self.topology, branch: &self.branch, parent }
+/// Whether this peer has the documents that its parent has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CatchUp {
+    /// It has, or nearly.
+    Done,
+    /// Edits would wait at this peer, so it is a poor parent.
+    FarBehind,
+}
+
+/// What a solicitation says of its sender.
+struct Solicitor {
+    sent_micros: u64,
+    tree: Option<Tree>,
+    epoch: u64,
+    orphaned: bool,
+}
+
+pub struct Upkeep {
+    pub handshake: Handshake,
+    offers: Offers,
+    discovery: Discovery,
+    crew: Crew,
+    pub catch_up: CatchUp,
+    /// A parent has seen another process with this peer's key.
+    pub has_twin: bool,
+    rng: SmallRng,
+}
+
+impl Upkeep {
+    pub fn new(config: &Config, seed: u64, now: Time) -> Upkeep {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Upkeep {
+            handshake: Handshake::new(&config.profile, &mut rng),
+            offers: Offers::default(),
+            discovery: Discovery::new(now, &mut rng),
+            crew: Crew::default(),
+            catch_up: CatchUp::Done,
+            has_twin: false,
+            rng,
+        }
     }
 
-    pub(super) fn note_reshaped(&mut self) {
-        (self.is_reshaped, self.upkeep_at) = (true, Time::default());
-    }
-
-    pub(super) fn refresh_branch(&mut self, now: Time) {
-        if std::mem::take(&mut self.is_reshaped) {
-            let parent_answers = self.place().parent.is_some_and(|parent| !parent.session.is_stalled());
-            let children = self.links.iter().filter(|link| link.is_branch());
-            let children = children.map(|link| (&link.beneath, !link.session.is_local()));
-            self.branch.update(now, &self.topology, parent_answers, children);
-            let contact = self.branch.contact();
-            let is_replaced = |link: &&Link| {
-                let is_long_silent = link.session.is_stalled() && now - link.session.heard_at() > CONTACT_LAGS_BY;
-                !link.upward && is_long_silent && link.beneath.iter().any(|peer| contact.contains(peer))
+    /// Ends the links that a new roster rules out.
+    pub fn set_roster(&mut self, now: Time, neighbours: &mut Neighbours, roster: &Roster) {
+        let was_me = neighbours.topology.me();
+        neighbours.topology.read(roster);
+        self.crew.read(roster, neighbours.topology.key());
+        let trusts = Vec::from_iter(neighbours.links.iter().map(|link| neighbours.trust_in(&link.key)));
+        let (mut unfit, topology) = (Vec::new(), &neighbours.topology);
+        for (link, trust) in neighbours.links.iter_mut().zip(trusts) {
+            let peer = topology.member(&link.key).map(|member| member.id);
+            if (peer, topology.me()) != (link.peer, was_me) {
+                link.news_sent.start_over();
+            }
+            (link.peer, link.trust) = (peer, trust);
+            let is_fit = match link.upward {
+                true => topology.may_attach(&link.key, topology.epoch()),
+                false => self.crew.has(&link.key) || (topology.me().is_some() && self.crew.link != Some(link.id)),
             };
-            for id in self.links.iter().filter(is_replaced).map(|link| link.id).collect::<Vec<_>>() {
-                self.links.get_mut(id).expect("it was just found").session.expect_little();
+            if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
+                unfit.push(link.id);
+            }
+        }
+        unfit.into_iter().for_each(|id| neighbours.end_link(id));
+        neighbours.note_reshaped();
+        neighbours.refresh_branch(now);
+    }
+
+    pub fn handle_control(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, control: Control) {
+        match control {
+            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation } => {
+                self.handshake.guests.note_invitation(&neighbours.topology, from, invitation);
+                self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned })
+            }
+            Control::Answer { sent_micros, offer } => {
+                let (rtt, lag) = (now - Time { micros: sent_micros }, neighbours.own_lag());
+                if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && neighbours.topology.trusts(&from) {
+                    if self.crew.wants(neighbours, &from, &offer) && self.handshake.joining().is_none() {
+                        self.join(now, neighbours, Role::Crewmate, (from, offer.clone(), rtt));
+                    }
+                    if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
+                        self.offers.hear(now, from, offer, rtt, lag);
+                    }
+                    neighbours.upkeep_at = now;
+                }
+            }
+            Control::Join { nonce, start, end, rtt_micros, insists, invitation } => {
+                let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
+                let joiner = Joiner { key: from, nonce, start, end, rtt, insists, invitation };
+                self.handshake.answer(now, neighbours, &joiner, &mut self.rng);
+            }
+            Control::Welcome { nonce, session, end, has_twin } => {
+                self.has_twin |= has_twin && self.handshake.is_awaited(from, nonce);
+                self.handle_welcome(now, neighbours, from, nonce, session, end)
+            }
+            Control::Refuse { nonce } => {
+                if self.handshake.take_answered(from, nonce).is_some() {
+                    neighbours.counts.bump("join refused");
+                    self.ignore(now, neighbours, from);
+                }
+            }
+            Control::Reset { session } => {
+                if let Some(id) = neighbours.links.by_session(&from, session).map(|link| link.id) {
+                    neighbours.counts.bump("link reset");
+                    neighbours.forget_link(id);
+                }
             }
         }
     }
 
-    pub(super) fn handle_news(&mut self, now: Time, id: LinkId, bytes: &[u8]) -> Result<(), Garbled> {
-        let Some(link) = self.links.get_mut(id) else { return Ok(()) };
+    fn answer(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, solicitor: Solicitor) {
+        let Solicitor { sent_micros, tree: theirs, epoch, orphaned } = solicitor;
+        let (place, caller) = (neighbours.place(), neighbours.topology.member(&from));
+        let (ours, is_member) = (place.lineage().tree, neighbours.topology.me().is_some());
+        let is_apart = caller.is_none_or(|caller| !place.branch.contact().contains(caller.id));
+        // It may be able to dial us when we cannot dial it, so a solicitation is also an invitation to solicit back.
+        let is_tempting = match is_member {
+            // A caller with a newer roster may have the fleet behind it, whatever our own says of it or of our tree.
+            true => {
+                theirs.is_some_and(|theirs| theirs.beats(ours) || (is_apart && epoch > neighbours.topology.epoch()))
+            }
+            false => place.is_orphaned() && (theirs.is_some() || epoch > neighbours.topology.epoch()),
+        };
+        let shares_our_parent =
+            orphaned && !place.is_gateway() && caller.is_some_and(|caller| neighbours.topology.is_mate(caller));
+        if is_member
+            || self.crew.has(&from)
+            || (epoch < neighbours.topology.epoch() && neighbours.topology.may_be_told(&from))
+        {
+            let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
+            let offer = Offer {
+                lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
+                epoch: neighbours.topology.epoch(),
+                is_settled: neighbours.branch.is_settled(now) && self.catch_up == CatchUp::Done,
+                lag: neighbours.own_lag(),
+                is_full: neighbours.is_full(),
+                mates_served: place.is_gateway().then(|| place.mates_served()),
+            };
+            neighbours.send_control(from, &Control::Answer { sent_micros, offer });
+        }
+        if is_tempting && neighbours.topology.trusts(&from) && !self.offers.has_heard(now, &from) {
+            solicit(now, neighbours, from);
+            self.discovery.note_caller(now, from);
+            neighbours.upkeep_at = now;
+        }
+        if let Some(parent) =
+            neighbours.parent().filter(|_| shares_our_parent).and_then(|id| neighbours.links.get_mut(id))
+        {
+            parent.session.doubt(now);
+        }
+    }
+
+    fn join(&mut self, now: Time, neighbours: &mut Neighbours, role: Role, heard: (Key, Offer, Duration)) {
+        self.handshake.join(now, neighbours, role, heard, self.rng.random());
+    }
+
+    /// Repeats the join or gives it up, and returns when to call again.
+    fn pursue_join(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
+        if let Some(joining) = self.handshake.take_unanswered(now) {
+            neighbours.counts.bump("join unanswered");
+            self.ignore(now, neighbours, joining.key);
+        }
+        self.handshake.repeat_join(now, neighbours)
+    }
+
+    fn handle_welcome(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        from: Key,
+        nonce: u32,
+        session: SessionId,
+        end: End,
+    ) {
+        if neighbours.links.by_session(&from, session).is_some() {
+            return;
+        }
+        neighbours.refresh_branch(now);
+        let joining = self.handshake.take_answered(from, nonce).filter(|joining| match joining.role {
+            Role::Crewmate => self.crew.has(&from),
+            // If the old parent has come back meanwhile, its session is worth more than a new one. And our roster may
+            // have changed since the offer.
+            _ => {
+                (!joining.was_orphaned || neighbours.place().is_orphaned())
+                    && neighbours.topology.may_attach(&from, joining.offer.epoch)
+            }
+        });
+        let Some(joining) = joining else { return neighbours.send_control(from, &Control::Reset { session }) };
+        if joining.role == Role::Crewmate {
+            neighbours.counts.bump("crew linked");
+            self.crew.link.into_iter().for_each(|old| neighbours.end_link(old));
+            self.crew.link = Some(self.handshake.finish(now, neighbours, &joining, session, end));
+            return;
+        }
+        if let Some(old) = neighbours.parent() {
+            neighbours.counts.bump(if joining.was_orphaned { "parent replaced" } else { "parent bettered" });
+            neighbours.end_link(old);
+        }
+        self.handshake.finish(now, neighbours, &joining, session, end);
+        self.offers.note_attached(now, neighbours.topology.member(&from).map(|member| member.id), joining.offer.epoch);
+        neighbours.branch.set_above(Some((joining.offer.lineage, PeerSet::default())));
+        self.discovery.note_moved(now);
+    }
+
+    /// Takes no offer from that peer for a random while, so that those who were turned away together do not come back
+    /// together.
+    pub fn ignore(&mut self, now: Time, neighbours: &mut Neighbours, key: Key) {
+        self.offers.ignore(key, now + Duration::from_millis(self.rng.random_range(300..1500)));
+        neighbours.upkeep_at = now;
+    }
+
+    pub fn handle_news(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        id: LinkId,
+        bytes: &[u8],
+    ) -> Result<(), Garbled> {
+        let Some(link) = neighbours.links.get_mut(id) else { return Ok(()) };
         match (postcard::from_bytes(bytes).map_err(|_| Garbled)?, link.upward) {
             (News::Beneath(runs), false) => link.beneath = runs.peers(),
-            (News::Above { lineage, .. }, true) if lineage.is_cycle_for(self.topology.me()) => {
+            (News::Above { lineage, .. }, true) if lineage.is_cycle_for(neighbours.topology.me()) => {
                 let key = link.key;
-                self.counts.bump("cycle broken");
-                self.end_link(id);
-                self.ignore(now, key);
+                neighbours.counts.bump("cycle broken");
+                neighbours.end_link(id);
+                self.ignore(now, neighbours, key);
             }
             (News::Above { lineage, contact }, true) => {
                 // A parent that has only now recognised this peer may have left its earlier news unread.
-                if !self.branch.has_ancestors() && !lineage.path.is_empty() {
+                if !neighbours.branch.has_ancestors() && !lineage.path.is_empty() {
                     link.news_sent.start_over();
                     link.told_lag = Duration::ZERO;
                 }
-                self.branch.set_above(Some((lineage, contact.peers())));
+                neighbours.branch.set_above(Some((lineage, contact.peers())));
             }
             // A crewmate that is back in the fleet takes this peer for its child, until its ledger has come.
             (News::Above { .. }, false) if self.crew.link == Some(id) => {}
             (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
             _ => return Err(Garbled),
         }
-        self.note_reshaped();
+        neighbours.note_reshaped();
         Ok(())
     }
 
-    /// Ends a turn, and tells the neighbours if this peer's lag has changed.
-    pub(super) fn note_lag(&mut self, now: Time) {
-        let before = self.lag.allowance();
-        self.turn.observe(self.lag.end_turn(now));
-        if self.lag.allowance() > before {
-            self.counts.bump("lag grew");
+    /// Call it at [`Neighbours::upkeep_at`].
+    pub fn run(&mut self, now: Time, neighbours: &mut Neighbours) {
+        neighbours.refresh_branch(now);
+        let leaves_at = self.leaves_parent_at(neighbours);
+        if let Some(parent) = neighbours.parent().filter(|_| now >= leaves_at) {
+            neighbours.counts.bump("root taken over");
+            neighbours.end_link(parent);
+            return self.run(now, neighbours);
         }
-        if self.lag.allowance() != before {
-            self.spread_lag();
-        }
-    }
-
-    fn spread_lag(&mut self) {
-        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.lag.allowance(), &mut self.traffic));
-        let heard = self.links.iter().filter(|link| link.peer.is_some() && !link.session.is_stalled());
-        self.neighbourhood_lag = heard.map(|link| link.session.lag()).max().unwrap_or_default();
-    }
-
-    pub(super) fn think(&mut self, now: Time) {
-        self.refresh_branch(now);
-        let leaves_at = self.leaves_parent_at();
-        if let Some(parent) = self.parent.filter(|_| now >= leaves_at) {
-            self.counts.bump("root taken over");
-            self.end_link(parent);
-            return self.think(now);
-        }
-        let seeks_at = self.seek(now).min(self.seek_crew(now));
-        self.refresh_branch(now);
-        self.upkeep_at = seeks_at.min(leaves_at).min(self.spread_news(now));
+        let seeks_at = self.seek_parent(now, neighbours).min(self.seek_crew(now, neighbours));
+        neighbours.refresh_branch(now);
+        neighbours.upkeep_at = seeks_at.min(leaves_at).min(spread_news(now, neighbours));
     }
 
     /// A peer that has most of the fleet beneath it becomes the root, if its parent is gone or belongs beneath it.
-    fn leaves_parent_at(&self) -> Time {
-        match self.place().parent.filter(|_| self.branch.has_majority_beneath()) {
+    fn leaves_parent_at(&self, neighbours: &Neighbours) -> Time {
+        match neighbours.place().parent.filter(|_| neighbours.branch.has_majority_beneath()) {
             Some(parent) if parent.session.is_stalled() => parent.session.heard_at() + OUTLIVES_PARENT_BY,
-            Some(parent) if self.topology.member(&parent.key).is_some_and(|parent| self.topology.outranks(parent)) => {
+            Some(parent)
+                if neighbours
+                    .topology
+                    .member(&parent.key)
+                    .is_some_and(|parent| neighbours.topology.outranks(parent)) =>
+            {
                 self.offers.attached_at() + ROSTERS_MEET_IN
             }
             _ => Time::NEVER,
@@ -118,14 +305,13 @@ impl Network {
     }
 
     /// Solicits, and takes the best offer once it has stood long enough. Returns when to call again.
-    fn seek(&mut self, now: Time) -> Time {
-        let joins_at = self.pursue_join(now);
-        if self.joining.is_some() {
+    fn seek_parent(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
+        let joins_at = self.pursue_join(now, neighbours);
+        if self.handshake.joining().is_some() {
             return joins_at;
         }
-        let parent = self.parent.and_then(|id| self.links.get(id));
-        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
-        let place = Place { topology: &self.topology, branch: &self.branch, parent };
+        self.offers.note_abandoned(neighbours.take_abandoned());
+        let place = neighbours.place();
         self.offers.note_place(now, &place);
         if self.offers.can_wait(now, &place) {
             return now + TRANSFER_CHECK;
@@ -133,33 +319,109 @@ impl Network {
         let best = self.offers.best(now, &place);
         let ripe_at = best.map_or(Time::NEVER, |(_, ripe_at)| ripe_at);
         if let Some((heard, _)) = best.filter(|_| now >= ripe_at) {
-            self.join(now, heard.key, heard.offer.clone(), heard.rtt, Role::Parent);
-            return self.pursue_join(now);
+            self.join(now, neighbours, Role::Parent, (heard.key, heard.offer.clone(), heard.rtt));
+            return self.pursue_join(now, neighbours);
         }
         let mut targets = Vec::new();
         let solicits_at = self.discovery.plan(now, &place, &self.offers, &mut targets);
         targets.sort_unstable();
         targets.dedup();
-        targets.into_iter().for_each(|key| self.solicit(now, key));
+        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
         solicits_at.min(ripe_at)
     }
 
-    fn spread_news(&mut self, now: Time) -> Time {
-        self.spread_lag();
-        let mut next_at = Time::NEVER;
-        // A guest has nobody beneath it, and no children to tell.
-        for link in self.links.iter_mut().filter(|link| self.topology.me().is_some() && !link.session.is_suspect()) {
-            let (session, is_guest) = (&link.session, link.peer.is_none());
-            let news_at = self.branch.news_at(&link.news_sent, link.upward, session.is_local(), session.is_busy());
-            if now < news_at {
-                next_at = next_at.min(news_at);
-            } else if session.is_congested() {
-                next_at = next_at.min(now + Duration::from_secs(1));
-            } else {
-                let news = self.branch.tell(now, &mut link.news_sent, link.upward, is_guest);
-                link.tell(&news, &mut self.traffic);
-            }
+    fn seek_crew(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
+        let mut targets = Vec::new();
+        let solicits_at = self.crew.plan(now, neighbours, &mut targets);
+        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
+        solicits_at
+    }
+}
+
+fn solicit(now: Time, neighbours: &mut Neighbours, key: Key) {
+    let place = neighbours.place();
+    let (tree, orphaned) = (neighbours.topology.me().map(|_| place.lineage().tree), place.is_orphaned());
+    let (epoch, invitation) = (neighbours.topology.epoch(), neighbours.topology.invitation());
+    neighbours.send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation });
+}
+
+/// Tells each neighbour what has changed in the tree, if it is time. Returns when to call again.
+fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
+    neighbours.spread_lag();
+    let Neighbours { topology, links, branch, traffic, .. } = neighbours;
+    let mut next_at = Time::NEVER;
+    // A guest has nobody beneath it, and no children to tell.
+    for link in links.iter_mut().filter(|link| topology.me().is_some() && !link.session.is_suspect()) {
+        let listener = Listener {
+            is_parent: link.upward,
+            is_guest: link.peer.is_none(),
+            is_local: link.session.is_local(),
+            is_busy: link.session.is_busy(),
+        };
+        let news_at = branch.news_at(&link.news_sent, listener);
+        if now < news_at {
+            next_at = next_at.min(news_at);
+        } else if link.session.is_congested() {
+            next_at = next_at.min(now + Duration::from_secs(1));
+        } else {
+            let news = branch.tell(now, &mut link.news_sent, listener);
+            link.tell(&news, traffic);
         }
-        next_at
+    }
+    next_at
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::{expel, found, profile};
+    use crate::network::Network;
+
+    #[test]
+    fn a_welcome_is_turned_down_if_its_sender_was_removed_since_the_offer() {
+        for is_removed in [false, true] {
+            let (mut now, mut ledger) = (Time::default(), found(10));
+            let [mut parent, mut child] = [8, 9].map(|number| Network::new(&Config::new(profile(number)), 1, now));
+            [&mut child, &mut parent].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+            let pass = |now, from: &mut Network, number, to: &mut Network| {
+                from.transmit(now, |_, bytes| to.handle_packet(now, profile(number).key, &bytes));
+            };
+            while child.upkeep.handshake.joining().is_none() {
+                now = now + Duration::from_millis(10);
+                pass(now, &mut child, 9, &mut parent);
+                pass(now, &mut parent, 8, &mut child);
+                child.advance(now);
+            }
+            if is_removed {
+                assert_eq!(ledger.ask(0, 0, expel(8, false)), Some(Ok(())));
+                [&mut child, &mut parent].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+            }
+            pass(now, &mut child, 9, &mut parent);
+            pass(now, &mut parent, 8, &mut child);
+            assert_eq!(child.neighbours.parent().is_some(), !is_removed);
+        }
+    }
+
+    #[test]
+    fn of_two_peers_that_ask_each_other_at_once_one_is_welcomed() {
+        let (mut now, ledger) = (Time::default(), found(10));
+        let [mut ada, mut bo] = [8, 9].map(|number| Network::new(&Config::new(profile(number)), 1, now));
+        [&mut ada, &mut bo].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+        let exchange = |now, ada: &mut Network, bo: &mut Network| {
+            let mut on_their_way = Vec::new();
+            bo.transmit(now, |to, bytes| on_their_way.extend((to == profile(8).key).then_some(bytes)));
+            ada.transmit(now, |_, bytes| bo.handle_packet(now, profile(8).key, &bytes));
+            on_their_way.iter().for_each(|bytes| ada.handle_packet(now, profile(9).key, bytes));
+        };
+        while bo.upkeep.handshake.joining().is_none() {
+            now = now + Duration::from_millis(10);
+            exchange(now, &mut ada, &mut bo);
+            bo.advance(now);
+        }
+        let crate::network::handshake::Joining { offer, rtt, .. } = bo.upkeep.handshake.joining().unwrap();
+        ada.upkeep.join(now, &mut ada.neighbours, Role::Parent, (profile(9).key, offer.clone(), *rtt));
+        ada.upkeep.pursue_join(now, &mut ada.neighbours);
+        (0..2).for_each(|_| exchange(now, &mut ada, &mut bo));
+        assert_ne!(ada.neighbours.parent().is_some(), bo.neighbours.parent().is_some());
     }
 }

@@ -3,8 +3,7 @@
 //! A [`Segment`] belongs to a session and is coded by hand, because nearly every packet is one. A [`Control`] stands
 //! alone: it asks after a parent, or opens or ends a session.
 
-use super::overlay::Offer;
-use super::overlay::Tree;
+use super::offer::{Offer, Tree};
 use super::twins::StartId;
 use crate::identity::Invitation;
 use driftline_text::coding::{put_varint, take_varint};

@@ -24,7 +24,7 @@ use crate::council::{Context, Council};
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Denial, Ledger, Member};
 use crate::library::Library;
-use crate::network::{Event, LinkId, Network};
+use crate::network::{CatchUp, Event, LinkId, Network};
 use crate::replication::{Ask, Backlog, Freshness, Garbage, Link, Surroundings};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
@@ -437,7 +437,8 @@ impl Peer {
         let Some(ledger) = self.council.ledger() else { return };
         let parent = self.links.iter().find(|link| link.upward);
         let upstream = parent.and_then(|link| link.freshness(&self.network)).filter(|up| up.behind() > 0).cloned();
-        self.network.set_behind(upstream.as_ref().is_some_and(|upstream| upstream.behind() > FAR_BEHIND_DOCS));
+        let is_far_behind = upstream.as_ref().is_some_and(|upstream| upstream.behind() > FAR_BEHIND_DOCS);
+        self.network.set_catch_up(if is_far_behind { CatchUp::FarBehind } else { CatchUp::Done });
         let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
         for link in &mut self.links {
             let upstream = upstream.as_ref().filter(|_| !link.upward);

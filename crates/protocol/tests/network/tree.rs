@@ -4,6 +4,7 @@ use crate::figures::{PEAK, failover, idle_megabytes_a_day, resumption};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, polar, secs};
 use crate::node::Load;
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::network::CatchUp;
 
 /// Peers 0 to 9 are at the hubs.
 pub fn small() -> Vec<Site> {
@@ -97,12 +98,12 @@ fn a_hub_that_returns_is_a_leaf_until_it_has_caught_up() {
     fleet.run(secs(180));
     for peer in 0..5 {
         fleet.start(peer);
-        fleet.node_mut(peer).network.set_behind(true);
+        fleet.node_mut(peer).network.set_catch_up(CatchUp::FarBehind);
     }
     fleet.run_until(secs(3), Fleet::is_one_tree);
     fleet.run(secs(180));
     assert_eq!(children_of(&fleet, 0), 0);
-    (0..5).for_each(|peer| fleet.node_mut(peer).network.set_behind(false));
+    (0..5).for_each(|peer| fleet.node_mut(peer).network.set_catch_up(CatchUp::Done));
     fleet.run_until(secs(120), |fleet| children_of(fleet, 0) == 4);
 }
 

@@ -4,8 +4,10 @@
 //! root, which shows up a cycle, and who is in contact. Both are states, not events, so news that a silent link has
 //! missed is never queued: the newest is sent when it comes back.
 
-use super::{Lineage, Topology, Tree};
+use super::Topology;
 use crate::identity::{PeerId, PeerSet};
+use crate::network::offer::{Lineage, Tree};
+use crate::network::session::Session;
 use crate::time::Time;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -80,6 +82,17 @@ impl NewsSent {
     }
 }
 
+/// The neighbour that a piece of news is for.
+#[derive(Clone, Copy)]
+pub struct Listener {
+    pub is_parent: bool,
+    pub is_guest: bool,
+    pub is_local: bool,
+    /// Packets pass so often that news costs none of its own.
+    pub is_busy: bool,
+}
+
+/// This peer's part of the tree: who is beneath it, and what its parent has said of the rest.
 pub struct Branch {
     /// The parent's last word, which is kept through a stall.
     above: Option<(Lineage, PeerSet)>,
@@ -125,7 +138,7 @@ impl Branch {
         &mut self,
         now: Time,
         topology: &Topology,
-        parent_answers: bool,
+        parent: Option<&Session>,
         children: impl Iterator<Item = (&'a PeerSet, bool)>,
     ) {
         let mut beneath: PeerSet = topology.me().into_iter().collect();
@@ -140,7 +153,7 @@ impl Branch {
         self.as_root = Lineage { tree, path: topology.me().into_iter().collect() };
 
         let (mut lineage, mut contact) = (self.as_root.clone(), beneath.clone());
-        match self.above.as_ref().filter(|_| parent_answers) {
+        match self.above.as_ref().filter(|_| parent.is_some_and(|parent| !parent.is_stalled())) {
             Some((above, _)) if topology.me().is_none() => lineage.tree = above.tree,
             Some((above, others)) if !above.path.is_empty() => {
                 lineage = Lineage { tree: above.tree, path: [&above.path[..], &lineage.path].concat() };
@@ -219,15 +232,15 @@ impl Branch {
         now >= self.settles_at && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
     }
 
-    /// When a neighbour should next be told. `is_cheap` if the news costs no packet that anyone pays for.
-    pub fn news_at(&self, news_sent: &NewsSent, upward: bool, is_local: bool, is_cheap: bool) -> Time {
-        let edition = if upward { self.upward } else { self.downward };
+    /// When a neighbour should next be told.
+    pub fn news_at(&self, news_sent: &NewsSent, listener: Listener) -> Time {
+        let edition = if listener.is_parent { self.upward } else { self.downward };
         match news_sent.told {
             Some(told) if told == edition => Time::NEVER,
             None => Time::default(),
-            Some(_) if is_local => Time::default(),
+            Some(_) if listener.is_local => Time::default(),
             Some(told) if told.pressing != edition.pressing => news_sent.told_at + BUSY_NEWS_GAP / 4,
-            Some(_) if is_cheap => news_sent.told_at + BUSY_NEWS_GAP,
+            Some(_) if listener.is_busy => news_sent.told_at + BUSY_NEWS_GAP,
             Some(_) => {
                 let burst_micros = (IDLE_NEWS_GAP * IDLE_NEWS_BURST).as_micros() as u64;
                 (news_sent.told_at + BUSY_NEWS_GAP)
@@ -237,12 +250,12 @@ impl Branch {
     }
 
     /// A guest is told only which tree this is.
-    pub fn tell(&self, now: Time, news_sent: &mut NewsSent, upward: bool, is_guest: bool) -> News {
-        news_sent.told = Some(if upward { self.upward } else { self.downward });
+    pub fn tell(&self, now: Time, news_sent: &mut NewsSent, listener: Listener) -> News {
+        news_sent.told = Some(if listener.is_parent { self.upward } else { self.downward });
         news_sent.spent_until =
             (news_sent.spent_until.max(now) + IDLE_NEWS_GAP).min(now + IDLE_NEWS_GAP * (IDLE_NEWS_BURST + 1));
         news_sent.told_at = now;
-        match (upward, is_guest) {
+        match (listener.is_parent, listener.is_guest) {
             (true, _) => News::Beneath(Runs::of(&self.beneath)),
             (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },
             (false, true) => {

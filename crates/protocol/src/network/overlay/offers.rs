@@ -6,8 +6,9 @@
 //! A transfer that is under way is lost with its link. So a peer does not leave a useful parent in the middle of one,
 //! and waits longer for a doubtful parent the more time it stands to lose, and has lost already.
 
-use super::{Offer, Parent, Place};
+use super::{Parent, Place};
 use crate::identity::{Key, PeerId};
+use crate::network::offer::Offer;
 use crate::time::Time;
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
 //! What the roster means for this peer: who may be its parent, and whom it would rather have.
 
-use super::Rank;
 use super::plan::{Plan, Site};
 use crate::config::Config;
 use crate::identity::{Invitation, Key, PeerId, Profile};
 use crate::ledger::{Roster, Standing};
+use crate::network::offer::Rank;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 

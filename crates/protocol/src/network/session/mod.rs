@@ -12,7 +12,7 @@ mod parity;
 pub use inbox::{Garbled, Reader, Trust};
 pub use pace::{Pacer, TurnLength};
 
-use super::Traffic;
+use super::event::Traffic;
 use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;

@@ -1,0 +1,219 @@
+//! This peer's links, and the place in the tree that follows from them.
+//!
+//! Every link is opened and ended here, so that the caller gets exactly one [`Event::Up`] and at most one [`Event::Down`]
+//! for it, and the [`Branch`] is worked out again before it is next used. Which links to have is decided above.
+
+use super::event::{Event, LinkId, Traffic};
+use super::links::{Link, Links};
+use super::overlay::{Branch, NewsSent, Parent, Place, Topology};
+use super::session::{Session, Terms, Trust};
+use super::wire::{CARRIER_BYTES, Control};
+use crate::config::Config;
+use crate::counts::Counts;
+use crate::identity::{Key, PeerSet};
+use crate::time::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Control packets beyond this many between two polls are dropped. Untrusted keys can cause only a quarter of them.
+const MAX_CONTROLS: usize = 1024;
+/// News from above goes on naming a silent child until our own has been up the tree and back.
+const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
+
+/// What the other end of a link is to this peer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Parent,
+    Child,
+    /// A removed peer that this one, removed too, has linked to.
+    Crewmate,
+}
+
+pub struct Neighbours {
+    pub topology: Topology,
+    pub links: Links,
+    pub branch: Branch,
+    parent: Option<LinkId>,
+    /// The branch is out of date.
+    is_reshaped: bool,
+    /// When the shape of the tree next needs attention.
+    pub upkeep_at: Time,
+    /// The time spent on transfers that were lost with a parent, since [`Self::take_abandoned`].
+    abandoned: Duration,
+    untrusted_bytes: u64,
+    /// How much later than a sound peer this one may answer.
+    own_lag: Duration,
+    /// The most that both ends lag on any link that answers.
+    worst_lag: Duration,
+    pub events: VecDeque<Event>,
+    pub controls: Vec<(Key, Vec<u8>)>,
+    pub traffic: Traffic,
+    pub counts: Counts,
+}
+
+impl Neighbours {
+    pub fn new(config: &Config, now: Time) -> Neighbours {
+        let topology = Topology::new(config);
+        Neighbours {
+            branch: Branch::new(now, &topology),
+            topology,
+            links: Links::new(config.profile.up_kbit),
+            parent: None,
+            is_reshaped: true,
+            upkeep_at: now,
+            abandoned: Duration::ZERO,
+            untrusted_bytes: config.thresholds.limits.untrusted_bytes,
+            own_lag: Duration::ZERO,
+            worst_lag: Duration::ZERO,
+            events: VecDeque::new(),
+            controls: Vec::new(),
+            traffic: Traffic::default(),
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn parent(&self) -> Option<LinkId> {
+        self.parent
+    }
+
+    pub fn place(&self) -> Place<'_> {
+        let parent = self.parent.and_then(|id| self.links.get(id));
+        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
+        Place { topology: &self.topology, branch: &self.branch, parent }
+    }
+
+    /// Whether the uplink has as many children as it can feed.
+    pub fn is_full(&self) -> bool {
+        let remote_children = self.links.iter().filter(|link| link.is_branch() && !link.session.is_local());
+        remote_children.count() >= self.topology.max_remote_children()
+    }
+
+    pub fn trust_in(&self, key: &Key) -> Trust {
+        if self.topology.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
+    }
+
+    pub fn send_control(&mut self, key: Key, control: &Control) {
+        let queued = self.controls.len();
+        if queued < MAX_CONTROLS / 4 || (queued < MAX_CONTROLS && self.topology.trusts(&key)) {
+            let packet = control.encode();
+            if self.topology.member(&key).is_none_or(|member| !self.topology.is_mate(member)) {
+                self.traffic.tree += (packet.len() + CARRIER_BYTES) as u64;
+            }
+            self.controls.push((key, packet));
+        }
+    }
+
+    /// `nonce` is that of the join which asked for the link.
+    pub fn open_link(&mut self, now: Time, key: Key, role: Role, nonce: u32, terms: &Terms) -> LinkId {
+        let (id, upward) = (self.links.next_id(), role == Role::Parent);
+        self.links.add(Link {
+            id,
+            key,
+            peer: self.topology.member(&key).map(|member| member.id),
+            trust: self.trust_in(&key),
+            invitation: None,
+            unheard_start: None,
+            upward,
+            session: Session::new(now, terms),
+            nonce,
+            beneath: PeerSet::default(),
+            news_sent: NewsSent::default(),
+            told_lag: Duration::ZERO,
+            wants_room: false,
+        });
+        if upward {
+            assert!(self.parent.replace(id).is_none(), "a peer has one parent");
+        }
+        self.events.push_back(Event::Up { link: id, key, local: terms.local, upward });
+        self.note_reshaped();
+        id
+    }
+
+    /// Ends a link, and tells the other end. If that is lost, its next packet gets the same reply.
+    pub fn end_link(&mut self, id: LinkId) {
+        if let Some(link) = self.forget_link(id) {
+            self.send_control(link.key, &Control::Reset { session: link.session.id() });
+        }
+    }
+
+    /// Ends a link that the other end has given up already.
+    pub fn forget_link(&mut self, id: LinkId) -> Option<Box<Link>> {
+        let link = self.links.remove(id)?;
+        if link.upward {
+            self.parent = None;
+            self.abandoned += link.session.time_in_transfer();
+            self.branch.set_above(None);
+        }
+        self.events.push_back(Event::Down { link: id });
+        self.note_reshaped();
+        Some(link)
+    }
+
+    pub fn take_abandoned(&mut self) -> Duration {
+        std::mem::take(&mut self.abandoned)
+    }
+
+    pub fn note_reshaped(&mut self) {
+        (self.is_reshaped, self.upkeep_at) = (true, Time::default());
+    }
+
+    pub fn refresh_branch(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_reshaped) {
+            let parent = self.parent.and_then(|id| self.links.get(id)).map(|link| &link.session);
+            let children = self.links.iter().filter(|link| link.is_branch());
+            let children = children.map(|link| (&link.beneath, !link.session.is_local()));
+            self.branch.update(now, &self.topology, parent, children);
+            let contact = self.branch.contact();
+            let is_replaced = |link: &&Link| {
+                let is_long_silent = link.session.is_stalled() && now - link.session.heard_at() > CONTACT_LAGS_BY;
+                !link.upward && is_long_silent && link.beneath.iter().any(|peer| contact.contains(peer))
+            };
+            for id in self.links.iter().filter(is_replaced).map(|link| link.id).collect::<Vec<_>>() {
+                self.links.get_mut(id).expect("it was just found").session.expect_little();
+            }
+        }
+    }
+
+    pub fn own_lag(&self) -> Duration {
+        self.own_lag
+    }
+
+    pub fn worst_lag(&self) -> Duration {
+        self.worst_lag
+    }
+
+    pub fn set_own_lag(&mut self, lag: Duration) {
+        if lag > self.own_lag {
+            self.counts.bump("lag grew");
+        }
+        if std::mem::replace(&mut self.own_lag, lag) != lag {
+            self.spread_lag();
+        }
+    }
+
+    /// Tells this peer's lag to each neighbour that has not heard it.
+    pub fn spread_lag(&mut self) {
+        self.links.iter_mut().for_each(|link| link.allow_for_lag(self.own_lag, &mut self.traffic));
+        let heard = self.links.iter().filter(|link| link.peer.is_some() && !link.session.is_stalled());
+        self.worst_lag = heard.map(|link| link.session.lag()).max().unwrap_or_default();
+    }
+
+    /// Panics unless the links agree with the roster and with each other.
+    pub fn check_invariants(&self) {
+        self.links.check_invariants();
+        let parents = Vec::from_iter(self.links.iter().filter(|link| link.upward).map(|link| link.id));
+        assert_eq!(parents, self.parent.as_slice(), "the one upward link is the parent");
+        for link in self.links.iter() {
+            let member = self.topology.member(&link.key).map(|member| member.id);
+            assert_eq!(link.peer, member, "a link knows its neighbour by the current roster");
+            assert!(link.trust == self.trust_in(&link.key), "a link trusts its neighbour as the roster does");
+            assert!(link.trust != Trust::Full || !link.session.has_discarded(), "a trusted stream is read whole");
+            let is_counted = self.is_reshaped || !link.is_branch();
+            assert!(
+                is_counted || link.beneath.iter().all(|peer| self.branch.beneath().contains(peer)),
+                "whoever is beneath a child is beneath this peer"
+            );
+        }
+        assert!(self.controls.len() <= MAX_CONTROLS);
+    }
+}

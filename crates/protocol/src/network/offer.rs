@@ -1,0 +1,57 @@
+//! What a peer says about its tree and its own place in it, so that another can choose a parent.
+
+use crate::identity::PeerId;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A longer path can only be a cycle.
+const MAX_DEPTH: usize = 128;
+
+/// Lower is better: peers of the best-connected sites come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank(pub u64);
+
+/// What trees are compared by. Lower is better. Its root works it out, so peers whose rosters differ still agree.
+///
+/// The majority comes first so that a hub that returns from a crash, far behind, joins the fleet as a leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tree {
+    pub lacks_majority: bool,
+    pub root: Rank,
+}
+
+impl Tree {
+    pub fn beats(self, other: Tree) -> bool {
+        self.root != other.root && self < other
+    }
+}
+
+/// A peer's place, as it tells a child or a caller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub tree: Tree,
+    /// From the root down to the sender. Empty if the listener is not a member by the sender's roster.
+    pub path: Vec<PeerId>,
+}
+
+impl Lineage {
+    pub fn is_cycle_for(&self, me: Option<PeerId>) -> bool {
+        self.path.len() >= MAX_DEPTH || me.is_some_and(|me| self.path.contains(&me))
+    }
+}
+
+/// The answer to a solicitation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub lineage: Lineage,
+    /// Of its roster.
+    pub epoch: u64,
+    /// It has been in the fleet for a while and has caught up, so edits would not wait at it.
+    pub is_settled: bool,
+    /// How much later than a sound peer it may answer.
+    pub lag: Duration,
+    /// Its uplink has as many children as it can feed.
+    pub is_full: bool,
+    /// If it is a gateway, how many of its site's peers it serves.
+    pub mates_served: Option<u16>,
+}

@@ -1,0 +1,47 @@
+//! Where this peer stands: by the roster, in the tree, and with its parent.
+
+use super::{Branch, Topology};
+use crate::identity::Key;
+use crate::network::offer::Lineage;
+use crate::network::session::Session;
+
+/// Everything that the choice of a parent depends on.
+pub struct Place<'a> {
+    pub topology: &'a Topology,
+    pub branch: &'a Branch,
+    pub parent: Option<Parent<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Parent<'a> {
+    pub key: Key,
+    pub session: &'a Session,
+}
+
+impl Place<'_> {
+    /// Whether the parent answers, and takes this peer for what it takes itself for.
+    fn is_attached(&self) -> bool {
+        let is_recognised = self.topology.me().is_none() || self.branch.has_ancestors();
+        self.parent.is_some_and(|parent| !parent.session.is_suspect()) && is_recognised
+    }
+
+    /// Whether this peer needs a parent.
+    pub fn is_orphaned(&self) -> bool {
+        !self.is_attached() && !self.branch.has_majority_beneath()
+    }
+
+    /// The peer speaks for its site: its parent, if any, is elsewhere.
+    pub fn is_gateway(&self) -> bool {
+        self.parent.is_none_or(|parent| !parent.session.is_local())
+    }
+
+    /// How many other peers of this site are beneath this one.
+    pub fn mates_served(&self) -> u16 {
+        self.topology.mates().iter().filter(|mate| self.branch.beneath().contains(mate.id)).count() as u16
+    }
+
+    /// A peer that suspects its parent no longer vouches for the tree above it.
+    pub fn lineage(&self) -> &Lineage {
+        if self.is_attached() { self.branch.lineage() } else { self.branch.as_root() }
+    }
+}

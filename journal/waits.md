@@ -50,6 +50,8 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | Two voters elect nobody for ten minutes. | They were 2.1 s apart, and stood 2 s apart, so they split the vote 25 times running. | The gap doubles with each failure. In 20 simulated elections at 3.5 s apart, the worst wait for a motion fell from 1,600 s to 66 s. At 7 s apart a campaign still times out for ever. |
 | A restarted lone voter goes on naming a peer that has been connected to it. | That peer was removed, and so could not answer, and need not. | It names the silent members alone. |
 | A voter cannot be removed while a named voter is away. | The absent one kept its seat, and those who would stay were no majority. | It gives up its seat for the removal, and takes it again when it is back. |
+| A peer says for ever that one document is on its way from its parent. | The parent's own parent had not read of it, so never said what it owed, and that was passed down as a debt. We had mended this twice, each time in one caller. | Such a neighbour has no word on freshness at all, for any caller. |
+| A member never hears that its only neighbour was removed. | Each took the other for its parent in turn, every few seconds, and on 2 kbit/s the ledger took longer. | An offer from a child with another roster waits until the ledger has crossed. |
 
 Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
 only a notice and a restart.
@@ -66,6 +68,9 @@ repair that arrived after the last one, with its markers, kept them for ever, an
 now brings a look of its own. In another seed the fleet never came to rest, and was right not to: a voter's ledger was damaged while
 it ran, the council shrank to it, and at its next start it asked for a restore. The fuzzer's operator only heeded that
 from one that had been the only voter when it was damaged.
+
+The simulated operator once waited in vain for a damaged document, whose only good copies were on removed peers, before restoring
+the council that could let them in. The advice now says that this takes the council, and the operator restores first.
 
 One fork was the simulated operator's. It restored a lone voter's copy at once, while a peer that had joined since was cut off.
 The advice says to let the copy catch up first, and now it does. A real operator who skips that step forks the fleet too.

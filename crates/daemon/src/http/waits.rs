@@ -167,7 +167,8 @@ fn advice(remedy: Remedy, them: &str) -> String {
              `driftline join TICKET --find-again` with a ticket from them. If this notice stays, run `driftline restore-council`."
                 .into()
         }
-        Remedy::ConnectOrGiveUp => "It goes on once there is contact with a peer that has them. \
+        Remedy::ConnectOrGiveUp => "It goes on once there is contact with a member that has them. \
+            A peer that was removed must first be admitted again, which takes the council. \
             If none has, an operator can run `driftline import --replace` or `driftline give-up`."
             .into(),
         Remedy::RestoreBackup => "Restore a backup.".into(),

@@ -311,6 +311,7 @@ impl Upkeep {
             return joins_at;
         }
         self.offers.note_abandoned(neighbours.take_abandoned());
+        self.offers.retain(|key, offer| !await_ledger(now, neighbours, key, offer));
         let place = neighbours.place();
         self.offers.note_place(now, &place);
         if self.offers.can_wait(now, &place) {
@@ -336,6 +337,14 @@ impl Upkeep {
         targets.into_iter().for_each(|key| solicit(now, neighbours, key));
         solicits_at
     }
+}
+
+/// Whether an offer comes from a child with another roster. Their link is bringing the newer ledger to one of them, and
+/// turning it round would begin that again, perhaps for ever. The child is probed, in case it has left.
+fn await_ledger(now: Time, neighbours: &mut Neighbours, key: &Key, offer: &Offer) -> bool {
+    let child = neighbours.links.by_key(key).filter(|link| !link.upward && !link.session.is_stalled());
+    let child = child.map(|link| link.id).filter(|_| offer.epoch != neighbours.topology.epoch());
+    child.and_then(|id| neighbours.links.get_mut(id)).map(|link| link.session.doubt(now)).is_some()
 }
 
 fn solicit(now: Time, neighbours: &mut Neighbours, key: Key) {

@@ -489,7 +489,7 @@ impl Peer {
 }
 
 /// The word that counts on how far behind this peer is: its parent's, or failing that the neighbour's that owes least.
-fn freshness<'a>(links: impl IntoIterator<Item = &'a Link>, network: &Network) -> Option<&'a Freshness> {
-    let heard = links.into_iter().filter_map(|link| Some((link.upward, link.freshness(network)?)));
+fn freshness<'a>(links: &'a [Link], network: &Network) -> Option<&'a Freshness> {
+    let heard = links.iter().filter_map(|link| Some((link.upward, link.freshness(network)?)));
     heard.min_by_key(|&(upward, freshness)| (!upward, freshness.behind())).map(|(_, freshness)| freshness)
 }

@@ -63,11 +63,12 @@ impl Inspector<'_> {
     /// Why it does not hold the newest checkpoint.
     fn why_behind(&self, ledger: &Ledger) -> Reason {
         let peer = &*self.0;
-        let heard = peer.links.iter().filter(|link| link.freshness(&peer.network).is_some());
-        if heard.clone().next().is_none() {
-            return Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
-        } else if heard.clone().all(|link| self.is_unknown_to(link)) {
-            return Cause::UnknownToNeighbour.about(heard.map(|link| link.key));
+        if freshness(&peer.links, &peer.network).is_none() {
+            let alive = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
+            let unaware = alive.filter(|link| link.obstacle(ledger.index()) == Some(Cause::UnknownToNeighbour));
+            let reason = Some(Cause::UnknownToNeighbour.about(unaware.map(|link| link.key)));
+            let nobody = || Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
+            return reason.filter(|reason| !reason.whom.is_empty()).unwrap_or_else(nobody);
         }
         // With nothing on its way from the neighbours, it must come from those who made the cut.
         let reason = self.catching_up().or_else(|| peer.council.shortfall()).or_else(|| peer.council.obstacle());
@@ -89,9 +90,8 @@ impl Inspector<'_> {
     fn why_undelivered(&self, ledger: &Ledger) -> Vec<Reason> {
         let peer = &*self.0;
         let mut reasons: Vec<Reason> = Vec::new();
-        let admitted = peer.me().map(|me| me.admitted).unwrap_or_default();
         for link in peer.links.iter().filter(|link| peer.network.is_alive(link.id())) {
-            let Some(cause) = link.obstacle(ledger.index(), admitted) else { continue };
+            let Some(cause) = link.obstacle(ledger.index()) else { continue };
             match reasons.iter_mut().find(|reason| reason.cause == cause) {
                 Some(reason) => reason.whom.push(link.key),
                 None => reasons.push(cause.about([link.key])),
@@ -150,20 +150,17 @@ impl Inspector<'_> {
     }
 
     fn catching_up(&self) -> Option<Reason> {
-        let documents =
-            freshness(self.0.links.iter().filter(|link| !self.is_unknown_to(link)), &self.0.network)?.behind();
+        let documents = freshness(&self.0.links, &self.0.network)?.behind();
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
     }
 
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
     fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
         let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
-        let admitted = self.0.me().map(|me| me.admitted).unwrap_or_default();
         for link in &self.0.links {
             // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
             let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
-            // One that does not believe this peer never says what it owes.
-            let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index(), admitted).is_none();
+            let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index()).is_none();
             let owed = link.freshness(network).filter(|_| is_heard).map_or(0, Freshness::behind);
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
@@ -172,13 +169,6 @@ impl Inspector<'_> {
         }
         let reasons = [Cause::CatchingUp { documents }.about(senders), Cause::BacklogElsewhere.about(relays)];
         reasons.into_iter().filter(|reason| !reason.whom.is_empty()).collect()
-    }
-
-    /// Such a neighbour never says what it owes.
-    fn is_unknown_to(&self, link: &Link) -> bool {
-        let obstacle =
-            self.ledger().zip(self.0.me()).and_then(|(ledger, me)| link.obstacle(ledger.index(), me.admitted));
-        obstacle == Some(Cause::UnknownToNeighbour)
     }
 
     fn feeding_neighbours(&self) -> impl Iterator<Item = Key> {

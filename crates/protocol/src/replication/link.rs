@@ -55,6 +55,8 @@ pub struct Link {
     pub(super) their_read: Option<Index>,
     /// How far it had read when it greeted this peer.
     pub(super) first_read: Option<Index>,
+    /// Where in the ledger this peer was last admitted.
+    admitted: Index,
     pub(super) wanted: BTreeSet<DocId>,
 
     pub(super) outbox: Outbox,
@@ -82,6 +84,7 @@ impl Link {
             syncing: None,
             their_read: None,
             first_read: None,
+            admitted: Index(0),
             wanted: BTreeSet::new(),
             outbox: Outbox::new(cx.now, id, local, cx.network.rate_kbit(id), cx.library.thresholds),
             feed: None,
@@ -107,9 +110,9 @@ impl Link {
 
     /// Decides afresh what may pass, and asks to be let in if this peer is not a member.
     pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut Surroundings) {
-        let standing = |key| ledger.and_then(|ledger| ledger.roster().by_key(key)).map(|member| member.standing);
-        let (ours, theirs) = (standing(&config.profile.key), standing(&self.key));
-        self.neighbour = ledger.and_then(|ledger| ledger.roster().by_key(&self.key)).map(|member| member.id);
+        let [me, them] = [&config.profile.key, &self.key].map(|key| ledger?.roster().by_key(key));
+        let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
+        (self.neighbour, self.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
         self.known = theirs.is_some() || config.contacts.contains(&self.key);
         self.trusted = self.known && !theirs.is_some_and(Standing::is_final);
         if self.trusted && self.is_out_of_step {
@@ -149,9 +152,15 @@ impl Link {
         self.send(&Message::Denied(denial, cx.library.read()), cx);
     }
 
-    /// None unless the neighbour is a member that can be heard.
+    /// None unless the neighbour is a member that can be heard, and takes this peer for one too.
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
-        (self.is_between_members() && network.is_alive(self.id())).then_some(&self.intake.freshness)
+        let is_heard = self.is_between_members() && !self.has_not_read_of_us() && network.is_alive(self.id());
+        is_heard.then_some(&self.intake.freshness)
+    }
+
+    /// Such a neighbour sends no documents, and never says what it owes.
+    fn has_not_read_of_us(&self) -> bool {
+        self.is_between_members() && self.feed.is_none() && self.first_read.is_some_and(|read| read < self.admitted)
     }
 
     /// Nothing, unless the neighbour is a member that can be heard.
@@ -170,8 +179,8 @@ impl Link {
         }
     }
 
-    /// Why no documents pass, if one end has not read of the other or they do not fit. This peer was `admitted` there, and has `read` so far.
-    pub fn obstacle(&self, read: Index, admitted: Index) -> Option<Cause> {
+    /// Why no documents pass, if one end has not read of the other or they do not fit. This peer has `read` so far.
+    pub fn obstacle(&self, read: Index) -> Option<Cause> {
         let first_read = self.first_read?;
         if !self.known {
             return (first_read > read).then_some(Cause::UnknownNeighbour);
@@ -179,8 +188,7 @@ impl Link {
         if self.intake.keeps_refusing() {
             return Some(Cause::Unfit);
         }
-        let has_subscribed = self.feed.is_some();
-        (self.is_between_members() && !has_subscribed && first_read < admitted).then_some(Cause::UnknownToNeighbour)
+        self.has_not_read_of_us().then_some(Cause::UnknownToNeighbour)
     }
 
     /// Whether the neighbour has said that it holds this change, which was made here.

@@ -1,9 +1,10 @@
 //! A crew that hears of its removal, in a contact too short to be admitted again, goes on as one that has not heard.
 
 use crate::reports::{fleet_with_a_vessel, outcomes};
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
+use driftline_protocol::ledger::Standing;
 use driftline_rules::Rule;
 use std::time::Duration;
 
@@ -103,4 +104,34 @@ fn one_was_removed_before_the_other() {
     fleet.settle();
     assert_eq!(fleet.text(base), "Log. Day 1. Ice.");
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_member_and_a_removed_peer_keep_the_link_that_is_bringing_the_news() {
+    for kbit in [2, 4] {
+        let mut fleet =
+            Fleet::new(Plan { site_kbit: vec![10_000, 9_000, kbit, kbit], ..Plan::new(&[0, 1, 2, 3], "Fog.") });
+        let [base, camp, ship, sledge] = [0, 1, 2, 3];
+        fleet.weather.latency = Duration::from_millis(50);
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[sledge]);
+        // Each start is a stream, and makes the ledger's update longer.
+        for _ in 0..400 {
+            fleet.crash(camp, Crash::Kill);
+            fleet.start(camp);
+            fleet.append(camp, ".");
+        }
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        fleet.agree(base, Order::Remove(vec![ship]));
+        hear_from(&mut fleet, camp, &[ship]);
+        fleet.isolate(&[ship]);
+        fleet.settle();
+        fleet.connect(&[ship, sledge]);
+        let links_made = |fleet: &mut Fleet| fleet.counts().get("parent replaced").copied().unwrap_or(0);
+        let before = links_made(&mut fleet);
+        fleet.run_to_the_moment(|fleet| fleet.standing(sledge, ship) == Some(Standing::Removed));
+        assert!(links_made(&mut fleet) <= before + 1, "each took the other for its parent, at {kbit} kbit/s");
+    }
 }

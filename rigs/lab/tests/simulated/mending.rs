@@ -206,3 +206,26 @@ fn a_damaged_ship_that_can_never_return_reports_the_edits_that_its_mate_brought_
     let reports = fleet.reports(SHIP);
     assert!(reports.iter().any(|report| report.text == "Day 2." && report.outcome == Outcome::Exact), "{reports:?}");
 }
+
+#[test]
+fn a_lone_voter_gets_its_document_from_a_removed_ship_once_the_council_is_restored() {
+    let (mut fleet, [ada, bo, ship]) = Fleet::with_text([0, 1, 2], "wind 40 kn");
+    fleet.isolate(&[ship]);
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.agree(ada, Order::Remove(vec![ship]));
+    fleet.stop(bo);
+    fleet.agree(ada, Order::Retire(vec![bo]));
+    fleet.settle();
+    fleet.stop(ada);
+    let copy = fleet.backup(ada);
+    fleet.restore_copy(ada, &copy);
+    fleet.damage_base(ada, 0);
+    fleet.start(ada);
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.needs_restoring(ada) && fleet.damaged(ada) == [Fleet::LOG]);
+
+    fleet.agree(ada, Order::RestoreCouncil);
+    assert!(fleet.run_until(|fleet| fleet.damaged(ada).is_empty()));
+    assert_eq!(fleet.text(ada), "wind 40 kn");
+}

@@ -145,3 +145,19 @@ fn a_restarted_lone_voter_names_no_removed_peer_while_a_member_is_silent() {
     fleet.settle();
     assert_eq!(fleet.waits(base, Work::Council), [(Cause::Unconfirmed, vec![ship])]);
 }
+
+#[test]
+fn nobody_expects_documents_through_a_peer_whose_parent_does_not_know_it() {
+    let mut fleet = Fleet::new(Plan { founders: 2, ..Plan::new(&[0, 1, 2, 2], "wind 40 kn") });
+    let [hub, base, ship, mate] = [0, 1, 2, 3];
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[hub]);
+    [ship, mate].into_iter().for_each(|peer| fleet.join(peer, base));
+    fleet.settle();
+    fleet.isolate(&[base]);
+    fleet.connect(&[hub, ship]);
+    fleet.settle();
+    assert!(fleet.waits(ship, Work::Delivery).contains(&(Cause::UnknownToNeighbour, vec![hub])));
+    assert_eq!(fleet.waits(mate, Work::Delivery), [(Cause::OutOfContact, vec![hub, base])]);
+}

@@ -87,6 +87,10 @@ impl Offers {
         self.ignored.push((key, until));
     }
 
+    pub fn retain(&mut self, mut keep: impl FnMut(&Key, &Offer) -> bool) {
+        self.heard.retain(|heard| keep(&heard.key, &heard.offer));
+    }
+
     /// What was offered before says nothing about the new place.
     pub fn note_attached(&mut self, now: Time, parent: Option<PeerId>, parent_epoch: u64) {
         (self.attached_at, self.lost, self.parent_epoch) = (now, parent, parent_epoch);

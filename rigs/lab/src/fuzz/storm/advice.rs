@@ -47,7 +47,9 @@ impl Storm {
         waits.retain(|wait| !matches!(wait.cause.remedy(), Remedy::Patience | Remedy::AskThem));
         waits.shuffle(&mut self.rng);
         waits.into_iter().min_by_key(|wait| match wait.cause.remedy() {
-            Remedy::JoinAgain => 2,
+            Remedy::JoinAgain => 3,
+            // Those that have the document may have been removed, and then only a council can let them in.
+            Remedy::ConnectOrGiveUp => 2,
             Remedy::RestoreCouncil => 1,
             _ => 0,
         })

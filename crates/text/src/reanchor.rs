@@ -40,6 +40,7 @@ pub struct Carrying {
     /// What stood to the right of an insert before the old copy took in text that its author never saw beside it.
     pub neighbours: BTreeMap<Id, Option<Id>>,
     /// This only makes a newer old copy, and nobody sees the edits arrive. It adds to `neighbours`, and judges by none.
+    /// Its deletes may never be issued, if their author is revoked, so their targets keep their order among the inserts.
     pub is_private: bool,
 }
 
@@ -74,7 +75,7 @@ impl Document {
                     let rank = survivors.rank(*id).ok_or(Error::UnknownTarget(*id))?;
                     let follows = anchor.and_then(|anchor| survivors.displaced_at(anchor));
                     let has_anchor = anchor.is_none_or(|anchor| survivors.is_in_order(anchor));
-                    let (had, anchor) = (*anchor, follows.or(survivors.left_of(rank, seen.contains(*id))));
+                    let (had, anchor) = (*anchor, follows.or(survivors.left_of(rank)));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
                     // Text that reached the old copy after this insert was made is not the neighbour that it had.
@@ -92,7 +93,7 @@ impl Document {
                 }
                 Edit::Delete { id, targets } => {
                     let targets = new.still_needed(targets, &moot);
-                    targets.iter().for_each(|&target| survivors.remove(target));
+                    targets.iter().for_each(|&target| survivors.remove(target, *is_private));
                     let (edit, len) = (Edit::Delete { id: *id, targets }, new.len());
                     new.apply(&edit)?;
                     Ok((edit, if new.len() < len { Outcome::Exact } else { Outcome::AlreadyGone }))

@@ -3,6 +3,7 @@
 use crate::atlas::Atlas;
 use crate::pieces::Pieces;
 use crate::{Id, Span, Version};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 pub struct Survivors {
@@ -11,18 +12,23 @@ pub struct Survivors {
     in_order: Ranked,
     /// Another carrier has put these elsewhere than they stood.
     displaced: Ranked,
+    /// Deleted by an edit that may never be issued, so later inserts keep their side of these.
+    vacated: Ranked,
+    /// The stranded characters that others have seen.
+    seen: Ranked,
     /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
     strangers: BTreeMap<u64, Id>,
 }
 
 impl Survivors {
     pub fn find(ranks: Atlas, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
-        let (in_order, displaced, strangers) = Default::default();
-        let mut survivors = Survivors { ranks, in_order, displaced, strangers };
+        let (in_order, displaced, vacated, strangers) = Default::default();
+        let seen = Ranked(seen.spans().flat_map(|span| ranks.parts(span)).map(|(part, rank)| (rank, part)).collect());
+        let mut survivors = Survivors { ranks, in_order, displaced, vacated, seen, strangers };
         let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
         survivors.sort(spans(), carried);
         // Only an insert that others have seen passes them, and an ordinary return has none.
-        if !seen.is_empty() {
+        if !survivors.seen.0.is_empty() {
             survivors.add_strangers(spans());
         }
         survivors
@@ -65,10 +71,12 @@ impl Survivors {
         set.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }
 
-    pub fn remove(&mut self, span: Span) {
+    /// The targets of a delete that `may_be_dropped` stay as anchors.
+    pub fn remove(&mut self, span: Span, may_be_dropped: bool) {
         for (part, start) in self.ranks.parts(span) {
-            self.in_order.remove(start, start + part.len);
+            let vacated = self.in_order.remove(start, start + part.len);
             self.displaced.remove(start, start + part.len);
+            self.vacated.0.extend(vacated.into_iter().filter(|_| may_be_dropped));
         }
     }
 
@@ -87,10 +95,12 @@ impl Survivors {
         self.displaced.below(end).filter(|_| nearest(&self.displaced) > nearest(&self.in_order))
     }
 
-    /// Where an insert of that rank belongs.
-    pub fn left_of(&self, rank: u64, past_strangers: bool) -> Option<Id> {
-        let left = self.in_order.below(rank);
+    /// Where an insert of that rank belongs. It passes the strangers in its gap if others have seen it, or text on its left there.
+    pub fn left_of(&self, rank: u64) -> Option<Id> {
+        let left = [&self.in_order, &self.vacated].into_iter().filter_map(|set| set.below(rank));
+        let left = left.max_by_key(|&left| self.rank(left));
         let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
+        let past_strangers = self.seen.below(rank + 1).and_then(|seen| self.rank(seen)) >= Some(after_left);
         let stranger = self.strangers.range(after_left..=rank).next_back().filter(|_| past_strangers);
         stranger.map(|(_, &last)| last).or(left)
     }
@@ -116,9 +126,13 @@ impl Ranked {
         self.0.range(..end).next_back().map(|(rank, span)| span.start.plus(span.len.min(end - rank) - 1))
     }
 
-    fn remove(&mut self, start: u64, end: u64) {
+    /// Returns what it had between those ranks.
+    fn remove(&mut self, start: u64, end: u64) -> SmallVec<[(u64, Span); 1]> {
+        let mut removed = SmallVec::new();
         while let Some((&rank, &had)) = self.0.range(..end).next_back().filter(|(rank, had)| *rank + had.len > start) {
             self.0.remove(&rank);
+            let (from, to) = (rank.max(start), end.min(rank + had.len));
+            removed.push((from, Span { start: had.start.plus(from - rank), len: to - from }));
             if rank + had.len > end {
                 self.0.insert(end, Span { start: had.start.plus(end - rank), len: rank + had.len - end });
             }
@@ -126,5 +140,6 @@ impl Ranked {
                 self.0.insert(rank, Span { len: start - rank, ..had });
             }
         }
+        removed
     }
 }

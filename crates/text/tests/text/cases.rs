@@ -295,6 +295,39 @@ fn an_insert_that_others_have_seen_passes_what_they_typed_before_it() {
 }
 
 #[test]
+fn an_insert_stays_behind_one_that_others_have_seen_whichever_is_issued_first() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind ?").unwrap();
+    let mut old = new.clone();
+    let (unseen, seen) = (old.insert(id(2, 0), 6, "kn").unwrap(), old.insert(id(3, 0), 5, "40 ").unwrap());
+    new.delete(id(4, 0), 5, 1).unwrap();
+    new.insert(id(4, 1), 5, "NW ").unwrap();
+
+    for stranded in [[unseen.clone(), seen.clone()], [seen.clone(), unseen]] {
+        let mut new = new.clone();
+        new.reanchor(&old, &stranded, &mut Carrying { seen: version(&[&seen]), ..Carrying::default() }).unwrap();
+        assert_eq!(new.text(), "wind NW 40 kn");
+    }
+}
+
+/// As when the delete's author is revoked.
+#[test]
+fn a_refreshed_copy_keeps_an_insert_behind_text_whose_delete_is_never_issued() {
+    let mut new = Document::new();
+    new.insert(id(1, 0), 0, "wind 40").unwrap();
+    let mut old = new.clone();
+    let insert = old.insert(id(2, 0), 7, " kn").unwrap();
+    let delete = old.delete(id(3, 0), 4, 3).unwrap();
+
+    let (mut refreshed, mut carrying) = (new.clone(), Carrying { is_private: true, ..Carrying::default() });
+    refreshed.reanchor(&old, &[delete, insert.clone()], &mut carrying).unwrap();
+    assert_eq!(refreshed.text(), "wind kn");
+    carrying.is_private = false;
+    new.reanchor(&refreshed, &[insert], &mut carrying).unwrap();
+    assert_eq!(new.text(), "wind 40 kn");
+}
+
+#[test]
 fn text_that_was_deleted_in_the_old_copy_changes_sides_with_nothing() {
     let mut new = Document::new();
     new.insert(id(1, 0), 0, "ice").unwrap();

@@ -103,6 +103,7 @@ impl Library {
         let (at, purge, old) = (self.level(doc).clone(), self.purge_level(doc).clone(), self.entry(doc).base);
         let mut base = self.load_base(doc)?;
         let mut changed = old.changed;
+        self.keep_for_reports(doc, |span| at.cut.covers(span));
         let (entries, journal) = self.split_journal(doc, &at.cut, |change| {
             apply(&mut base, &change);
             changed = at.index;

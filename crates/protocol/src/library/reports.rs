@@ -135,10 +135,11 @@ impl Library {
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(self.judge(doc, &changes, &own_side, copy)) {
             let span = change.span();
-            let outcome = self.stranded[&doc].past.conflicts.of(span).unwrap_or(outcome);
+            let found = self.stranded[&doc].past.conflicts.of(span);
+            let outcome = found.unwrap_or(outcome);
             // One that was only given up may have lived on elsewhere, just as it was.
             let is_claimed = self.outcomes.is_claimed(span);
-            let is_news = (is_claimed || self.fleet_lacked(span)) && !self.may_issue.touches(span);
+            let is_news = (is_claimed || found.is_some() || self.fleet_lacked(span)) && !self.may_issue.touches(span);
             self.counts.add("changed sides with other text", u64::from(is_claimed && reordered.touches(span)));
             if is_claimed && (reordered.touches(span) || self.stranded[&doc].past.moved.touches(span)) {
                 self.outcomes.note(span, text::Outcome::Moved);
@@ -210,6 +211,8 @@ impl Library {
             }
             // Without a receipt, an empty change only created the document.
             let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
+            // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
+            let outcome = if place.is_none() && outcome == Outcome::Exact { Outcome::AlreadyGone } else { outcome };
             let (doc, position) = (self.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
             self.store.push(REPORTS, &Report { id, ids, doc, outcome, text, position });
         }

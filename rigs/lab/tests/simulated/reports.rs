@@ -2,9 +2,10 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
+use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
-use driftline_protocol::ledger::Standing;
+use driftline_protocol::ledger::{Event, Standing};
 use std::time::Duration;
 
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
@@ -306,4 +307,75 @@ fn a_members_delete_is_a_rival_though_it_reached_the_ship_before_any_cut() {
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
     fleet.assert_promises_kept();
+}
+
+/// The ship folds in order to send a whole base to a shipmate that is far behind.
+#[test]
+fn an_edit_that_is_folded_before_its_author_returns_is_reported() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[mate]);
+    fleet.agree(base, Order::Remove(vec![mate]));
+    fleet.append(base, " Fog.");
+    fleet.settle();
+    fleet.keep_away(Some(2));
+    fleet.isolate(&[ship, camp]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, camp]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, camp]);
+    fleet.settle();
+
+    // A voter on its own tells the crew of the new cut, and cannot admit them.
+    fleet.isolate(&[1]);
+    fleet.connect(&[1, ship]);
+    fleet.settle();
+    fleet.connect(&[1, ship, mate]);
+    fleet.settle();
+    assert_eq!((fleet.state(ship), fleet.text(mate)), (Some(State::Removed), "Day 1. Fog. Ice.".into()));
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// Damage strands the delete, and a shipmate hands it in unclaimed. So the fleet has it at the second removal.
+#[test]
+fn what_a_peer_saw_on_its_first_return_is_reported_after_a_second() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.splice(ship, 0..0, "Log of the Petrel. ");
+    fleet.delete(ship, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.flip_a_bit(ship, "Log of the Petrel. ");
+    fleet.start(ship);
+    fleet.connect(&[0, 1, 2, ship]);
+    run_until_caught_up(&mut fleet, ship);
+    fleet.crash(ship, Crash::PowerLoss);
+
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.keep_away(None);
+    fleet.heal();
+    fleet.settle();
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), AlreadyGone)]);
+    fleet.assert_promises_kept();
+}
+
+/// Runs to the moment at which the peer holds a checkpoint from after its return.
+fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
+    let has_caught_up = |it: &mut Inspector| {
+        let history = it.ledger().unwrap().history();
+        let last = history.iter().rfind(|epoch| epoch.peers.contains(&it.me().unwrap())).unwrap();
+        last.event == Event::Returned && it.held() >= last.index
+    };
+    fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
 }

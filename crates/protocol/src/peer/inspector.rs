@@ -65,7 +65,7 @@ impl Inspector<'_> {
 
     /// How often each rare path has run since the start.
     pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        self.0.library.counts.iter().chain(self.0.council.counts()).chain(self.0.network.counts())
+        self.0.counts()
     }
 
     /// It weighs every view, so it is not for every turn.

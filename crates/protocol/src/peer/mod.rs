@@ -193,6 +193,11 @@ impl Peer {
         Ok(Inspector(self))
     }
 
+    /// How often each rare path has run since the start. It needs no disk, so it can be asked of a peer that has failed.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.library.counts.iter().chain(self.council.counts()).chain(self.network.counts())
+    }
+
     /// Whether the answer to a read that is asked for now will include this edit.
     pub fn shows(&self, doc: &str, ids: driftline_text::Span) -> bool {
         self.library.find(doc).is_some_and(|doc| self.library.shows(doc, ids))

@@ -304,6 +304,13 @@ impl Record {
         (self.returns, self.withdrawn) = Default::default();
     }
 
+    /// Damage has taken what the reports of these changes were to be made from.
+    pub fn may_lack_reports_of(&mut self, ids: &Version) {
+        let ids = self.renames.first_ids(ids).into_owned();
+        self.damage.unreportable.merge(&ids.intersection(&self.saved));
+        self.withdrawn = self.withdrawn.without(&ids);
+    }
+
     /// Damage may have taken its note of the deletes that it was to finish.
     pub fn may_forget_deletes(&mut self) {
         self.forgotten_targets = self.ever_spoilt.clone();
@@ -323,7 +330,7 @@ impl Record {
     }
 
     /// What its present disk must still be able to give back.
-    pub(super) fn answers_for(&self) -> Version {
+    pub fn answers_for(&self) -> Version {
         self.entrusted.without(&self.damage.excused())
     }
 

@@ -173,11 +173,12 @@ impl Fleet {
         self.check_delivery(peer);
         self.check_previews(peer, outputs);
         self.note_texts(peer, outputs);
-        let Machine { host, is_damaged, .. } = &mut self.machines[peer];
+        let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         if let Some(state) = host.inspect(|inspector| inspector.state()) {
             host.record.is_removed = state == State::Removed;
         }
-        if !outputs.is_empty() {
+        // A start may find on its disk what the last poll before the crash had no time to tell of.
+        if !std::mem::replace(&mut client.has_seen_a_poll, true) || !outputs.is_empty() {
             host.entrust_all();
             let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().index)));
             read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(read, stable));

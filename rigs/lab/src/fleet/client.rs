@@ -25,6 +25,15 @@ struct Sent {
     number: u64,
     request: Request,
     saved_as: Option<Span>,
+    /// The changes that the peer made of it, and crashed before it could answer.
+    tries: Vec<(Arc<str>, Span)>,
+}
+
+impl Sent {
+    /// Follows a sending. `lookalikes` are the changes that could pass for it beforehand, such as a document's creation.
+    fn note_tries(&mut self, record: &Record, lookalikes: &[(Arc<str>, Span)]) {
+        self.tries.extend(record.may_answer(self.number).into_iter().filter(|it| !lookalikes.contains(it)));
+    }
 }
 
 #[derive(Default)]
@@ -35,6 +44,8 @@ pub(super) struct Client {
     reads: BTreeMap<RequestId, Request>,
     replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
     sent: Vec<Sent>,
+    /// Since the peer started.
+    pub has_seen_a_poll: bool,
     /// Whether the peer has called itself confirmed since it started.
     pub was_confirmed: bool,
     /// How far the peer had read at some recent time, and what it held then.
@@ -199,6 +210,7 @@ impl Fleet {
         let request = request(edit_id(number));
         self.machines[peer].client.after_own_edit = None;
         self.say(format_args!("{peer} is asked {request:?}"));
+        let lookalikes = self.machines[peer].host.record.may_answer(number);
         let replies = if self.machines[peer].client.watched.contains_key(&doc) {
             self.call(peer, [&request, &read])
         } else {
@@ -208,7 +220,8 @@ impl Fleet {
         };
 
         let Machine { host, client, .. } = &mut self.machines[peer];
-        let mut sent = Sent { number, request, saved_as: None };
+        let mut sent = Sent { number, request, saved_as: None, tries: Vec::new() };
+        sent.note_tries(&host.record, &lookalikes);
         match replies {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
                 host.record.saved(self.now, number, ids);
@@ -246,10 +259,12 @@ impl Fleet {
         all.retain(|sent| sent.saved_as.is_none() || Some(sent.number) == last_saved);
         all.retain_mut(|sent| {
             self.say(format_args!("{peer} is asked again {:?}", sent.request));
-            let Some([reply]) = self.call(peer, [&sent.request]) else { return true };
-            let tries = self.machines[peer].host.record.may_answer(sent.number);
+            let lookalikes = self.machines[peer].host.record.may_answer(sent.number);
+            let replies = self.call(peer, [&sent.request]);
+            sent.note_tries(&self.machines[peer].host.record, &lookalikes);
+            let Some([reply]) = replies else { return true };
             let has_first_try =
-                self.inspect(peer, |it| tries.iter().any(|(doc, ids)| it.shows(doc, *ids))) == Some(true);
+                self.inspect(peer, |it| sent.tries.iter().any(|(doc, ids)| it.shows(doc, *ids))) == Some(true);
             let record = &mut self.machines[peer].host.record;
             match (reply, sent.saved_as) {
                 (Ok(Reply::Saved { ids, .. }), None) => {

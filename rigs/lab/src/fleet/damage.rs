@@ -3,6 +3,7 @@
 use super::trace::ids;
 use super::{Crash, Fleet};
 use driftline_protocol::api::{Loss, Reply, Request};
+use driftline_protocol::change::Change;
 use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Place, Store};
 use driftline_text::{Span, Version};
@@ -23,6 +24,8 @@ struct Survey {
     losses: Vec<Loss>,
     /// The ids of each change in `named`.
     changes: Vec<Span>,
+    /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
+    stranded: Version,
 }
 
 impl Survey {
@@ -42,7 +45,9 @@ impl Survey {
         let losses = store.load_each(Kind::Losses.slot(0)).into_iter().flatten().collect();
         let entries = store.numbers(Kind::Entry).into_iter().map(|number| Kind::Entry.slot(number));
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes }
+        let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
+        let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
+        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded }
     }
 
     fn may_lack_reports(&self) -> bool {
@@ -100,6 +105,7 @@ impl Fleet {
         if after.may_lack_reports() {
             record.may_lack_reports();
         }
+        record.may_lack_reports_of(&before.stranded.without(&after.stranded));
         if after.has_loss || after.damaged.contains(&Kind::Losses) {
             record.may_forget_deletes();
         }

@@ -1,14 +1,15 @@
 //! Looking at a fleet, and judging it at the end.
 
-use super::Fleet;
+use super::{Fleet, LONG_WAIT};
 use crate::check::{self, Evidence, FleetRecord, LastLook, Record};
 use crate::host::FleetSetup;
 use crate::report::Report;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, State};
 use driftline_protocol::change::Index;
-use driftline_protocol::ledger::Standing;
-use std::collections::BTreeMap;
+use driftline_protocol::ledger::{Ledger, Standing};
+use driftline_text::Version;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Fleet {
     /// None unless the peer is awake.
@@ -100,6 +101,34 @@ impl Fleet {
         reads.iter().all(|read| read.is_some() && *read == reads[0])
     }
 
+    /// Whether the retired and revoked peers that are awake have read as far as the others. Until then they may call an
+    /// edit refused that a shipmate has just delivered.
+    fn have_the_expelled_heard(&mut self) -> bool {
+        let reads = self.peers().filter_map(|peer| {
+            let read = (self.away != Some(peer)).then(|| self.inspect(peer, |it| it.ledger().map(Ledger::index)));
+            read.flatten().flatten()
+        });
+        BTreeSet::from_iter(reads).len() <= 1
+    }
+
+    /// Whether only the peer that is kept away can deliver some of what the council has agreed on.
+    pub fn is_part_of_the_cut_away(&mut self) -> bool {
+        let (mut cut, mut held) = (Version::default(), Version::default());
+        for peer in self.in_good_standing() {
+            let Some((newest, have)) =
+                self.inspect(peer, |it| (it.ledger().map(|it| it.newest().cut.clone()), it.have().clone()))
+            else {
+                continue;
+            };
+            cut.merge(&newest.unwrap_or_default());
+            held.merge(&have);
+            held.merge(&self.machines[peer].host.record.answers_for());
+        }
+        let lacking = cut.without(&held);
+        let is_away = |away: usize| self.machines[away].host.record.ever_held().any(|ids| lacking.touches(ids));
+        self.away.is_some_and(is_away)
+    }
+
     /// How often each rare path has run, on all peers together.
     pub fn counts(&mut self) -> BTreeMap<&'static str, u64> {
         let mut counts = BTreeMap::new();
@@ -128,7 +157,11 @@ impl Fleet {
 
     fn verdict(&mut self, tamper: impl FnOnce(&FleetRecord, &mut [Record], &mut [Option<LastLook>])) -> Report {
         self.heal();
-        let came_to_rest = self.run_until(|fleet| fleet.has_failed() || fleet.is_at_rest());
+        let is_at_rest = |fleet: &mut Fleet| fleet.has_failed() || fleet.is_at_rest();
+        let came_to_rest = self.run_until(is_at_rest) && {
+            let limit = self.elapsed() + LONG_WAIT;
+            self.run_until(|fleet| is_at_rest(fleet) && (fleet.elapsed() > limit || fleet.have_the_expelled_heard()))
+        };
         let (members, now, setup) = (self.in_good_standing(), self.now, self.setup.clone());
         let unclaimed = |inspector: &mut Inspector| {
             let claims = inspector.ledger()?.claims_after(Index(0));

@@ -189,11 +189,7 @@ impl Host {
 
     /// The process is gone at once. What it had written stays as it is.
     pub fn kill(&mut self) {
-        // Only for the counts, and on a disk that takes no more writes, so that looking cannot save anything.
-        self.disk.crash_after(Some(0));
-        if let Some(Ok(inspector)) = self.peer.as_mut().map(Peer::inspect) {
-            inspector.counts().for_each(|(name, n)| *self.earlier_counts.entry(name).or_default() += n);
-        }
+        self.earlier_counts = self.counts();
         self.disk.crash_after(None);
         (self.peer, self.outputs, self.chore, self.deadline) = (None, Vec::new(), None, Time::NEVER);
         (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
@@ -310,17 +306,15 @@ impl Host {
     }
 
     /// How often each rare path has run, over all its starts.
-    pub fn counts(&mut self) -> BTreeMap<&'static str, u64> {
-        let recent = self.inspect(|inspector| Vec::from_iter(inspector.counts())).unwrap_or_default();
+    pub fn counts(&self) -> BTreeMap<&'static str, u64> {
         let mut counts = self.earlier_counts.clone();
-        recent.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+        self.peer.iter().flat_map(Peer::counts).for_each(|(name, count)| *counts.entry(name).or_default() += count);
         counts
     }
 
     /// Whether [`Host::counts`] has this one.
-    pub fn has_counted(&mut self, path: &str) -> bool {
-        let is_recent = self.inspect(|inspector| inspector.counts().any(|(name, _)| name == path));
-        is_recent == Some(true) || self.earlier_counts.contains_key(path)
+    pub fn has_counted(&self, path: &str) -> bool {
+        self.earlier_counts.contains_key(path) || self.peer.iter().flat_map(Peer::counts).any(|(name, _)| name == path)
     }
 
     /// The simulator's clock is set back by this much. The peer notices nothing.

@@ -19,9 +19,12 @@ impl Storm {
         if self.fleet.away().is_none() {
             return is_calm;
         }
-        self.counts.insert("fuzz: judged while a member is away", 1);
-        let failures = [self.writers.places.broken(&mut self.fleet), self.fleet.judge_so_far().failures].concat();
-        self.failures.extend(failures.into_iter().map(|failure| format!("while a member is away: {failure}")));
+        // No fleet can rest without it if the other disks that had part of the cut are lost, retired or revoked.
+        if is_calm || !self.fleet.is_part_of_the_cut_away() {
+            self.counts.insert("fuzz: judged while a member is away", 1);
+            let failures = [self.writers.places.broken(&mut self.fleet), self.fleet.judge_so_far().failures].concat();
+            self.failures.extend(failures.into_iter().map(|failure| format!("while a member is away: {failure}")));
+        }
         self.fleet.keep_away(None);
         self.calm()
     }

@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz test promises promises-short damage damage-short test-page fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-page fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -20,6 +20,11 @@ SEEDS ?= 200000
 fuzz: toolchain
 	cargo build --release --locked --bin driftline-lab
 	$(TARGET)/release/driftline-lab fuzz --seeds $(SEEDS) --first $$(od -An -N4 -tu4 /dev/urandom)
+
+# Ten minutes of coverage-guided fuzzing for each group of decoders: see rigs/decoders.
+fuzz-decoders: toolchain
+	@cargo fuzz --version >/dev/null 2>&1 || cargo install cargo-fuzz --locked
+	rigs/decoders/run
 
 test: lint
 	cargo test --workspace --locked

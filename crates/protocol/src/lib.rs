@@ -8,6 +8,8 @@ pub mod codec;
 pub mod config;
 pub mod council;
 pub mod counts;
+#[doc(hidden)]
+pub mod fuzzing;
 pub mod identity;
 pub mod ledger;
 mod library;

@@ -23,19 +23,19 @@ const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Manner {
+pub(super) struct WatchOptions {
     /// Whether the document counts as open, and so catches up first; true if left out.
     open: Option<bool>,
     /// Whether the text and its changes come with the ids of their characters; false if left out.
     runs: Option<bool>,
 }
 
-/// Subscribe and edit one document, over a WebSocket
-#[utoipa::path(get, path = "/v1/docs/{name}/live", params(Named, Manner), responses((status = SWITCHING_PROTOCOLS)))]
+/// Follow and edit one document, over a WebSocket
+#[utoipa::path(get, path = "/v1/docs/{name}/live", params(Named, WatchOptions), responses((status = SWITCHING_PROTOCOLS)))]
 pub(super) async fn follow_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
-    Query(Manner { open, runs }): Query<Manner>,
+    Query(WatchOptions { open, runs }): Query<WatchOptions>,
     Extension(seat): Extension<Seat>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
@@ -44,7 +44,7 @@ pub(super) async fn follow_one(
     Ok(accept(upgrade, seat, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
 }
 
-/// Subscribe, edit and await any documents, over a WebSocket
+/// Follow, edit and await any documents, over a WebSocket
 #[utoipa::path(get, path = "/v1/live", responses((status = SWITCHING_PROTOCOLS)))]
 pub(super) async fn follow_any(
     State(app): State<App>,
@@ -76,7 +76,7 @@ fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(
 async fn write<S: Sink<Message> + Unpin>(messages: &mut Messages, sink: &mut S) -> Result<(), S::Error> {
     tokio::task::unconstrained(async {
         while let Some((text, _share)) = messages.recv().await {
-            sink.feed(Message::Text(text)).await?;
+            sink.feed(Message::Text(text.try_into().expect("JSON is UTF-8"))).await?;
             if messages.is_empty() {
                 sink.flush().await?;
             }

@@ -3,7 +3,7 @@
 use crate::live::FromPeer;
 use crate::problem::{Code, Problem};
 use crate::since_1970;
-use axum::extract::ws::Utf8Bytes;
+use bytes::Bytes;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Reach, Request};
 use driftline_text::Span;
@@ -27,12 +27,12 @@ pub struct SubscriberId(u64);
 
 /// Messages on their way to a client. Each holds its share of the allowed lag until it is dropped.
 pub struct Outbox {
-    sender: mpsc::UnboundedSender<(Utf8Bytes, OwnedSemaphorePermit)>,
+    sender: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
     _held: oneshot::Sender<()>,
 }
 
-pub type Messages = mpsc::UnboundedReceiver<(Utf8Bytes, OwnedSemaphorePermit)>;
+pub type Messages = mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>;
 
 /// The client's end of an outbox.
 pub struct Inbox {
@@ -48,7 +48,7 @@ impl Outbox {
     }
 
     /// After one message that did not fit, none is ever taken again.
-    pub fn push(&self, text: Utf8Bytes) {
+    pub fn push(&self, text: Bytes) {
         match self
             .room
             .clone()
@@ -232,7 +232,7 @@ impl Subscribers {
     }
 }
 
-fn encode(message: &FromPeer) -> Utf8Bytes {
+fn encode(message: &FromPeer) -> Bytes {
     let mut text = serde_json::to_string(message).expect("our own messages always encode");
     text.shrink_to_fit();
     text.into()

@@ -4,6 +4,7 @@
 //! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
 
 mod founding;
+pub(crate) mod fuzzing;
 mod inspector;
 mod motions;
 mod profile;

@@ -58,6 +58,17 @@ pub fn entries_of(key: u64, mut blocks: Vec<u8>) -> Option<Vec<u8>> {
     Some(blocks)
 }
 
+/// Makes the checksums of a blob's blocks fit their bytes, for a fuzzer.
+pub fn reseal(key: u64, mut blocks: &mut [u8]) {
+    loop {
+        let mut rest = &*blocks;
+        let Some(entries) = take_header(&mut rest).and_then(|(len, ..)| rest.get(..len as usize)) else { return };
+        let (header, end) = (header(key, entries), blocks.len() - rest.len() + entries.len());
+        blocks[..header.len()].copy_from_slice(&header);
+        blocks = &mut blocks[end..];
+    }
+}
+
 fn take_header(bytes: &mut &[u8]) -> Option<(u64, u32, u16)> {
     let len = take_varint(bytes)?;
     let (sum, check) = bytes.split_off(..6)?.split_first_chunk()?;

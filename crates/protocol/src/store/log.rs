@@ -105,6 +105,15 @@ impl Found {
     }
 }
 
+/// Makes the checksums of a log's frames fit their bytes, for a fuzzer.
+pub fn reseal(mut log: &mut [u8]) {
+    while log.len() >= HEADER_BYTES {
+        let (frame, rest) = log.split_at_mut(log.len().min(HEADER_BYTES + field(log, 4) as usize));
+        frame.copy_from_slice(Frame(frame.to_vec()).finish(field(frame, 0), number(&frame[8..16])));
+        log = rest;
+    }
+}
+
 /// The frame that `bytes` start with: how much was synced before it, and its body.
 fn frame(bytes: &[u8], generation: u32) -> Option<(u64, &[u8])> {
     let header = bytes.starts_with(&generation.to_le_bytes()).then(|| header(bytes))??;

@@ -9,6 +9,7 @@ mod block;
 mod commit;
 mod disk;
 mod entries;
+pub(crate) mod fuzzing;
 mod layers;
 mod log;
 mod memory;

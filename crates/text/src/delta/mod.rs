@@ -109,7 +109,8 @@ impl Outline {
             thin: header.thin || self.thin,
         };
         new.purged = history - new.fingerprint(since);
-        if checksum.finish(history, &new, body) == u32::from_le_bytes(*expected) {
+        // A fuzzer cannot forge this checksum, though an attacker could, so its build goes on without.
+        if checksum.finish(history, &new, body) == u32::from_le_bytes(*expected) || cfg!(fuzzing) {
             Ok(new)
         } else {
             Err(Error::Mismatch)

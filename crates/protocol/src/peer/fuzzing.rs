@@ -1,0 +1,51 @@
+//! Listening in on the messages that the network hands to a peer, and handing it made-up ones.
+
+use super::Peer;
+use crate::network::Event;
+
+#[derive(Clone, Copy)]
+pub enum Heard {
+    OnLink,
+    FromCouncil,
+}
+
+#[doc(hidden)]
+impl Peer {
+    pub fn has_link(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    /// Hears what has come so far, as a poll would, but stops once there is a link.
+    pub fn overhear_until_linked(&mut self) {
+        while !self.has_link()
+            && let Some(event) = self.network.next_event()
+        {
+            self.handle_event(event);
+        }
+    }
+
+    /// Hears what has come so far, as a poll would, and returns a copy of each message.
+    pub fn overhear(&mut self) -> Vec<(Heard, Vec<u8>)> {
+        let mut heard = Vec::new();
+        while let Some(event) = self.network.next_event() {
+            match &event {
+                Event::Message { bytes, .. } => heard.push((Heard::OnLink, bytes.clone())),
+                Event::Routed { bytes, .. } => heard.push((Heard::FromCouncil, bytes.clone())),
+                _ => {}
+            }
+            self.handle_event(event);
+        }
+        heard
+    }
+
+    /// Hears a message as if from its first neighbour.
+    pub fn inject(&mut self, kind: Heard, bytes: &[u8]) {
+        let Some((link, key)) = self.links.first().map(|link| (link.id(), link.key)) else { return };
+        let member = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).map(|member| member.id);
+        match (kind, member) {
+            (Heard::OnLink, _) => self.handle_event(Event::Message { link, bytes: bytes.to_vec() }),
+            (Heard::FromCouncil, Some(from)) => self.handle_event(Event::Routed { from, bytes: bytes.to_vec() }),
+            (Heard::FromCouncil, None) => {}
+        }
+    }
+}

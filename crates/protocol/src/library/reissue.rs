@@ -185,8 +185,9 @@ impl Library {
         self.unstrand(doc);
         self.replace_view(doc, None);
         self.forget_if_unwritten(doc);
-        if follows_damage && copy.is_empty() && self.entry(doc).exists && self.entry(doc).journal.tips.is_empty() {
-            // The change that created it may be lost, and then nobody else would know of it.
+        if copy.is_empty() && self.entry(doc).exists && self.entry(doc).journal.tips.is_empty() {
+            // After damage it may rest on an empty base alone, since the change that created it is lost or revoked.
+            // Then nobody else would know of it.
             let _damaged_again = self.issue(doc, Vec::new(), None);
         }
         self.witness_growth(doc);

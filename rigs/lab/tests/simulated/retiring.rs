@@ -142,3 +142,24 @@ fn a_retired_laptop_takes_back_a_refusal_when_its_shipmate_delivers_the_edit() {
         fleet.assert_promises_kept();
     }
 }
+
+/// The base that mends it is empty, and nothing tells that from the base of a document that the fleet has.
+#[test]
+fn a_thiefs_document_that_was_mended_on_a_ship_is_not_left_on_that_ship_alone() {
+    let (mut fleet, [base, ship, stolen, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, stolen]);
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.create(stolen, "ransom");
+    let empty = fleet.read(stolen, "ransom").unwrap();
+    fleet.append_to(stolen, &empty, "Pay up.");
+    fleet.settle();
+    fleet.flip_a_bit(ship, "Pay up.");
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.read(ship, "ransom").unwrap().text, "Pay up.");
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.read(ship, "ransom").is_some(), fleet.read(base, "ransom").is_some());
+    fleet.assert_promises_kept();
+}

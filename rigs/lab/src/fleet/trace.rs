@@ -1,8 +1,10 @@
 //! A fleet's story, for whoever is debugging it. Telling it changes nothing.
 
 use super::{Fleet, Machine};
+use crate::host::FleetSetup;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, Reply, Witness};
+use driftline_protocol::network::LinkStatus;
 use driftline_text::{Edit, Id, Version};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -95,6 +97,29 @@ impl Fleet {
     pub fn say(&self, what: fmt::Arguments) {
         if self.plan.trace {
             println!("{:>10.3} {what}", self.elapsed().as_secs_f64());
+        }
+    }
+
+    /// Where each peer stands, whom it could reach, and what it waits for.
+    pub(super) fn trace_situation(&mut self) {
+        if !self.plan.trace {
+            return;
+        }
+        for peer in self.peers() {
+            let now = self.now;
+            let Some((summary, links)) = self.inspect(peer, |it| (summary(it), it.network().links(now))) else {
+                continue;
+            };
+            let reach = Vec::from_iter(self.peers().filter(|&other| other != peer && self.can_talk(peer, other)));
+            self.say(format_args!("{peer} could talk to {reach:?}, and {summary}"));
+            for LinkStatus { key, upward, alive, rtt, queued_bytes, .. } in links {
+                let (role, state) = (if upward { "parent" } else { "child" }, if alive { "alive" } else { "stalled" });
+                let other = FleetSetup::peer_of(&key);
+                self.say(format_args!(
+                    "    its {role} {other} is {state}, {rtt:?} away, with {queued_bytes} bytes queued"
+                ));
+            }
+            self.stated_by(peer).iter().for_each(|wait| self.say(format_args!("    {wait:?}")));
         }
     }
 

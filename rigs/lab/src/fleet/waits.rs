@@ -98,6 +98,7 @@ impl Fleet {
     }
 
     pub fn fail(&mut self, peer: usize, what: String) {
+        self.trace_situation();
         self.machines[peer].host.record.fail(self.now, what);
     }
 
@@ -144,7 +145,7 @@ impl Fleet {
         }
     }
 
-    fn can_talk(&self, one: usize, other: usize) -> bool {
+    pub(super) fn can_talk(&self, one: usize, other: usize) -> bool {
         self.is_awake(one) && self.is_awake(other) && !self.is_cut(one, other) && !self.is_cut(other, one)
     }
 

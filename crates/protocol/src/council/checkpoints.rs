@@ -183,7 +183,8 @@ impl Checkpoints {
         let mut missing = turn.other_voters();
         missing.retain(|voter| turn.reaches(*voter) && !round.votes.contains_key(voter));
         if turn.is_due(round.repeat_at) {
-            round.repeat_at = turn.now + REPEAT.max(spaced(Duration::ZERO, turn) / 4);
+            let crossing = turn.time_to_spread(turn.uncut_bytes());
+            round.repeat_at = turn.now + REPEAT.max(crossing).max(spaced(Duration::ZERO, turn) / 4);
             turn.wake(round.repeat_at);
             missing.iter().for_each(|&voter| turn.send(voter, Message::Poll(poll)));
         }

@@ -1,7 +1,8 @@
 //! When a follower stands for election.
 //!
 //! There are no heartbeats. The tree already says who is in contact, and a follower that has work and has not heard
-//! from its leader asks after it.
+//! from its leader asks after it. One that no longer leads says so. Silence is the weakest evidence, since an answer
+//! waits behind whatever else is on its links.
 
 use super::message::Message;
 use super::turn::Turn;
@@ -17,6 +18,9 @@ pub(super) const LOOK: Duration = Duration::from_secs(5);
 const QUIET_WHEN_BUSY: Duration = Duration::from_secs(10);
 const QUIET_WHEN_IDLE: Duration = Duration::from_secs(600);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
+
+/// What may be ahead of its answer on any link, besides the next checkpoint.
+const QUEUED_BYTES: usize = 2 << 10;
 
 /// How long a nudge, or a ledger that is not yet stable, counts as work.
 const BUSY_FOR: Duration = Duration::from_secs(45);
@@ -51,13 +55,17 @@ impl Election {
         self.failures
     }
 
+    pub fn is_standing(&self) -> bool {
+        self.stand_at.is_some()
+    }
+
     pub fn hear_from(&mut self, now: Time, leader: PeerId, term: u64) {
         if self.leader.is_none_or(|known| term >= known.1) {
             (self.leader, self.heard, self.asked_since) = (Some((leader, term)), now, None);
         }
     }
 
-    /// That peer has restarted, so it leads no more.
+    /// That peer has restarted or stepped down.
     pub fn forget(&mut self, peer: PeerId) {
         self.leader = self.leader.filter(|leader| leader.0 != peer);
     }
@@ -101,7 +109,8 @@ impl Election {
                 turn.send(leader, Message::Nudge { holds_uncut });
             }
         }
-        self.asked_since.is_none_or(|since| turn.now < since + turn.patience(TIME_TO_ANSWER))
+        let patience = || turn.patience(TIME_TO_ANSWER) + turn.time_to_spread(QUEUED_BYTES + turn.uncut_bytes());
+        self.asked_since.is_none_or(|since| turn.now < since + patience())
     }
 
     fn slot(&self, turn: &mut Turn) -> Time {

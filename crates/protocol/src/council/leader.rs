@@ -51,7 +51,8 @@ pub(super) struct Leader {
     established: Option<Time>,
     undecided: Vec<(Index, Business)>,
     petitions: BTreeMap<PeerId, (Petition, Time)>,
-    resend_at: Time,
+    /// While any voter in contact lags.
+    resend_at: Option<Time>,
     look_at: Time,
 }
 
@@ -63,7 +64,7 @@ impl Leader {
             established: None,
             undecided: Vec::new(),
             petitions: BTreeMap::new(),
-            resend_at: turn.now,
+            resend_at: None,
             look_at: turn.now,
         };
         // Tells every peer where to send its rows and petitions.
@@ -151,15 +152,16 @@ impl Leader {
 
     fn propose(&mut self, turn: &mut Turn, consensus: &mut Consensus, business: Business, record: Record) {
         self.undecided.push((consensus.propose(turn, record), business));
-        self.resend_at = turn.now + RESEND;
-        turn.wake(self.resend_at);
+        self.resend(turn, consensus);
     }
 
     fn resend(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
         let lags = |&voter: &PeerId| turn.reaches(voter) && consensus.matched(voter) < consensus.log().last().index;
-        if turn.ledger.voters().iter().any(lags) && turn.is_due(self.resend_at) {
-            self.resend_at = turn.now + RESEND;
-            turn.wake(self.resend_at);
+        // New entries do not put this off: Raft sends none to a voter that has lost its place until it has been asked.
+        self.resend_at = turn.ledger.voters().iter().any(lags).then(|| self.resend_at.unwrap_or(turn.now + RESEND));
+        if self.resend_at.is_some_and(|at| turn.is_due(at)) {
+            self.resend_at = Some(turn.now + RESEND);
+            turn.wake(turn.now + RESEND);
             consensus.ping(turn);
         }
     }

@@ -21,13 +21,14 @@ pub(super) enum Message {
     Raft(Packet),
     Ask(Ask),
     Answer(Answer),
-    /// There is work for the council. The leader answers; any other voter makes sure that there is one.
+    /// There is work for the council. A voter answers whether it leads, and if not, makes sure that another does.
     Nudge {
         holds_uncut: bool,
     },
     Leading {
         term: u64,
     },
+    NotLeading,
     Poll(Poll),
     Vote(Vote),
     /// A new voter asks for the next waiting checkpoint above this one.

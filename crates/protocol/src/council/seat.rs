@@ -119,17 +119,22 @@ impl Seat {
             (Message::Recall { above }, ..) => self.waiting.answer(turn, from, above),
             (Message::Kept { above, kept }, ..) => self.waiting.receive(turn, above, kept),
             (Message::Answer(answer), Some(confirmation), _) => confirmation.receive(from, answer),
+            (Message::Nudge { .. }, _, None) => {
+                self.election.expect_work(turn.now);
+                turn.send(from, Message::NotLeading);
+            }
             (_, Some(_), _) => {}
             (Message::Raft(packet), ..) => self.step(turn, from, packet),
             (Message::Poll(poll), ..) => self.poll = Some((from, poll)),
             (Message::Leading { term }, ..) => self.election.hear_from(turn.now, from, term),
+            (Message::NotLeading, ..) => self.election.forget(from),
             (Message::Nudge { holds_uncut }, _, Some(leader)) => {
                 leader.checkpoints.expect_news(turn.now, holds_uncut);
                 turn.send(from, Message::Leading { term });
             }
             (Message::Petition(petition), _, Some(leader)) if petition.from == from => leader.hold(turn, petition),
             (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
-            (Message::Nudge { .. } | Message::Petition(_), ..) => self.election.expect_work(turn.now),
+            (Message::Petition(_), ..) => self.election.expect_work(turn.now),
             _ => {}
         }
     }
@@ -217,6 +222,8 @@ impl Seat {
             Body::Canvass { last, .. } if last >= log.last() && packet.term > log.term => {
                 self.election.stand_back(turn)
             }
+            // The leader has answered meanwhile.
+            Body::Ballot { pre: true, granted: true } if !self.election.is_standing() => return,
             Body::Append { .. } | Body::Heartbeat { .. } => self.election.hear_from(turn.now, from, packet.term),
             _ => {}
         }

@@ -78,7 +78,10 @@ impl Seating<'_> {
 
     fn wanted(&self, candidates: &PeerSet) -> Vec<PeerId> {
         let ledger = &self.turn.ledger;
-        let stays = |peer| ledger.roster().is_member(peer) && !self.leaving.contains(&peer);
+        // A seat that must be handed over does not wait for a named voter that cannot take it.
+        let is_urgent = ledger.voters().iter().any(|voter| self.leaving.contains(voter));
+        let is_at_hand = |peer| !is_urgent || ledger.voters().contains(&peer) || candidates.contains(peer);
+        let stays = |peer| ledger.roster().is_member(peer) && !self.leaving.contains(&peer) && is_at_hand(peer);
         let sits = |peer| ledger.voters().contains(&peer) && stays(peer) && !self.is_absent(peer);
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;
         let choose = |may_stand: &dyn Fn(PeerId) -> bool| {

@@ -13,6 +13,10 @@ use std::time::Duration;
 
 /// Between two voters, usually.
 const HOPS: u32 = 3;
+/// In a vote or a checkpoint, if its stream is new.
+const BYTES_PER_SPAN: usize = 12;
+/// No link that is any use is thinner.
+const THINNEST_KBIT: u32 = 2;
 
 pub(super) struct Turn<'a, 'cx> {
     pub now: Time,
@@ -57,6 +61,18 @@ impl Turn<'_, '_> {
     /// an overloaded fleet would hold elections instead of making checkpoints.
     pub fn patience(&self, usual: Duration) -> Duration {
         usual + HOPS * self.cx.lag
+    }
+
+    /// How long the thinnest of the voters' links takes to carry this much for each voter, there and back.
+    pub fn time_to_spread(&self, bytes: usize) -> Duration {
+        let voters = self.ledger.voters().iter().filter_map(|&voter| self.ledger.roster().get(voter));
+        let kbit = voters.map(|voter| voter.profile.up_kbit.min(voter.profile.down_kbit)).min().unwrap_or_default();
+        Duration::from_millis((8 * bytes * 2 * self.ledger.voters().len()) as u64) / kbit.max(THINNEST_KBIT)
+    }
+
+    /// About how large this peer's vote would be, and the checkpoint after it.
+    pub fn uncut_bytes(&self) -> usize {
+        BYTES_PER_SPAN * self.cx.have.without(&self.ledger.newest().cut).spans().count()
     }
 
     pub fn reaches(&self, peer: PeerId) -> bool {

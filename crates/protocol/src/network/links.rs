@@ -3,12 +3,16 @@
 
 use super::event::{LinkId, Traffic};
 use super::overlay::{News, NewsSent};
+use super::queued::QueuedMail;
 use super::session::{Lane, Pacer, Session, Trust, TurnLength};
 use super::twins::StartId;
 use super::wire::SessionId;
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;
 use std::time::Duration;
+
+/// Between two ships, each with its own satellite hop.
+const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 pub struct Link {
     pub id: LinkId,
@@ -28,6 +32,7 @@ pub struct Link {
     /// What a child has reported.
     pub beneath: PeerSet,
     pub news_sent: NewsSent,
+    pub mail: QueuedMail,
     pub told_lag: Duration,
     pub wants_room: bool,
 }
@@ -52,6 +57,12 @@ impl Link {
         if !self.session.is_stalled() && std::mem::replace(&mut self.told_lag, lag) != lag {
             self.tell(&News::Lag(lag), traffic);
         }
+    }
+
+    /// How much later than usual a member's answer comes, because either end is overloaded or the way is long.
+    pub fn lateness(&self) -> Duration {
+        let answers = self.peer.is_some() && !self.session.is_stalled();
+        if answers { self.session.lag() + self.session.rtt().saturating_sub(USUAL_ROUND_TRIP) } else { Duration::ZERO }
     }
 
     /// What the overlay acts on.

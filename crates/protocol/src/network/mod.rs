@@ -19,6 +19,7 @@ mod links;
 mod neighbours;
 mod offer;
 mod overlay;
+mod queued;
 mod routing;
 mod session;
 mod twins;
@@ -66,6 +67,13 @@ impl Network {
     /// A link begins again if its key has come to be trusted, and some of what it sent went unread.
     pub fn set_roster(&mut self, now: Time, roster: &Roster) {
         self.upkeep.set_roster(now, &mut self.neighbours, roster);
+    }
+
+    /// Call it whenever the ledger changes. A tree that has most of them is the one that guests and lost peers look for.
+    pub fn set_voters(&mut self, voters: &[PeerId]) {
+        if self.neighbours.topology.set_voters(voters) {
+            self.neighbours.note_reshaped();
+        }
     }
 
     /// Says which invitations earn a newcomer a place. Call it whenever the ledger changes.
@@ -128,9 +136,11 @@ impl Network {
         if link.session.has_discarded() && !had_discarded {
             self.neighbours.counts.bump("untrusted key read no further");
         }
+        let lateness = link.lateness();
         if link.health() != health {
             self.neighbours.note_reshaped();
         }
+        self.neighbours.note_lateness(lateness);
         for (lane, bytes) in for_us {
             result = result.and_then(|()| match lane {
                 Lane::Tree => self.upkeep.handle_news(now, &mut self.neighbours, id, &bytes),

@@ -6,6 +6,7 @@
 use super::event::{Event, LinkId, Traffic};
 use super::links::{Link, Links};
 use super::overlay::{Branch, NewsSent, Parent, Place, Topology};
+use super::queued::QueuedMail;
 use super::session::{Session, Terms, Trust};
 use super::wire::{CARRIER_BYTES, Control};
 use crate::config::Config;
@@ -43,7 +44,7 @@ pub struct Neighbours {
     untrusted_bytes: u64,
     /// How much later than a sound peer this one may answer.
     own_lag: Duration,
-    /// The most that both ends lag on any link that answers.
+    /// The greatest [`Link::lateness`].
     worst_lag: Duration,
     pub events: VecDeque<Event>,
     pub controls: Vec<(Key, Vec<u8>)>,
@@ -118,6 +119,7 @@ impl Neighbours {
             nonce,
             beneath: PeerSet::default(),
             news_sent: NewsSent::default(),
+            mail: QueuedMail::default(),
             told_lag: Duration::ZERO,
             wants_room: false,
         });
@@ -194,8 +196,12 @@ impl Neighbours {
     /// Tells this peer's lag to each neighbour that has not heard it.
     pub fn spread_lag(&mut self) {
         self.links.iter_mut().for_each(|link| link.allow_for_lag(self.own_lag, &mut self.traffic));
-        let heard = self.links.iter().filter(|link| link.peer.is_some() && !link.session.is_stalled());
-        self.worst_lag = heard.map(|link| link.session.lag()).max().unwrap_or_default();
+        self.worst_lag = self.links.iter().map(Link::lateness).max().unwrap_or_default();
+    }
+
+    /// A round trip can grow with nothing else changing.
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        self.worst_lag = self.worst_lag.max(lateness);
     }
 
     /// Panics unless the links agree with the roster and with each other.

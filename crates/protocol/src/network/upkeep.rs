@@ -160,8 +160,9 @@ impl Upkeep {
             || (epoch < neighbours.topology.epoch() && neighbours.topology.may_be_told(&from))
         {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
+            let tree = if theirs.is_some() { ours } else { place.branch.tree_for_guests() };
             let offer = Offer {
-                lineage: Lineage { tree: Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours }, path },
+                lineage: Lineage { tree: Tree { lacks_majority: tree.lacks_majority || !is_member, ..tree }, path },
                 epoch: neighbours.topology.epoch(),
                 is_settled: neighbours.branch.is_settled(now) && self.catch_up == CatchUp::Done,
                 lag: neighbours.own_lag(),

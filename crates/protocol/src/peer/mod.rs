@@ -335,6 +335,7 @@ impl Peer {
         let roster_changed = std::mem::replace(&mut self.roster_index, ledger.roster_index()) != self.roster_index;
         let claimed = std::mem::replace(&mut self.newest_claim, ledger.newest_claim()) != self.newest_claim;
         cx.network.set_tickets(ledger.tickets());
+        cx.network.set_voters(ledger.voters());
         if roster_changed {
             cx.network.set_roster(cx.now, ledger.roster());
             cx.library.renew_row();

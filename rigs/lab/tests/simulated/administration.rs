@@ -184,3 +184,46 @@ fn a_named_voter_that_is_away_does_not_keep_another_from_being_removed() {
     fleet.start(ship);
     assert!(fleet.run_until(|fleet| fleet.voters(base).is_some_and(|voters| voters.len() == 3)));
 }
+
+#[test]
+fn the_only_voter_can_be_removed_while_the_one_named_to_follow_it_is_away() {
+    let (mut fleet, [base, camp, ship]) = with_voters([0, 1, 2], &[0]);
+    fleet.stop(ship);
+    fleet.settle();
+    fleet.agree(base, Order::SetVoters(vec![ship]));
+    fleet.agree(camp, Order::Remove(vec![base]));
+    fleet.start(ship);
+    assert!(fleet.run_until(|fleet| fleet.voters(camp) == Some(vec![ship])));
+}
+
+#[test]
+fn a_peer_that_was_retired_unawares_finds_the_fleet_though_its_own_group_looks_like_the_majority() {
+    let (mut fleet, [base, camp, ship]) = with_voters([0, 1, 2], &[2]);
+    fleet.isolate(&[ship]);
+    fleet.agree(ship, Order::Retire(vec![base, camp]));
+    fleet.settle();
+    fleet.connect(&[camp, ship]);
+    fleet.settle();
+    assert_eq!(fleet.standing(camp, camp), Some(Standing::Retired));
+}
+
+#[test]
+fn a_removed_peer_stays_with_one_sponsor_unless_another_has_the_council() {
+    let (mut fleet, [base, camp, hut, sledge, ship]) = with_voters([0, 1, 2, 3, 4], &[3]);
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.settle();
+    [base, camp, hut].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    [base, camp].into_iter().for_each(|peer| fleet.connect(&[peer, ship]));
+    fleet.settle();
+    let moves = fleet.counts().get("parent bettered").copied();
+    fleet.settle();
+    assert_eq!(fleet.counts().get("parent bettered").copied(), moves);
+
+    // Most members, but not the voter.
+    fleet.connect(&[base, camp, hut]);
+    fleet.settle();
+    fleet.connect(&[sledge, ship]);
+    fleet.settle();
+    assert_eq!(fleet.standing(sledge, ship), Some(Standing::Member));
+}

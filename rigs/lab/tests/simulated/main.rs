@@ -7,6 +7,7 @@ mod council;
 mod crews;
 mod damage;
 mod dates;
+mod elections;
 mod figures;
 mod fuzzer;
 mod limits;

@@ -102,6 +102,7 @@ pub struct Branch {
     contact: PeerSet,
     contact_runs: Runs,
     spans_sites: bool,
+    has_quorum: bool,
     upward: Edition,
     downward: Edition,
     minority_since: Option<Time>,
@@ -120,6 +121,7 @@ impl Branch {
             contact: PeerSet::default(),
             contact_runs: Runs::default(),
             spans_sites: false,
+            has_quorum: false,
             upward: Edition::default(),
             downward: Edition::default(),
             minority_since: Some(now),
@@ -172,7 +174,9 @@ impl Branch {
         if contact.len() < self.contact.len() {
             self.lost_contact_at = now;
         }
-        if contact != self.contact {
+        let has_quorum = topology.is_quorum(&contact);
+        if contact != self.contact || has_quorum != self.has_quorum {
+            self.has_quorum = has_quorum;
             (self.contact_runs, self.contact) = (Runs::of(&contact), contact);
             self.downward.other += 1;
         }
@@ -219,6 +223,16 @@ impl Branch {
         self.spans_sites && !self.as_root.tree.lacks_majority
     }
 
+    /// Whether most of the voters are in contact.
+    pub fn has_quorum(&self) -> bool {
+        self.has_quorum
+    }
+
+    /// A guest wants to be admitted, so the majority that matters to it is the council's.
+    pub fn tree_for_guests(&self) -> Tree {
+        Tree { lacks_majority: !self.has_quorum, ..self.lineage.tree }
+    }
+
     pub fn minority_since(&self) -> Option<Time> {
         self.minority_since
     }
@@ -258,9 +272,10 @@ impl Branch {
         match (listener.is_parent, listener.is_guest) {
             (true, _) => News::Beneath(Runs::of(&self.beneath)),
             (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },
-            (false, true) => {
-                News::Above { lineage: Lineage { tree: self.lineage.tree, path: Vec::new() }, contact: Runs::default() }
-            }
+            (false, true) => News::Above {
+                lineage: Lineage { tree: self.tree_for_guests(), path: Vec::new() },
+                contact: Runs::default(),
+            },
         }
     }
 }

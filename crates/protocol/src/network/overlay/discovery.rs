@@ -215,7 +215,9 @@ impl Discovery {
         // Two trees can each be the majority of their own roster. But one of them then has at most half of all peers, the
         // removed included, and there every peer searches as a root does.
         let is_outnumbered = 2 * place.branch.contact().len() <= topology.members().len() + topology.removed().len();
-        let is_root = !place.branch.has_ancestors() || (is_outnumbered && place.branch.minority_since().is_none());
+        // So they do without the council, which may have retired them all, and looks for nobody that is out for good.
+        let is_in_doubt = is_outnumbered || !place.branch.has_quorum();
+        let is_root = !place.branch.has_ancestors() || (is_in_doubt && place.branch.minority_since().is_none());
         let backoff = if place.branch.minority_since().is_none() {
             // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.
             // The larger the fleet, the less likely that this peer is their only way.

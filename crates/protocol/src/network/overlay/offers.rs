@@ -180,7 +180,10 @@ impl Offers {
         let has_waited = self.has_waited(now);
         let is_stranger = lineage.path.is_empty() || place.topology.member(&heard.key).is_none();
         let wait = if place.topology.me().is_none() {
-            let may_move = is_orphaned || (ours.lacks_majority && has_waited);
+            // Each move drops its request, so it moves only for the better, and that ends.
+            let has_read_more = heard.offer.epoch > self.parent_epoch.max(place.topology.epoch());
+            let may_move =
+                is_orphaned || (ours.lacks_majority && has_waited && (!lineage.tree.lacks_majority || has_read_more));
             may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
         } else if is_stranger && heard.offer.epoch > place.topology.epoch() {
             // We have been removed, or it has joined since. Our tree, however large it looks, may be as out of date.

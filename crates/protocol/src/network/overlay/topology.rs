@@ -2,7 +2,7 @@
 
 use super::plan::{Plan, Site};
 use crate::config::Config;
-use crate::identity::{Invitation, Key, PeerId, Profile};
+use crate::identity::{Invitation, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing};
 use crate::network::offer::Rank;
 use rustc_hash::FxHashMap;
@@ -34,6 +34,7 @@ pub struct Topology {
     by_key: FxHashMap<Key, Option<usize>>,
     /// Removed and not revoked, so they may have returned since this roster was read.
     removed: Vec<Key>,
+    voters: Vec<PeerId>,
     site: usize,
     hubs: usize,
     /// The members at this site, best first, without this peer.
@@ -62,6 +63,7 @@ impl Topology {
             members: Vec::new(),
             by_key: FxHashMap::default(),
             removed: Vec::new(),
+            voters: Vec::new(),
             site: 0,
             hubs: 0,
             mates: Vec::new(),
@@ -174,6 +176,21 @@ impl Topology {
     /// The contacts that the roster does not know, which are all of them while there is none.
     pub fn strange_contacts(&self) -> impl Iterator<Item = Key> + Clone + '_ {
         self.contacts.iter().copied().filter(|key| !self.by_key.contains_key(key))
+    }
+
+    /// Returns whether they have changed.
+    pub fn set_voters(&mut self, voters: &[PeerId]) -> bool {
+        let has_changed = self.voters != voters;
+        voters.clone_into(&mut self.voters);
+        has_changed
+    }
+
+    /// Whether these peers include most of the voters, or of the members if the voters are not known.
+    pub fn is_quorum(&self, peers: &PeerSet) -> bool {
+        match self.voters.len() {
+            0 => 2 * peers.len() > self.members.len(),
+            seats => 2 * self.voters.iter().filter(|&&voter| peers.contains(voter)).count() > seats,
+        }
     }
 
     pub fn removed(&self) -> &[Key] {

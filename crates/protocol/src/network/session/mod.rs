@@ -217,7 +217,21 @@ impl Session {
 
     /// So much is waiting that messages which can be repeated later should not join it.
     pub fn is_congested(&self) -> bool {
-        self.outbox.queued_bytes() > CONGESTED_BYTES.min(CONGESTED_SECONDS * self.bytes_per_second())
+        self.outbox.queued_bytes() > self.congestion_bytes()
+    }
+
+    pub fn congestion_bytes(&self) -> u64 {
+        CONGESTED_BYTES.min(CONGESTED_SECONDS * self.bytes_per_second())
+    }
+
+    /// Where the last message ends in the outgoing stream.
+    pub fn stream_end(&self) -> u64 {
+        self.outbox.end()
+    }
+
+    /// Whether the stream has set out as far as that.
+    pub fn has_sent(&self, offset: u64) -> bool {
+        offset <= self.outbox.fresh_offset()
     }
 
     pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {

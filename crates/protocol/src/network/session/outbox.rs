@@ -89,7 +89,7 @@ impl Outbox {
         self.flight.front().map(|sent| sent.at)
     }
 
-    fn end(&self) -> u64 {
+    pub fn end(&self) -> u64 {
         self.through + self.buffer.len() as u64
     }
 

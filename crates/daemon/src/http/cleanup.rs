@@ -17,7 +17,7 @@ pub fn awaited_voters(node: &NodeView, ledger: &Ledger) -> Vec<PeerId> {
 
 /// The longest silent first.
 pub fn blockers(node: &NodeView, ledger: &Ledger) -> Vec<Blocker> {
-    let (mut blockers, awaited) = (ledger.blockers(), awaited_voters(node, ledger));
+    let (mut blockers, awaited) = (ledger.silence().blockers(), awaited_voters(node, ledger));
     // When most of the fleet is out of contact, it is this peer that is away.
     let is_with_the_fleet = 2 * node.peer.network().contact().len() >= ledger.roster().members().count();
     let has_settled = node.clock.started.elapsed().mul_f64(node.clock.scale) > TIME_TO_CONNECT;

@@ -213,7 +213,8 @@ impl Fleet {
 }
 
 fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
-    let silent: BTreeMap<_, _> = ledger.blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();
+    let silent: BTreeMap<_, _> =
+        ledger.silence().blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();
     let members = ledger.roster().iter().map(|member| {
         let profile = &member.profile;
         let in_contact = node.peer.network().contact().contains(member.id) || profile.key == node.profile.key;

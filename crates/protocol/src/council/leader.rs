@@ -107,7 +107,7 @@ impl Leader {
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
         // Nobody can acknowledge a cut that is lost, and no row counts before the first poll since then.
         let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_silent_itself(turn);
-        let mut overdue = if judges { turn.ledger.to_remove(turn.age) } else { Vec::new() };
+        let mut overdue = if judges { turn.ledger.silence().to_remove(turn.age) } else { Vec::new() };
         // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
         overdue.retain(|&peer| peer != turn.me);
         if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
@@ -120,7 +120,7 @@ impl Leader {
         self.hear_petitions(turn, consensus);
 
         let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
-        let warns = judges && !turn.ledger.to_warn(turn.age).is_empty();
+        let warns = judges && !turn.ledger.silence().to_warn(turn.age).is_empty();
         // The table lacks the rows that wait for a poll, and a poll can be stuck for long if voters only seem present.
         if (removes || warns) && !self.awaits(Business::Review) && !self.checkpoints.is_polling() {
             turn.counts.bump(if removes { "policy-removal" } else { "policy-warning" });
@@ -205,5 +205,6 @@ impl Leader {
 /// Whether the leader has long been unable to hold the newest checkpoint.
 fn is_silent_itself(turn: &Turn) -> bool {
     let is_long = |since| turn.age.since(since) >= turn.ledger.policy().warn_after / 2;
-    turn.cx.held < turn.ledger.news() && turn.ledger.behind().any(|(peer, since)| peer == turn.me && is_long(since))
+    turn.cx.held < turn.ledger.news()
+        && turn.ledger.silence().behind().any(|(peer, since)| peer == turn.me && is_long(since))
 }

@@ -6,7 +6,7 @@ use super::majority;
 use super::presence::Presence;
 use super::turn::Turn;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Attendance, COUNCIL_SIZE, Uptime};
+use crate::ledger::{Attendance, COUNCIL_SIZE, Uptime, choose_voters};
 use std::time::Duration;
 
 /// Longer than a weekend.
@@ -85,7 +85,7 @@ impl Seating<'_> {
         let sits = |peer| ledger.voters().contains(&peer) && stays(peer) && !self.is_absent(peer);
         let steady = |peer| self.presence.unchanged_for(self.turn.now, peer) >= STEADY;
         let choose = |may_stand: &dyn Fn(PeerId) -> bool| {
-            ledger.choose_voters(stays, |peer| match sits(peer) {
+            choose_voters(ledger, stays, |peer| match sits(peer) {
                 sits if !sits && !may_stand(peer) => None,
                 _ if self.knows_attendance => Some(self.presence.attendance(self.turn.now, peer)),
                 true => Some(Attendance { uptime: Uptime::Minutes, has_lapsed: false }),
@@ -102,7 +102,7 @@ impl Seating<'_> {
     /// The members that could take a seat now.
     fn candidates(&self) -> PeerSet {
         let (turn, ledger) = (self.turn, &self.turn.ledger);
-        let lagging = ledger.behind().filter(|&(_, since)| turn.age.since(since) >= LAGGING);
+        let lagging = ledger.silence().behind().filter(|&(_, since)| turn.age.since(since) >= LAGGING);
         let unfit: PeerSet =
             lagging.map(|(peer, _)| peer).chain(self.leaving.iter().chain(ledger.voters()).copied()).collect();
         // A peer that went on under the old council is in contact, but can acknowledge nothing of a restored one.
@@ -116,6 +116,10 @@ impl Seating<'_> {
     }
 
     fn is_long_gone(&self, voter: PeerId) -> bool {
-        self.turn.ledger.behind().any(|(peer, since)| peer == voter && self.turn.age.since(since) >= LONG_GONE)
+        self.turn
+            .ledger
+            .silence()
+            .behind()
+            .any(|(peer, since)| peer == voter && self.turn.age.since(since) >= LONG_GONE)
     }
 }

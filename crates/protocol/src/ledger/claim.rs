@@ -1,19 +1,14 @@
 //! Claims: one peer will issue some ids again, and every version of them that came before is dead.
 
-use super::{Age, Denial, Ledger, Standing};
+use super::position::Age;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store;
-use driftline_rules::Rule;
-use driftline_text::{Renaming, StreamId, Version};
+use driftline_text::{Renaming, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::Duration;
 
-/// How long a first claim shuts out rivals: enough to issue, reach the voters, and be cut.
-const LOCK_OUT: Duration = Duration::from_secs(60);
-const MAX_DOUBLINGS: usize = 8;
-
+/// One peer's announcement that it will issue some stranded edits again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub by: PeerId,
@@ -56,10 +51,11 @@ impl Claim {
     }
 }
 
+/// A claim that the council has granted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Claimed {
     pub index: Index,
-    age: Age,
+    pub age: Age,
     claim: Packed,
 }
 
@@ -82,62 +78,12 @@ impl From<Packed> for Claim {
 }
 
 impl Claimed {
-    fn unpack(&self) -> Claim {
+    pub fn new(index: Index, age: Age, claim: Claim) -> Claimed {
+        Claimed { index, age, claim: claim.into() }
+    }
+
+    pub fn unpack(&self) -> Claim {
         self.claim.clone().into()
-    }
-}
-
-impl Ledger {
-    /// Oldest first. No two claims share an index. Each is unpacked as it is reached.
-    pub fn claims_after(&self, index: Index) -> impl DoubleEndedIterator<Item = (Index, Claim)> + Clone {
-        self.claimed_after(index).iter().map(|claimed| (claimed.index, claimed.unpack()))
-    }
-
-    /// Zero if there has been none.
-    pub fn newest_claim(&self) -> Index {
-        self.claims.last().map_or(Index(0), |claimed| claimed.index)
-    }
-
-    /// The standing of the peer that writes this stream.
-    pub fn standing_of(&self, stream: StreamId) -> Option<Standing> {
-        self.roster.get(PeerId::author_of(stream)).map(|author| author.standing)
-    }
-
-    pub(super) fn claimed_after(&self, index: Index) -> &[Claimed] {
-        &self.claims[self.claims.partition_point(|claimed| claimed.index <= index)..]
-    }
-
-    pub(super) fn claim(&mut self, claim: Claim) -> Result<(), Denial> {
-        // Edits inside a cut can never die, and peers fold them for good.
-        if Rule::FreshClaim.holds() && claim.ids.overlaps(&self.newest.cut) {
-            return Err(Denial::InCut);
-        }
-        if claim.ids.streams().iter().any(|&stream| self.standing_of(stream) == Some(Standing::Revoked)) {
-            return Err(Denial::RevokedAuthor);
-        }
-        let wait = self.lock_out(&claim);
-        if !wait.is_zero() {
-            return Err(Denial::LockedOut { wait });
-        }
-        self.record_claim(claim);
-        Ok(())
-    }
-
-    pub(super) fn record_claim(&mut self, claim: Claim) {
-        self.claims.push(Claimed { index: self.index(), age: self.age(), claim: claim.into() });
-    }
-
-    /// Two shipmates could cancel each other's claims for ever, so each round gives the claimant twice as long.
-    /// One that can never return shuts nobody out.
-    fn lock_out(&self, claim: &Claim) -> Duration {
-        let earlier = self.claims.iter().map(|claimed| (claimed, claimed.unpack()));
-        let rounds = earlier.filter(|(_, earlier)| earlier.ids.overlaps(&claim.ids)).enumerate();
-        let is_rival = |by| by != claim.by && self.roster.get(by).is_some_and(|rival| !rival.standing.is_final());
-        let waits = rounds.filter(|(_, (_, earlier))| is_rival(earlier.by)).map(|(round, (rival, _))| {
-            let left = (LOCK_OUT * (1 << round.min(MAX_DOUBLINGS))).saturating_sub(self.age().since(rival.age));
-            if rival.index > claim.read { left.max(Duration::from_secs(1)) } else { left }
-        });
-        waits.max().unwrap_or_default()
     }
 }
 

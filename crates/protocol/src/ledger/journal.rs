@@ -1,6 +1,8 @@
 //! The ledger on disk: a list of updates, of which the first is whole and the rest are small.
 
-use super::{Checkpoint, Ledger, Update};
+use super::checkpoint::Checkpoint;
+use super::state::Ledger;
+use super::update::Update;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::store::{Kind, Slot, Store, encode};

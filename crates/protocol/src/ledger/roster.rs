@@ -1,6 +1,6 @@
 //! Everyone who has ever been admitted.
 
-use super::Age;
+use super::position::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
 use rustc_hash::FxHashMap;

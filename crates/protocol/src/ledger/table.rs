@@ -3,7 +3,7 @@
 //! Every peer is sent this table with every checkpoint, so it is kept the way it travels. Most members share one or two
 //! values, and a site falls behind together, so 600 rows are a few distinct marks and a few dozen runs.
 
-use super::Age;
+use super::position::Age;
 use crate::change::Index;
 use crate::identity::PeerId;
 use serde::{Deserialize, Serialize};

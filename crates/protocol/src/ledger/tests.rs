@@ -1,8 +1,13 @@
 use super::*;
+use crate::change::Index;
 use crate::identity::{Invitation, Key};
+use crate::identity::{PeerId, Profile};
 use crate::store::{MemoryDisk, Store, encode};
+use crate::time::Wall;
+use driftline_text::Version;
 use driftline_text::{Span, StreamId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
 
 const TICKET: Invitation = Invitation([7; 16]);
 
@@ -29,6 +34,7 @@ impl Ledger {
         let age = Age { seconds: self.age().seconds + seconds_later };
         let entry = Entry { leader: PeerId(0), age, wall: Wall { unix_seconds: age.seconds.into() }, record };
         self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
+        self.check_invariants();
     }
 
     pub(crate) fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
@@ -232,7 +238,7 @@ fn a_damaged_update_is_refused_or_harmless() {
         }
         ledger.record(0, ledger.all_in(&ledger.newest.cut));
         ledger.record(0, Record::Review);
-        encode(&(ledger.update_since(Index(0)), ledger.blockers().len()));
+        encode(&(ledger.update_since(Index(0)), ledger.silence().blockers().len()));
     }
 }
 

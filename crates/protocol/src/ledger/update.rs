@@ -1,7 +1,13 @@
 //! How the ledger spreads: as state, so that a peer that was away for weeks reads one update.
 
-use super::entry::is_council;
-use super::{Checkpoint, Claimed, Dated, Decision, Epoch, Head, Ledger, Member, Position, Settings, Table};
+use super::checkpoint::Checkpoint;
+use super::claim::Claimed;
+use super::epoch::Epoch;
+use super::motion::Decision;
+use super::position::Position;
+use super::roster::Member;
+use super::state::{Dated, Head, Ledger, Settings, is_council};
+use super::table::Table;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
@@ -66,7 +72,7 @@ impl Ledger {
             peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
             table: (self.newest.index > since).then(|| self.table.clone()),
             claims: self.claimed_after(since).to_vec(),
-            lone_terms: self.lone_terms_from(since).to_vec(),
+            lone_terms: lone_terms_from(self, since).to_vec(),
             voters: self.voters.after(since),
             settings: self.settings.after(since),
             decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
@@ -89,80 +95,80 @@ impl Ledger {
         if rest.since > self.index() {
             return Err(BadUpdate::Gap);
         }
-        if self.has_forked_from(update, &rest) {
+        if have_forked(self, update, &rest) {
             return Err(BadUpdate::Fork);
         }
         if rest.head.position.index <= self.index() {
             return Ok(false);
         }
-        if !self.is_sound(update, &rest) {
+        if !is_sound(self, update, &rest) {
             return Err(BadUpdate::Malformed);
         }
-        self.absorb(update, rest);
+        absorb(self, update, rest);
         Ok(true)
     }
+}
 
-    fn lone_terms_from(&self, index: Index) -> &[Position] {
-        &self.lone_terms[self.lone_terms.partition_point(|start| start.index <= index).saturating_sub(1)..]
-    }
+fn lone_terms_from(ledger: &Ledger, index: Index) -> &[Position] {
+    &ledger.lone_terms[ledger.lone_terms.partition_point(|start| start.index <= index).saturating_sub(1)..]
+}
 
-    /// Two ledgers agree if one is a past state of the other.
-    fn has_forked_from(&self, update: &Update, rest: &Rest) -> bool {
-        let Some((before, since)) = self.history.split_at_checked(rest.epoch) else { return true };
-        let (ours, theirs) = (self.position(), rest.head.position);
-        let they_missed = since.get(rest.epochs.len()).is_some_and(|epoch| theirs.index > epoch.follows);
-        let we_missed = rest.epochs.get(since.len()).is_some_and(|epoch| ours.index > epoch.follows);
-        let goes_back = theirs.term < ours.term
-            || update.newest.index < self.newest.index
-            || update.stable.index < self.stable.index;
-        let both_read = |start: &&Position| start.index <= ours.index.min(theirs.index);
-        let our_terms = self.lone_terms_from(rest.since).iter().filter(both_read);
-        before.last().is_some_and(|epoch| epoch.seal != rest.seal)
-            || our_terms.ne(rest.lone_terms.iter().filter(both_read))
-            || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
-            || they_missed
-            || we_missed
-            || (theirs.index > ours.index && goes_back)
-            || (theirs.index == ours.index && rest.head != self.head)
-    }
+/// Two ledgers agree if one is a past state of the other.
+fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
+    let Some((before, since)) = ledger.history.split_at_checked(rest.epoch) else { return true };
+    let (ours, theirs) = (ledger.position(), rest.head.position);
+    let they_missed = since.get(rest.epochs.len()).is_some_and(|epoch| theirs.index > epoch.follows);
+    let we_missed = rest.epochs.get(since.len()).is_some_and(|epoch| ours.index > epoch.follows);
+    let goes_back = theirs.term < ours.term
+        || update.newest.index < ledger.newest.index
+        || update.stable.index < ledger.stable.index;
+    let both_read = |start: &&Position| start.index <= ours.index.min(theirs.index);
+    let our_terms = lone_terms_from(ledger, rest.since).iter().filter(both_read);
+    before.last().is_some_and(|epoch| epoch.seal != rest.seal)
+        || our_terms.ne(rest.lone_terms.iter().filter(both_read))
+        || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
+        || they_missed
+        || we_missed
+        || (theirs.index > ours.index && goes_back)
+        || (theirs.index == ours.index && rest.head != ledger.head)
+}
 
-    /// Checks what the rest of the code relies on in order not to panic.
-    fn is_sound(&self, update: &Update, rest: &Rest) -> bool {
-        let position = rest.head.position;
-        let mut peers = self.roster.len();
-        let numbered = rest.peers.iter().all(|peer| {
-            peers += usize::from(usize::from(peer.id.0) == peers);
-            usize::from(peer.id.0) < peers
-        });
-        let voters = rest.voters.as_ref().unwrap_or(&self.voters);
-        numbered
-            && position.is_sane()
-            && position.term > 0
-            && (Index(1)..=update.newest.index).contains(&update.stable.index)
-            && update.newest.index <= position.index
-            && rest.epoch + rest.epochs.len() > 0
-            && rest.lone_terms.iter().chain([&position]).is_sorted_by_key(|start| start.index)
-            && rest.claims.is_sorted_by(|a, b| a.index < b.index)
-            && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
-            && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
-    }
+/// Checks what the rest of the code relies on in order not to panic.
+fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
+    let position = rest.head.position;
+    let mut peers = ledger.roster.len();
+    let numbered = rest.peers.iter().all(|peer| {
+        peers += usize::from(usize::from(peer.id.0) == peers);
+        usize::from(peer.id.0) < peers
+    });
+    let voters = rest.voters.as_ref().unwrap_or(&ledger.voters);
+    numbered
+        && position.is_sane()
+        && position.term > 0
+        && (Index(1)..=update.newest.index).contains(&update.stable.index)
+        && update.newest.index <= position.index
+        && rest.epoch + rest.epochs.len() > 0
+        && rest.lone_terms.iter().chain([&position]).is_sorted_by_key(|start| start.index)
+        && rest.claims.is_sorted_by(|a, b| a.index < b.index)
+        && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
+        && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
+}
 
-    fn absorb(&mut self, update: &Update, rest: Rest) {
-        let (read, known_epochs) = (self.index(), self.history.len() - rest.epoch);
-        (self.fleet, self.head) = (rest.fleet, rest.head);
-        (self.newest, self.stable) = (update.newest.clone(), update.stable.clone());
-        rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| self.remember_epoch(epoch));
-        rest.peers.into_iter().for_each(|peer| self.roster.put(peer));
-        self.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
-        self.lone_terms.extend(rest.lone_terms.into_iter().filter(|start| start.index > read));
-        replace(&mut self.table, rest.table);
-        replace(&mut self.voters, rest.voters);
-        replace(&mut self.settings, rest.settings);
-        for (peer, decision) in rest.decisions {
-            self.decisions.change(decision.index.max(self.decisions.changed)).insert(peer, decision);
-        }
-        self.derive();
+fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
+    let (read, known_epochs) = (ledger.index(), ledger.history.len() - rest.epoch);
+    (ledger.fleet, ledger.head) = (rest.fleet, rest.head);
+    (ledger.newest, ledger.stable) = (update.newest.clone(), update.stable.clone());
+    rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| ledger.remember_epoch(epoch));
+    rest.peers.into_iter().for_each(|peer| ledger.roster.put(peer));
+    ledger.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
+    ledger.lone_terms.extend(rest.lone_terms.into_iter().filter(|start| start.index > read));
+    replace(&mut ledger.table, rest.table);
+    replace(&mut ledger.voters, rest.voters);
+    replace(&mut ledger.settings, rest.settings);
+    for (peer, decision) in rest.decisions {
+        ledger.decisions.change(decision.index.max(ledger.decisions.changed)).insert(peer, decision);
     }
+    ledger.derive();
 }
 
 fn replace<T>(part: &mut T, newer: Option<T>) {

@@ -3,7 +3,8 @@
 //! A power cut takes a site, a failed cable takes the fast sites, and the evening takes the laptops. The roster shows
 //! sites and link speeds, and the leader knows who stays on.
 
-use super::{Ledger, Member};
+use super::roster::Member;
+use super::state::Ledger;
 use crate::identity::PeerId;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -42,55 +43,45 @@ struct Candidate<'a> {
     is_fast: bool,
 }
 
-impl Ledger {
-    /// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
-    ///
-    /// Named voters keep their seats, and others stand in for those that do not `stay`.
-    pub(crate) fn choose_voters(
-        &self,
-        stays: impl Fn(PeerId) -> bool,
-        attendance: impl Fn(PeerId) -> Option<Attendance>,
-    ) -> Vec<PeerId> {
-        let is_named = |peer| self.pinned_voters().contains(&peer) && stays(peer);
-        let candidates = self.candidates(|peer| attendance(peer).or(is_named(peer).then(Attendance::default)));
-        let (mut chosen, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| is_named(it.member.id));
-        let named_seats = (!chosen.is_empty()).then_some(self.pinned_voters().len());
-        while chosen.len() < named_seats.unwrap_or(COUNCIL_SIZE)
-            && let Some(best) = (0..rest.len()).max_by_key(|&at| rest[at].merit(&chosen, self.voters()))
-        {
-            chosen.push(rest.swap_remove(best));
-        }
-        // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
-        let spread = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats]));
-        chosen.truncate(named_seats.or(spread).unwrap_or(COUNCIL_SIZE));
-        chosen.iter().map(|voter| voter.member.id).collect()
+/// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
+///
+/// Named voters keep their seats, and others stand in for those that do not `stay`.
+pub(crate) fn choose_voters(
+    ledger: &Ledger,
+    stays: impl Fn(PeerId) -> bool,
+    attendance: impl Fn(PeerId) -> Option<Attendance>,
+) -> Vec<PeerId> {
+    let is_named = |peer| ledger.pinned_voters().contains(&peer) && stays(peer);
+    let candidates = candidates(ledger, |peer| attendance(peer).or(is_named(peer).then(Attendance::default)));
+    let (mut chosen, mut rest): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| is_named(it.member.id));
+    let named_seats = (!chosen.is_empty()).then_some(ledger.pinned_voters().len());
+    while chosen.len() < named_seats.unwrap_or(COUNCIL_SIZE)
+        && let Some(best) = (0..rest.len()).max_by_key(|&at| rest[at].merit(&chosen, ledger.voters()))
+    {
+        chosen.push(rest.swap_remove(best));
     }
+    // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
+    let spread = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats]));
+    chosen.truncate(named_seats.or(spread).unwrap_or(COUNCIL_SIZE));
+    chosen.iter().map(|voter| voter.member.id).collect()
+}
 
-    /// An operator names a voter by its name, so a laptop that takes over the name takes over the seat.
-    pub(super) fn inherit_seat(&mut self, heir: PeerId) {
-        let name = |peer| self.roster.get(peer).map(|peer| &peer.profile.name);
-        if let Some(seat) = self.pinned_voters().iter().position(|&voter| name(voter) == name(heir)) {
-            self.settings.change(self.head.position.index).pinned[seat] = heir;
-        }
-    }
+fn candidates(ledger: &Ledger, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
+    let mut members: Vec<&Member> = ledger.roster.members().collect();
+    members.sort_by_key(|member| Reverse(kbit(member)));
+    let usual_kbit = median_kbit(ledger);
+    let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
+        let (band, is_fast) = (place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
+        Some(Candidate { member, attendance: attendance(member.id)?, band, is_fast })
+    });
+    candidates.collect()
+}
 
-    fn candidates(&self, attendance: impl Fn(PeerId) -> Option<Attendance>) -> Vec<Candidate<'_>> {
-        let mut members: Vec<&Member> = self.roster.members().collect();
-        members.sort_by_key(|member| Reverse(kbit(member)));
-        let usual_kbit = self.median_kbit();
-        let candidates = members.iter().enumerate().filter_map(|(place, &member)| {
-            let (band, is_fast) = (place * COUNCIL_SIZE / members.len(), kbit(member) > usual_kbit);
-            Some(Candidate { member, attendance: attendance(member.id)?, band, is_fast })
-        });
-        candidates.collect()
-    }
-
-    /// Of the sites' links. Removed ships count, since they need the council most.
-    fn median_kbit(&self) -> u64 {
-        let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
-        let links: BTreeSet<_> = peers.map(|peer| (Reverse(kbit(peer)), &peer.profile.site)).collect();
-        links.iter().nth(links.len() / 2).map_or(0, |&(Reverse(kbit), _)| kbit)
-    }
+/// Of the sites' links. Removed ships count, since they need the council most.
+fn median_kbit(ledger: &Ledger) -> u64 {
+    let peers = ledger.roster.iter().filter(|peer| !peer.standing.is_final());
+    let links: BTreeSet<_> = peers.map(|peer| (Reverse(kbit(peer)), &peer.profile.site)).collect();
+    links.iter().nth(links.len() / 2).map_or(0, |&(Reverse(kbit), _)| kbit)
 }
 
 impl Candidate<'_> {
@@ -132,7 +123,7 @@ mod tests {
     fn voters(attendance: impl Fn(u16) -> (Uptime, bool)) -> Vec<u16> {
         let attendance =
             |peer: PeerId| Some(attendance(peer.0)).map(|(uptime, has_lapsed)| Attendance { uptime, has_lapsed });
-        found(600).choose_voters(|_| true, attendance).into_iter().map(|voter| voter.0).collect()
+        choose_voters(&found(600), |_| true, attendance).into_iter().map(|voter| voter.0).collect()
     }
 
     #[test]

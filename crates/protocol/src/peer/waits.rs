@@ -115,7 +115,7 @@ impl Inspector<'_> {
             return Vec::from_iter((library.stranded_count() > 0).then(|| self.why_stranded(ledger)));
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
-        let blockers = ledger.blockers().into_iter().map(|blocker| blocker.peer);
+        let blockers = ledger.silence().blockers().into_iter().map(|blocker| blocker.peer);
         let (own, others): (Vec<_>, Vec<_>) = blockers.partition(|&peer| Some(peer) == self.me());
         let (behind, silent): (Vec<_>, Vec<_>) =
             others.into_iter().partition(|&peer| self.0.network.contact().contains(peer));
@@ -132,6 +132,7 @@ impl Inspector<'_> {
             reasons.push(Cause::Behind.about_peers(roster, behind));
         }
         let spared = ledger
+            .silence()
             .spared_by_policy_limit()
             .into_iter()
             .filter(|&peer| Some(peer) != self.me() && !self.0.network.contact().contains(peer));

@@ -59,7 +59,7 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
 /// The peers that status names as holding up cleanup.
 pub fn blockers(inspector: &Inspector) -> Vec<usize> {
     let Some(ledger) = inspector.ledger() else { return Vec::new() };
-    let members = ledger.blockers().into_iter().filter_map(|blocker| ledger.roster().get(blocker.peer));
+    let members = ledger.silence().blockers().into_iter().filter_map(|blocker| ledger.roster().get(blocker.peer));
     members.map(|member| FleetSetup::peer_of(&member.profile.key)).collect()
 }
 

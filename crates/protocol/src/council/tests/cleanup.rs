@@ -48,7 +48,7 @@ fn a_silent_member_is_named_everywhere_and_holds_stable_until_it_is_removed() {
     fleet.run(MINUTE * 2);
     for ledger in fleet.peers.iter().filter_map(|peer| peer.ledger()) {
         assert!(ledger.stable().cut.is_empty());
-        assert_eq!(ledger.blockers().iter().map(|blocker| blocker.peer).collect::<Vec<_>>(), [id(8)]);
+        assert_eq!(ledger.silence().blockers().iter().map(|blocker| blocker.peer).collect::<Vec<_>>(), [id(8)]);
     }
     assert_eq!(fleet.ask(2, remove(&[8])), Ok(()));
     fleet.within(MINUTE, Fleet::is_clean);
@@ -117,10 +117,10 @@ fn the_policy_warns_then_removes_by_steady_time_and_never_more_than_a_quarter() 
     fleet.edit(0);
     fleet.wall_error_seconds = 30 * 86_400;
     fleet.run(HOUR * 3);
-    assert!(fleet.ledger().blockers().iter().map(|blocker| blocker.warned).eq([false; 3]));
+    assert!(fleet.ledger().silence().blockers().iter().map(|blocker| blocker.warned).eq([false; 3]));
     fleet.start(fleet.leader());
     fleet.run(HOUR * 3);
-    assert!(fleet.ledger().blockers().iter().map(|blocker| blocker.warned).eq([true; 3]));
+    assert!(fleet.ledger().silence().blockers().iter().map(|blocker| blocker.warned).eq([true; 3]));
     (0..5).for_each(|peer| fleet.start(peer));
     fleet.run(HOUR * 7);
     assert_eq!(fleet.ledger().epoch(), 1);
@@ -130,7 +130,7 @@ fn the_policy_warns_then_removes_by_steady_time_and_never_more_than_a_quarter() 
 
     fleet.start(7);
     fleet.within(MINUTE * 2, Fleet::is_clean);
-    assert!(fleet.ledger().blockers().is_empty());
+    assert!(fleet.ledger().silence().blockers().is_empty());
 }
 
 #[test]
@@ -163,5 +163,5 @@ fn the_policy_can_be_turned_off() {
     fleet.edit(0);
     fleet.run(HOUR * 24 * 8);
     assert_eq!(fleet.ledger().epoch(), 1);
-    assert!(fleet.ledger().blockers()[0].warned);
+    assert!(fleet.ledger().silence().blockers()[0].warned);
 }

@@ -85,8 +85,8 @@ fn laptops_that_died_long_ago_do_not_use_up_the_policy() {
     fall_silent(&mut fleet, 3);
     fall_silent(&mut fleet, 4);
     assert!(!fleet.ledger().roster().is_member(id(3)));
-    assert_eq!(fleet.ledger().spared_by_policy_limit(), [id(4)]);
-    assert_eq!(fleet.ledger().blockers()[0].removal_at, None, "no date is promised");
+    assert_eq!(fleet.ledger().silence().spared_by_policy_limit(), [id(4)]);
+    assert_eq!(fleet.ledger().silence().blockers()[0].removal_at, None, "no date is promised");
     fleet.within(HOUR * 5, |fleet| !fleet.ledger().roster().is_member(id(4)));
 }
 
@@ -98,7 +98,7 @@ fn a_new_leader_unseats_nobody_over_a_table_that_it_has_not_brought_up_to_date()
         assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
         fleet.cut_off(&[1]);
         fleet.edit(0);
-        fleet.within(MINUTE * 2, |fleet| fleet.ledger().blockers().iter().any(|blocker| blocker.warned));
+        fleet.within(MINUTE * 2, |fleet| fleet.ledger().silence().blockers().iter().any(|blocker| blocker.warned));
         fleet.stop(2);
         fleet.run(MINUTE * 5);
         let seated = fleet.ledger().voters_index();
@@ -120,5 +120,5 @@ fn a_leader_that_cannot_acknowledge_the_cut_removes_nobody_for_not_doing_so() {
     fleet.peers.iter_mut().for_each(|peer| peer.library.have = Default::default());
     fleet.edit(1);
     fleet.run(HOUR);
-    assert_eq!((fleet.ledger().blockers().len(), fleet.ledger().epoch()), (4, 1));
+    assert_eq!((fleet.ledger().silence().blockers().len(), fleet.ledger().epoch()), (4, 1));
 }

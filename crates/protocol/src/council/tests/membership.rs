@@ -107,7 +107,7 @@ fn a_restored_council_still_waits_for_every_member() {
     fleet.run(MINUTE * 5);
     assert_eq!(fleet.voters(), [3, 4, 5, 6]);
     assert!(fleet.ledger().stable().cut.is_empty());
-    assert_eq!(fleet.ledger().blockers().len(), 3);
+    assert_eq!(fleet.ledger().silence().blockers().len(), 3);
 
     // One of the lost turns up after all. It had read nothing that the others had not, so it follows.
     fleet.start(2);

@@ -1,0 +1,75 @@
+//! Epochs: every change to who is a member, with who asked for it, why and when.
+//!
+//! Each epoch is sealed with a hash of all before it, so two ledgers can tell whether they share a history.
+
+use super::roster::Standing;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::time::Wall;
+use driftline_text::Version;
+use serde::{Deserialize, Serialize};
+
+/// What began an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Event {
+    Founded,
+    Joined,
+    Returned,
+    Removed,
+    Retired,
+    Revoked,
+    /// An operator gave up on the council, and began a new one. Nobody's standing changed.
+    Restored,
+    /// A [write-off](WriteOff). Nor did this change anybody's standing.
+    Lost,
+}
+
+impl Event {
+    /// The standing that it gives to the peers that its epoch names, if it changes that.
+    pub(super) fn standing(self) -> Option<Standing> {
+        match self {
+            Event::Founded | Event::Joined | Event::Returned => Some(Standing::Member),
+            Event::Removed => Some(Standing::Removed),
+            Event::Retired => Some(Standing::Retired),
+            Event::Revoked => Some(Standing::Revoked),
+            Event::Restored | Event::Lost => None,
+        }
+    }
+}
+
+/// One change to the membership, as the ledger records it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: u64,
+    pub index: Index,
+    pub wall: Wall,
+    pub event: Event,
+    pub peers: Vec<PeerId>,
+    /// The operator behind it. None for the founding, a return, and a removal by policy.
+    pub by: Option<PeerId>,
+    pub reason: String,
+    /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest. For a write-off,
+    /// the ids that it may have given up.
+    pub held: Version,
+    /// The entry before it. A ledger that has read past that, and lacks this epoch, has forked.
+    pub(super) follows: Index,
+    /// A hash of this epoch and all before it.
+    pub(super) seal: u64,
+}
+
+/// The council's decision to go on from a cut that no disk holds in full.
+///
+/// A cut never shrinks, so the missing ids stay in it. But from the write-off on, they count as edits that did nothing.
+pub struct WriteOff {
+    /// Of its epoch and its checkpoint.
+    pub index: Index,
+    /// All the ids that it may have given up. Some of them were kept, in documents that had come ahead of the rest.
+    pub ids: Version,
+}
+
+pub(super) fn digest<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let mut digest = [0; N];
+    blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut digest);
+    digest
+}

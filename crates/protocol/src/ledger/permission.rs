@@ -1,0 +1,96 @@
+//! Who may ask the council for what.
+//!
+//! A motion is judged when it is applied, against the ledger as it then stands. So it does not matter what its sender
+//! or the leader believed: an operator who has just been removed is refused.
+
+use super::motion::{Denial, Motion, Petition};
+use super::roster::{Member, Roster, Standing};
+use super::state::Ledger;
+use crate::identity::{PeerId, Profile};
+use crate::library::is_valid_name;
+
+const MAX_NAME_BYTES: usize = 255;
+const MAX_REASON_BYTES: usize = 1024;
+const MAX_PINNED_VOTERS: usize = 7;
+
+impl Ledger {
+    /// Whether `from` may ask for this.
+    pub(crate) fn check(&self, from: PeerId, on_behalf_of: PeerId, motion: &Motion) -> Result<(), Denial> {
+        // Only a council admits anyone, so a removed operator must be able to begin one.
+        let restores =
+            |sender: &Member| sender.standing == Standing::Removed && matches!(motion, Motion::Restore { .. });
+        let sender = self.roster.get(from).filter(|it| it.is_member() || restores(it)).ok_or(Denial::NotMember)?;
+        let operator = require(sender.operator && on_behalf_of == from, Denial::NotOperator);
+        match motion {
+            Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
+            Motion::Join { profile, invitation } => match self.roster.by_key(&profile.key) {
+                Some(known) => require(!known.standing.is_final(), Denial::Revoked),
+                None => {
+                    self.ticket(invitation).ok_or(Denial::BadTicket)?;
+                    require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
+                    check_profile(&self.roster, profile)
+                }
+            },
+            Motion::Return => {
+                let peer = self.roster.get(on_behalf_of).ok_or(Denial::NoSuchPeer)?;
+                require(!peer.standing.is_final(), Denial::Revoked)
+            }
+            Motion::SetProfile(profile) => {
+                require(profile.key == sender.profile.key, Denial::Invalid).and(check_profile(&self.roster, profile))
+            }
+            Motion::Remove { peers, reason } => operator.and(check_removal(&self.roster, peers, reason)),
+            Motion::Retire { peers, reason } | Motion::Revoke { peers, reason } => {
+                operator.and(check_removal(&self.roster, peers, reason))?;
+                let stays = |peer: &Member| !peer.standing.is_final() && !peers.contains(&peer.id);
+                require(self.roster.iter().any(|peer| peer.operator && stays(peer)), Denial::LastOperator)
+            }
+            Motion::SetVoters(voters) => {
+                operator.and(require(voters.len() <= MAX_PINNED_VOTERS, Denial::Invalid))?;
+                require(voters.iter().all(|&voter| self.roster.is_member(voter)), Denial::NoSuchPeer)
+            }
+            Motion::SetPolicy(policy) => operator.and(require(policy.is_valid(), Denial::Invalid)),
+            Motion::Claim(claim) => require(
+                claim.by == from && claim.given_up.is_none() && claim.ids.includes(&claim.renamed),
+                Denial::Invalid,
+            ),
+            Motion::GiveUp { doc } => operator.and(require(is_valid_name(doc), Denial::Invalid)),
+            Motion::Restore { reason } => operator.and(require(reason.len() <= MAX_REASON_BYTES, Denial::Invalid)),
+        }
+    }
+
+    /// The peers that a petition would remove, retire or revoke. Voters among them must give up their seats first: removed
+    /// peers are cut off from the rest, so removing them outright could cost the council its majority.
+    pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
+        let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
+            self.check(petition.from, *on_behalf_of, motion).is_ok()
+        };
+        let mut expelled = petition.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
+        // One motion at a time, since together they might leave nobody.
+        expelled.find(|peers| !peers.is_empty()).unwrap_or_default().iter().copied()
+    }
+
+    /// Whether an operator asks in this petition to restore the council.
+    pub(crate) fn asks_to_restore(&self, petition: &Petition) -> bool {
+        petition.motions.iter().any(|(_, on_behalf_of, motion)| {
+            matches!(motion, Motion::Restore { .. }) && self.check(petition.from, *on_behalf_of, motion).is_ok()
+        })
+    }
+}
+
+fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
+    let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address);
+    let mut texts = texts.map(|text| (text.len(), text.chars().any(char::is_control)));
+    require(texts.all(|(len, control)| (1..=MAX_NAME_BYTES).contains(&len) && !control), Denial::Invalid)?;
+    let bearer = roster.by_name(&profile.name).filter(|bearer| !bearer.standing.is_final());
+    require(bearer.is_none_or(|bearer| bearer.profile.key == profile.key), Denial::NameTaken)
+}
+
+fn check_removal(roster: &Roster, peers: &[PeerId], reason: &str) -> Result<(), Denial> {
+    require(reason.len() <= MAX_REASON_BYTES && peers.len() <= roster.len(), Denial::Invalid)?;
+    require(peers.iter().all(|&peer| roster.get(peer).is_some()), Denial::NoSuchPeer)?;
+    require(roster.members().any(|member| !peers.contains(&member.id)), Denial::LastMember)
+}
+
+fn require(condition: bool, otherwise: Denial) -> Result<(), Denial> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,333 @@
+//! The ledger's state, and the questions that can be answered by looking at it.
+
+use super::checkpoint::{Checkpoint, Row};
+use super::claim::{Claim, Claimed};
+use super::epoch::{Epoch, Event, WriteOff, digest};
+use super::motion::{Decision, Denial};
+use super::policy::Policy;
+use super::position::{Age, Position};
+use super::roster::{Roster, Standing};
+use super::table::Table;
+use super::ticket::{Ticket, Tickets};
+use crate::change::Index;
+use crate::identity::{Invitation, PeerId};
+use crate::time::Wall;
+use driftline_text::StreamId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How far beyond this ledger a row may be, and still be taken for one that has merely overtaken it.
+const MAX_ROW_LEAD: u64 = 8;
+
+/// The part of the ledger that any entry changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub(super) position: Position,
+    /// Who proposed the newest entry, if it says.
+    pub(super) leader: Option<PeerId>,
+    pub(super) age: Age,
+    pub(super) wall: Wall,
+    /// The checkpoint that last advanced stable.
+    pub(super) stable_advanced: Index,
+    /// The last checkpoint in which a lone voter made the cut grow. Nobody else need have held those edits.
+    pub(super) cut_alone: Index,
+    /// The same, for voters at one site that were a majority.
+    pub(super) cut_at_one_site: Index,
+}
+
+/// A part of the ledger, and the index at which it last changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Dated<T> {
+    pub(super) changed: Index,
+    pub(super) value: T,
+}
+
+impl<T: Clone> Dated<T> {
+    pub(super) fn change(&mut self, index: Index) -> &mut T {
+        self.changed = index;
+        &mut self.value
+    }
+
+    pub(super) fn after(&self, index: Index) -> Option<Dated<T>> {
+        (self.changed > index).then(|| self.clone())
+    }
+}
+
+/// The parts that are small, and change so rarely that they travel together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Settings {
+    pub(super) policy: Policy,
+    /// The voters that an operator asked for. Empty leaves the choice to the leader.
+    pub(super) pinned: Vec<PeerId>,
+    pub(super) tickets: Vec<Ticket>,
+    pub(super) warnings: Vec<Warning>,
+}
+
+/// The policy has warned this member, at this age of the fleet, that it may be removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Warning {
+    pub(super) peer: PeerId,
+    pub(super) age: Age,
+}
+
+/// All that the council has agreed, up to some index.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ledger {
+    pub(super) fleet: u64,
+    pub(super) head: Head,
+    pub(super) roster: Roster,
+    pub(super) history: Vec<Epoch>,
+    pub(super) newest: Checkpoint,
+    pub(super) stable: Checkpoint,
+    pub(super) table: Table,
+    pub(super) claims: Vec<Claimed>,
+    /// Where each term began that a lone voter led. Those terms are random, and so tell two histories apart.
+    pub(super) lone_terms: Vec<Position>,
+    pub(super) voters: Dated<Vec<PeerId>>,
+    pub(super) settings: Dated<Settings>,
+    /// The answer to each peer's last petition.
+    pub(super) decisions: Dated<BTreeMap<PeerId, Decision>>,
+    /// The least row of any member. Derived.
+    pub(super) least_row: Index,
+    /// Where the council was last restored. Derived.
+    pub(super) restored: Index,
+}
+
+impl Ledger {
+    pub fn fleet(&self) -> u64 {
+        self.fleet
+    }
+
+    /// How far this ledger has read.
+    pub fn index(&self) -> Index {
+        self.head.position.index
+    }
+
+    /// Counts from one.
+    pub fn epoch(&self) -> u64 {
+        self.history.len() as u64
+    }
+
+    /// Every epoch, oldest first.
+    pub fn history(&self) -> &[Epoch] {
+        &self.history
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The last change to the roster, or to a profile in it.
+    pub fn roster_index(&self) -> Index {
+        self.roster.changed()
+    }
+
+    pub fn newest(&self) -> &Checkpoint {
+        &self.newest
+    }
+
+    pub fn stable(&self) -> &Checkpoint {
+        &self.stable
+    }
+
+    /// The newest checkpoint that `peer` is known to have acknowledged, or zero.
+    pub fn row(&self, peer: PeerId) -> Index {
+        self.table.mark(peer).acknowledged
+    }
+
+    /// Whether the table shows the stable checkpoint acknowledged by every member of the current epoch.
+    pub fn all_acknowledged_stable(&self) -> bool {
+        self.least_row >= self.stable.index
+    }
+
+    /// In the order in which they stand for election. They are all members.
+    pub fn voters(&self) -> &[PeerId] {
+        &self.voters.value
+    }
+
+    /// The voters that an operator asked for, if any.
+    pub fn pinned_voters(&self) -> &[PeerId] {
+        &self.settings.value.pinned
+    }
+
+    /// The last known leader of the council.
+    pub fn leader(&self) -> Option<PeerId> {
+        self.head.leader
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.settings.value.policy
+    }
+
+    /// When the newest entry was proposed, by its leader's wall clock.
+    pub fn wall(&self) -> Wall {
+        self.head.wall
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.head.position
+    }
+
+    pub(crate) fn age(&self) -> Age {
+        self.head.age
+    }
+
+    pub(crate) fn voters_index(&self) -> Index {
+        self.voters.changed
+    }
+
+    /// Where the council was last restored, or zero. Councils that differ in this have nothing to say to each other.
+    pub(crate) fn restored(&self) -> Index {
+        self.restored
+    }
+
+    /// The newest checkpoint with anything new to acknowledge: a greater cut, or an epoch. Those after it only bring
+    /// the table up to date.
+    pub(crate) fn news(&self) -> Index {
+        self.table.news
+    }
+
+    /// Whether the table would be any better for this row.
+    pub(crate) fn lacks(&self, row: &Row) -> bool {
+        // A row can overtake the ledger on its way. One that is far ahead is garbage, and would hide the real ones.
+        let is_wanted = match row.acknowledged > self.newest.index {
+            true => row.acknowledged.0 <= self.index().0 + MAX_ROW_LEAD,
+            false => self.row(row.member) < row.acknowledged.min(self.news()),
+        };
+        is_wanted && self.roster.is_member(row.member)
+    }
+
+    /// How far a voter must have read for its vote to count.
+    pub(crate) fn fresh_from(&self) -> Index {
+        self.newest_claim().max(self.head.stable_advanced)
+    }
+
+    /// Whether some other member is known to hold all that a lone voter has ever put in a cut.
+    pub(crate) fn can_spare(&self, voter: PeerId) -> bool {
+        self.roster.members().any(|member| member.id != voter && self.row(member.id) >= self.head.cut_alone)
+    }
+
+    /// Whether no checkpoint has followed the newest epoch.
+    pub(crate) fn epoch_is_new(&self) -> bool {
+        self.history.last().is_some_and(|epoch| epoch.index > self.newest.index)
+    }
+
+    /// Whether all of the newest cut is known to be on some disk at another site than this.
+    ///
+    /// A majority of the voters held each edit when it was cut, but those need not be the present ones.
+    pub(crate) fn is_cut_beyond(&self, site: &str) -> bool {
+        let elsewhere = self.roster.members().filter(|member| member.profile.site != site);
+        let doubtful = self.head.cut_at_one_site.min(self.voters_index());
+        self.site_with_majority() != Some(site)
+            && elsewhere.map(|member| self.row(member.id)).any(|row| row >= doubtful)
+    }
+
+    pub(super) fn site_with_majority(&self) -> Option<&str> {
+        let sites = || self.voters().iter().filter_map(|&voter| Some(self.roster.get(voter)?.profile.site.as_str()));
+        sites().find(|&site| 2 * sites().filter(|&other| other == site).count() > self.voters().len())
+    }
+
+    /// Every peer's row, by number.
+    pub(crate) fn rows(&self) -> Vec<Index> {
+        self.table.marks().map(|mark| mark.acknowledged).take(self.roster.len()).collect()
+    }
+
+    /// Works out again what follows from the table and the roster.
+    pub(super) fn derive(&mut self) {
+        let rows = self.roster.iter().zip(self.table.marks());
+        let least = rows.filter(|(peer, _)| peer.is_member()).map(|(_, mark)| mark.acknowledged).min();
+        self.least_row = least.unwrap_or_default();
+    }
+
+    /// The epoch that gave `peer` its present standing.
+    pub fn epoch_of(&self, peer: PeerId) -> Option<&Epoch> {
+        self.history.get(usize::try_from(self.roster.get(peer)?.epoch.checked_sub(1)?).ok()?)
+    }
+
+    /// Whether a restored council left out this place, so that whoever has read it went on under the old one.
+    pub(crate) fn leapt_over(&self, index: Index) -> bool {
+        self.history.iter().any(|epoch| epoch.follows < index && index < epoch.index)
+    }
+
+    /// Oldest first.
+    pub fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
+        let epochs = &self.history[self.history.partition_point(|epoch| epoch.index <= index)..];
+        let write_offs = epochs.iter().filter(|epoch| epoch.event == Event::Lost);
+        write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.clone() })
+    }
+
+    /// Oldest first. No two claims share an index. Each is unpacked as it is reached.
+    pub fn claims_after(&self, index: Index) -> impl DoubleEndedIterator<Item = (Index, Claim)> + Clone {
+        self.claimed_after(index).iter().map(|claimed| (claimed.index, claimed.unpack()))
+    }
+
+    /// Zero if there has been none.
+    pub fn newest_claim(&self) -> Index {
+        self.claims.last().map_or(Index(0), |claimed| claimed.index)
+    }
+
+    /// The standing of the peer that writes this stream.
+    pub fn standing_of(&self, stream: StreamId) -> Option<Standing> {
+        self.roster.get(PeerId::author_of(stream)).map(|author| author.standing)
+    }
+
+    pub(super) fn claimed_after(&self, index: Index) -> &[Claimed] {
+        &self.claims[self.claims.partition_point(|claimed| claimed.index <= index)..]
+    }
+
+    /// The tickets that are still good.
+    pub fn tickets(&self) -> Tickets {
+        let is_good = |ticket: &&Ticket| self.wall() <= ticket.expires && self.stands_behind(ticket);
+        Tickets(self.settings.value.tickets.iter().filter(is_good).map(|ticket| ticket.hash).collect())
+    }
+
+    /// No ticket has been issued or used since.
+    pub(crate) fn tickets_index(&self) -> Index {
+        self.settings.changed
+    }
+
+    pub(crate) fn has_ticket(&self, invitation: &Invitation) -> bool {
+        self.ticket(invitation).is_some()
+    }
+
+    pub(super) fn ticket(&self, invitation: &Invitation) -> Option<usize> {
+        let hash = digest(&invitation.0);
+        self.settings.value.tickets.iter().position(|ticket| ticket.hash == hash && self.stands_behind(ticket))
+    }
+
+    /// A ticket is only as good as the operator who issued it.
+    fn stands_behind(&self, ticket: &Ticket) -> bool {
+        self.roster.get(ticket.by).is_some_and(|by| by.standing != Standing::Revoked)
+    }
+
+    /// What became of one of `peer`'s motions, if its last decision says.
+    pub(crate) fn decision(&self, peer: PeerId, token: u32) -> Option<Result<(), Denial>> {
+        let results = &self.decisions.value.get(&peer)?.results;
+        results.iter().find(|result| result.0 == token).map(|result| result.1)
+    }
+
+    /// Whether a petition counts whose sender had read this far.
+    pub(crate) fn would_hear(&self, from: PeerId, read: Index) -> bool {
+        let decided = self.decisions.value.get(&from).map_or(Index(0), |decision| decision.index);
+        self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
+    }
+
+    /// Where this peer's last decision stands, and the token of a motion in it.
+    pub(crate) fn last_decision(&self, from: PeerId) -> Option<(Index, u32)> {
+        let decision = self.decisions.value.get(&from)?;
+        Some((decision.index, decision.results.first()?.0))
+    }
+
+    pub(super) fn remember_epoch(&mut self, epoch: Epoch) {
+        if epoch.event == Event::Restored {
+            self.restored = epoch.index;
+        }
+        self.history.push(epoch);
+    }
+}
+
+/// Whether a list of voters is of a workable size, with distinct members only.
+pub(super) fn is_council(voters: &[PeerId], is_member: impl Fn(PeerId) -> bool) -> bool {
+    let sound = |(at, voter): (usize, &PeerId)| is_member(*voter) && !voters[..at].contains(voter);
+    (1..=16).contains(&voters.len()) && voters.iter().enumerate().all(sound)
+}

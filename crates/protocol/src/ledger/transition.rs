@@ -1,0 +1,109 @@
+//! The changes that several kinds of entry have in common: beginning an epoch, and recording a claim.
+
+use super::claim::{Claim, Claimed};
+use super::epoch::{Epoch, Event, digest};
+use super::roster::{Member, Standing};
+use super::state::Ledger;
+use crate::change::Index;
+use crate::identity::{PeerId, Profile};
+use crate::store::encode;
+use driftline_text::{Span, Version};
+
+/// A ledger on its way from one index to the next. Its position is already the new one.
+pub(super) struct Transition<'a> {
+    pub ledger: &'a mut Ledger,
+    /// The index that it had before.
+    pub follows: Index,
+}
+
+impl Transition<'_> {
+    /// Gives a peer, with whether it is an operator, its number. The epoch that follows admits it.
+    pub fn enrol(&mut self, (profile, operator): (Profile, bool)) -> PeerId {
+        let id = PeerId(u16::try_from(self.ledger.roster.len()).expect("joining checks for room"));
+        let (standing, index, since) = (Standing::Member, self.ledger.index(), self.ledger.age());
+        self.ledger.roster.put(Member {
+            id,
+            profile,
+            operator,
+            standing,
+            admitted: index,
+            epoch: 0,
+            since,
+            changed: index,
+        });
+        id
+    }
+
+    pub fn begin_epoch(&mut self, event: Event, peers: Vec<PeerId>, by: Option<PeerId>, reason: String) {
+        let is_theirs = |span: &Span| event == Event::Removed && peers.contains(&PeerId::author_of(span.start.stream));
+        let held = self.ledger.newest.cut.spans().filter(is_theirs).collect();
+        self.begin_epoch_with(event, peers, by, reason, held);
+    }
+
+    /// See [`Epoch::held`].
+    pub fn begin_epoch_with(
+        &mut self,
+        event: Event,
+        peers: Vec<PeerId>,
+        by: Option<PeerId>,
+        reason: String,
+        held: Version,
+    ) {
+        let (number, index, age) = (self.ledger.epoch() + 1, self.ledger.index(), self.ledger.age());
+        if let Some(standing) = event.standing() {
+            for &id in &peers {
+                let peer = self.ledger.roster.change(id, index);
+                (peer.standing, peer.epoch, peer.since) = (standing, number, age);
+                if peer.is_member() {
+                    peer.admitted = index;
+                }
+            }
+        }
+        let seal = self.ledger.history.last().map_or(self.ledger.fleet, |last| last.seal);
+        let mut epoch = Epoch {
+            number,
+            index,
+            wall: self.ledger.wall(),
+            event,
+            peers,
+            by,
+            reason,
+            held,
+            follows: self.follows,
+            seal,
+        };
+        let keys: Vec<_> = epoch.peers.iter().filter_map(|&id| Some(self.ledger.roster.get(id)?.profile.key)).collect();
+        epoch.seal = u64::from_le_bytes(digest(&encode(&(&epoch, keys))));
+        self.ledger.remember_epoch(epoch);
+    }
+
+    pub fn readmit(&mut self, peer: PeerId) {
+        if !self.ledger.roster.is_member(peer) {
+            self.begin_epoch(Event::Returned, vec![peer], None, String::new());
+        }
+    }
+
+    /// Removes, retires or revokes those of the peers for whom that is a change.
+    pub fn expel(&mut self, event: Event, peers: &[PeerId], by: Option<PeerId>, reason: String) {
+        let changes = |peer: &&Member| match peer.standing {
+            Standing::Member => true,
+            Standing::Removed => event != Event::Removed,
+            Standing::Retired => event == Event::Revoked,
+            Standing::Revoked => false,
+        };
+        let named = self.ledger.roster.iter().filter(|peer| peers.contains(&peer.id));
+        let peers: Vec<PeerId> = named.filter(changes).map(|peer| peer.id).collect();
+        if !peers.is_empty() {
+            self.begin_epoch(event, peers, by, reason);
+            if let (Event::Revoked, Some(by)) = (event, by) {
+                // Changes die of this, so votes must be cast and feeds begun afresh, as after any claim.
+                self.record_claim(Claim::of_nothing(by, 0, self.follows));
+            }
+        }
+    }
+
+    pub fn record_claim(&mut self, claim: Claim) {
+        assert!(self.ledger.newest_claim() < self.ledger.index(), "an entry records at most one claim");
+        self.ledger.claims.push(Claimed::new(self.ledger.index(), self.ledger.age(), claim));
+    }
+}

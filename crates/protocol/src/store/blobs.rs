@@ -2,8 +2,9 @@
 //! added, however long the slot has become.
 
 use super::block::HOLE;
+use super::disk::{Blob, Disk, DiskError};
+use super::slot::Slot;
 use super::spare::{original_of, spare_of};
-use super::{Blob, Disk, DiskError, Slot};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// An extent this large is left alone.

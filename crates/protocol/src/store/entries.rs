@@ -68,6 +68,11 @@ impl Entries {
         self.blocks.iter().all(|&(_, holds)| holds != Holds::Hole).then_some(&self.bytes)
     }
 
+    pub(super) fn check_invariants(&self) {
+        assert!(self.blocks.is_sorted_by_key(|&(end, _)| end), "blocks follow one another");
+        assert_eq!(self.blocks.last().map_or(0, |&(end, _)| end), self.bytes.len(), "every byte is in a block");
+    }
+
     /// As the disk keeps them.
     pub(super) fn into_blocks(mut self, key: u64) -> Vec<u8> {
         if let [(_, Holds::One)] = self.blocks[..] {

@@ -6,8 +6,9 @@
 //! to their blobs. So every layer empties in time, and is dropped whole.
 
 use super::blobs::{Change, extent, read_blob};
+use super::disk::{Blob, Disk, DiskError};
+use super::slot::Kind;
 use super::spare::is_kept_twice;
-use super::{Blob, Disk, DiskError, Kind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -30,6 +31,15 @@ pub struct Layers {
     sheets: BTreeMap<u32, u64>,
     /// By slot, oldest first.
     pieces: BTreeMap<u64, Vec<Piece>>,
+}
+
+/// Which slots a flush settles.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Settle {
+    /// Those whose turn it is.
+    Share,
+    /// All of them, so that no layer is left.
+    All,
 }
 
 /// What one flush writes: slots, for the blobs, and sheets.
@@ -69,16 +79,16 @@ impl Layers {
         Ok(())
     }
 
-    /// Makes a layer of the small appends among `unflushed`. With `settle_all`, no layer is left at all.
+    /// Makes a layer of the small appends among `unflushed`.
     pub fn lay(
         &mut self,
         disk: &mut dyn Disk,
         mut unflushed: BTreeMap<u64, Change<Vec<u8>>>,
-        settle_all: bool,
+        settle: Settle,
     ) -> Result<Writes, DiskError> {
         self.newest += 1;
         let newest = self.newest;
-        let is_due = |key: u64| settle_all || key % LAYERS == u64::from(newest) % LAYERS;
+        let is_due = |key: u64| settle == Settle::All || key % LAYERS == u64::from(newest) % LAYERS;
         for key in self.keys().filter(|&key| is_due(key)) {
             unflushed.entry(key).or_insert(Change::Appended(Vec::new()));
         }
@@ -100,6 +110,18 @@ impl Layers {
             slots.push((key, slot));
         }
         Ok(Writes { slots, sheets: self.cut(&layer) })
+    }
+
+    pub fn check_invariants(&self) {
+        for (&key, pieces) in &self.pieces {
+            assert!(!pieces.is_empty() && !is_kept_twice(key), "a slot that has a spare is never in a layer");
+            assert!(pieces.is_sorted_by(|one, next| one.layer < next.layer), "a slot's pieces are oldest first");
+            for piece in pieces {
+                let layer_bytes = self.sheets.get(&piece.layer).map(|sheets| sheets * SHEET_BYTES as u64);
+                assert!(layer_bytes >= Some((piece.start + piece.len).into()), "a layer is kept while it has a piece");
+                assert!(u64::from(self.newest - piece.layer) < LAYERS, "every slot is settled in its turn");
+            }
+        }
     }
 
     /// The sheets of the newest layer, and the deletion of those whose layer is empty.

@@ -1,4 +1,4 @@
-//! The log's format. Each commit is one checksummed frame, so a crash leaves all of it or none.
+//! The write-ahead log. Each commit is one checksummed frame, so a crash leaves all of it or none.
 //!
 //! Once a frame is synced it is added to the log's **copy**, at the same offset, where it stands in for the original if
 //! that is damaged. Nobody waits for the copy to be synced, so it costs the disk little, and may be behind after a power cut.
@@ -6,6 +6,8 @@
 //! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
 //! the copy, and that each frame says how much of the log had been synced before it was written.
 
+use super::disk::{Disk, DiskError};
+use driftline_rules::Rule;
 use driftline_text::coding::{put_varint, take_varint};
 
 const HEADER_BYTES: usize = 24;
@@ -18,6 +20,57 @@ pub enum Write {
     Append,
     Delete,
     AppendPacked,
+}
+
+/// Whether a commit waits for the log's copy too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    Log,
+    LogAndCopy,
+}
+
+/// The writing end of the two logs.
+pub struct Wal {
+    /// Rises with each flush, and marks every frame.
+    pub generation: u32,
+    /// Which of the two is in use.
+    pub log: usize,
+    /// The writes since the last commit.
+    pub frame: Frame,
+    pub bytes: u64,
+    pub synced_bytes: u64,
+}
+
+impl Wal {
+    pub fn new() -> Wal {
+        Wal { generation: 1, log: 0, frame: Frame::new(), bytes: 0, synced_bytes: 0 }
+    }
+
+    /// Appends the frame, and returns once it is durable.
+    pub fn sync_frame(&mut self, disk: &mut dyn Disk, durability: Durability) -> Result<(), DiskError> {
+        let (start, frame) = (self.bytes, self.frame.finish(self.generation, self.synced_bytes));
+        disk.append_log(frame)?;
+        self.bytes += frame.len() as u64;
+        if Rule::SyncFirst.holds() {
+            disk.sync_log()?;
+            self.synced_bytes = self.bytes;
+            let mut copied = disk.append_log_copy(frame);
+            if durability == Durability::LogAndCopy {
+                copied = copied.and_then(|()| disk.sync_log_copy());
+            }
+            // A commit that is answered with an error had better not show.
+            copied.inspect_err(|_| drop(disk.truncate_log(start)))?;
+        }
+        self.frame.clear();
+        Ok(())
+    }
+
+    /// Empties a log, and makes it the one in use.
+    pub fn empty_log(&mut self, disk: &mut dyn Disk, log: usize) -> Result<(), DiskError> {
+        (self.log, self.bytes, self.synced_bytes) = (log, 0, 0);
+        disk.choose_log(log);
+        disk.truncate_log(0)
+    }
 }
 
 /// The frame being filled.

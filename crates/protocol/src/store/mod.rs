@@ -7,6 +7,7 @@
 mod blobs;
 mod block;
 mod commit;
+mod contents;
 mod disk;
 mod entries;
 pub(crate) mod fuzzing;
@@ -21,36 +22,40 @@ mod spare;
 #[cfg(test)]
 mod tests;
 
+pub use contents::{Cursor, Damaged, Part, encode};
 pub use disk::{Blob, Disk, DiskError, LogHealth};
 pub use entries::Entries;
 pub use log::Write;
 pub use memory::{Harm, MemoryDisk, Place};
-pub use read::{Cursor, Damaged, Part};
 pub use recovery::{Loss, Orphan};
 pub use slot::{Kind, Slot};
 
-use blobs::{Blobs, Change};
+use crate::config::Thresholds;
+use crate::time::Time;
+use contents::Contents;
 use entries::Holds;
-use layers::Layers;
-use log::Frame;
-use rustc_hash::FxHashMap;
+use log::Wal;
+use recovery::Recovery;
 use scrub::Scrub;
 use serde::Serialize;
 
+/// What the next commit does about the writes that wait in memory. Each does more than the one before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flush {
+    /// Only if enough has gathered, and then in the disk's own time.
+    WhenDue,
+    /// It flushes them, and waits for that.
+    Now,
+    /// The same, and leaves nothing on the disk of what has been replaced or deleted.
+    Thorough,
+}
+
+/// One peer's slots, on one disk.
 pub struct Store {
-    disk: Box<dyn Disk>,
-    blobs: Blobs,
-    layers: Layers,
-    generation: u32,
-    log: usize,
-    frame: Frame,
-    log_bytes: u64,
-    synced_bytes: u64,
-    unflushed: FxHashMap<u64, Change<Entries>>,
-    unflushed_bytes: u64,
+    contents: Contents,
+    wal: Wal,
+    flush: Flush,
     flush_at_bytes: u64,
-    flush_wanted: bool,
-    settle_wanted: bool,
     is_irreplaceable: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
@@ -59,10 +64,36 @@ pub struct Store {
     scrub: Scrub,
     loss: Option<Loss>,
     orphans: Vec<Result<Orphan, Damaged>>,
-    failure: Option<DiskError>,
 }
 
 impl Store {
+    /// Recovers whatever was committed and can still be read, and drops a torn tail.
+    pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
+        let Recovery { contents, wal, needs_flush, loss, orphans } = Recovery::of(disk)?;
+        Ok(Store {
+            contents,
+            wal,
+            flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
+            flush_at_bytes: Thresholds::USUAL.flush_bytes,
+            is_irreplaceable: false,
+            is_typed_on: false,
+            is_cut_off: false,
+            scrub: Scrub::default(),
+            loss,
+            orphans,
+        })
+    }
+
+    /// What this start found missing. Every start says so, until one has made a commit.
+    pub fn loss(&self) -> Option<Loss> {
+        self.loss
+    }
+
+    /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
+    pub fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
+        std::mem::take(&mut self.orphans)
+    }
+
     pub fn put(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Put, slot, bytes);
     }
@@ -110,61 +141,86 @@ impl Store {
     /// Replaces a slot without logging it, for a rearrangement that changes no meaning. A crash before the next flush
     /// undoes all such writes together, and keeps later appends.
     pub fn rearrange(&mut self, slot: Slot, entries: impl Into<Entries>) {
-        let entries = entries.into();
-        self.unflushed_bytes += entries.bytes().len() as u64;
-        self.unflushed.insert(slot.key(), Change::Replaced(entries));
+        self.contents.replace(slot.key(), entries.into());
+    }
+
+    /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
+    pub fn flush_after(&mut self, bytes: u64, seed: u64) {
+        self.flush_at_bytes = bytes + seed % bytes;
+    }
+
+    /// Makes the next commit a flush, and has it wait for that.
+    pub fn want_flush(&mut self) {
+        if !self.contents.is_flushed() {
+            self.flush = self.flush.max(Flush::Now);
+        }
+    }
+
+    /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
+    pub fn want_thorough_flush(&mut self) {
+        self.flush = Flush::Thorough;
+    }
+
+    /// The next commit holds something that no other peer has yet. If none can be reached, it waits for the log's copy too.
+    pub fn note_irreplaceable(&mut self) {
+        self.is_irreplaceable = true;
+    }
+
+    /// Reads a little cold data in search of damage, if that is due.
+    pub fn scrub(&mut self, now: Time) {
+        // All that a damaged log says is in memory too, so a flush mends it.
+        if self.scrub.advance(now, &mut self.contents) == LogHealth::Damaged {
+            self.flush = self.flush.max(Flush::Now);
+        }
+    }
+
+    /// When [`Self::scrub`] is next due.
+    pub fn scrub_deadline(&self) -> Time {
+        self.scrub.deadline()
+    }
+
+    /// The slots in which the scrub has found damage since this was last asked.
+    pub fn take_damaged(&mut self) -> Vec<Slot> {
+        self.scrub.take_damaged()
+    }
+
+    /// Reads every slot at once, and names those that are damaged.
+    pub fn find_damaged(&mut self) -> Vec<Slot> {
+        scrub::find_damaged(&mut self.contents)
     }
 
     /// Fails the next commit, and gives the caller something to carry on with until then.
     pub fn fail<T: Default>(&mut self, failure: DiskError) -> T {
-        self.failure.get_or_insert(failure);
-        T::default()
+        self.contents.fail(failure)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.unflushed_bytes as usize
+        self.contents.unflushed_bytes() as usize
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.disk.used_bytes()
+        self.contents.disk.used_bytes()
     }
 
     /// Fails if a read has failed.
     pub fn check(&self) -> Result<(), DiskError> {
-        self.failure.clone().map_or(Ok(()), Err)
+        self.contents.check()
+    }
+
+    /// Panics if what the store has in memory contradicts itself. It is slow, and meant for tests.
+    pub fn check_invariants(&self) {
+        self.contents.check_invariants();
+        assert!(self.wal.log < 2 && self.wal.synced_bytes <= self.wal.bytes, "no more is synced than was written");
     }
 
     fn write(&mut self, write: Write, slot: Slot, bytes: &[u8]) {
-        self.frame.push(write, slot.key(), bytes);
-        self.remember(write, slot.key(), bytes);
-    }
-
-    fn remember(&mut self, write: Write, key: u64, bytes: &[u8]) {
-        self.unflushed_bytes += bytes.len() as u64;
-        match write {
-            Write::Put => _ = self.unflushed.insert(key, Change::Replaced(bytes.to_vec().into())),
-            Write::Delete => _ = self.unflushed.insert(key, Change::Deleted),
-            Write::Append => self.entries_to_append_to(key).push(bytes),
-            Write::AppendPacked => self.entries_to_append_to(key).push_packed(bytes),
-        }
-    }
-
-    fn entries_to_append_to(&mut self, key: u64) -> &mut Entries {
-        let change = self.unflushed.entry(key).or_insert(Change::Appended(Entries::default()));
-        if let Change::Deleted = change {
-            *change = Change::Replaced(Entries::default());
-        }
-        match change {
-            Change::Replaced(entries) | Change::Appended(entries) => entries,
-            Change::Deleted => unreachable!("it was replaced above"),
-        }
+        assert!(!slot.kind.is_the_stores_own(), "only the store writes {slot:?}");
+        self.wal.frame.push(write, slot.key(), bytes);
+        self.contents.remember(write, slot.key(), bytes);
     }
 }
 
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_allocvec(value).expect("our own types always encode")
-}
-
+/// The error that says that this slot is damaged.
 pub fn damaged(slot: Slot) -> DiskError {
     DiskError::Damaged(format!("{:?} {}", slot.kind, slot.number).to_lowercase())
 }

@@ -1,30 +1,12 @@
 //! Opening a store: the blobs, and then whichever logs they have not overtaken. No damage stops that.
 
-use super::blobs::Blobs;
-use super::entries::Holds;
+use super::contents::{Contents, Damaged, FORMAT, HEAD, Head};
+use super::disk::{Disk, DiskError};
 use super::layers::Layers;
-use super::log::{Found, Frame, Replayed, Write};
-use super::scrub::Scrub;
+use super::log::{Found, Replayed, Wal, Write};
+use super::slot::{Kind, Slot};
 use super::spare::is_kept_twice;
-use super::{Damaged, Disk, DiskError, Kind, Slot, Store};
-use crate::config::Thresholds;
-use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
-
-pub const FORMAT: u32 = 11;
-pub const HEAD: Slot = Kind::Head.slot(0);
-
-/// The [`Layers`] follow it, in the same slot.
-#[derive(Serialize, Deserialize)]
-pub struct Head {
-    pub format: u32,
-    /// Rises with each flush. A crash can leave frames of the last one in the log, and they must not count twice.
-    pub generation: u32,
-    /// Which log has this generation's frames. The other has the next one's, if a crash cut its flush short.
-    pub log: usize,
-    /// See [`Blobs::fingerprint`].
-    pub fingerprint: u64,
-}
+use rustc_hash::FxHashSet;
 
 /// Damage that cannot be pinned on a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,80 +25,59 @@ pub struct Orphan {
     pub bytes: Vec<u8>,
 }
 
-impl Store {
-    /// Recovers whatever was committed and can still be read, and drops a torn tail.
-    pub fn open(mut disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let mut store = Store {
-            blobs: Blobs::open(&mut *disk)?,
-            layers: Layers::default(),
-            disk,
-            generation: 1,
-            log: 0,
-            frame: Frame::new(),
-            log_bytes: 0,
-            synced_bytes: 0,
-            unflushed: FxHashMap::default(),
-            unflushed_bytes: 0,
-            flush_at_bytes: Thresholds::USUAL.flush_bytes,
-            flush_wanted: false,
-            settle_wanted: false,
-            is_irreplaceable: false,
-            is_typed_on: false,
-            is_cut_off: false,
-            scrub: Scrub::default(),
-            loss: None,
-            orphans: Vec::new(),
-            failure: None,
-        };
-        store.restore_from_spares();
-        store.read_head()?;
-        let is_torn = store.replay_logs()?;
+/// What a start makes of a disk.
+pub struct Recovery {
+    pub contents: Contents,
+    pub wal: Wal,
+    /// The disk is not fit to be appended to as it is.
+    pub needs_flush: bool,
+    pub loss: Option<Loss>,
+    pub orphans: Vec<Result<Orphan, Damaged>>,
+}
+
+impl Recovery {
+    pub fn of(disk: Box<dyn Disk>) -> Result<Recovery, DiskError> {
+        let mut contents = Contents::open(disk)?;
+        let needs_flush = contents.restore_from_spares();
+        let mut recovery = Recovery { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
+        recovery.read_head()?;
+        let is_torn = recovery.replay_logs()?;
         // The first commit ends the evidence of a loss, together with whatever the caller has written about it.
-        store.flush_wanted |= store.loss.is_some();
-        if is_torn && !store.flush_wanted {
-            store.disk.truncate_log(store.log_bytes)?;
+        recovery.needs_flush |= recovery.loss.is_some();
+        if is_torn && !recovery.needs_flush {
+            recovery.contents.disk.truncate_log(recovery.wal.bytes)?;
         }
         // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
-        store.disk.sync_log()?;
-        store.synced_bytes = store.log_bytes;
-        Ok(store)
-    }
-
-    /// What this start found missing. Every start says so, until one has made a commit.
-    pub fn loss(&self) -> Option<Loss> {
-        self.loss
-    }
-
-    /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
-    pub fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
-        std::mem::take(&mut self.orphans)
+        recovery.contents.disk.sync_log()?;
+        recovery.wal.synced_bytes = recovery.wal.bytes;
+        Ok(recovery)
     }
 
     fn read_head(&mut self) -> Result<(), DiskError> {
-        let bytes = self.try_read(HEAD).ok().flatten().map(Vec::from).unwrap_or_default();
-        self.check()?;
+        let bytes = self.contents.try_read(HEAD).ok().flatten().map(Vec::from).unwrap_or_default();
+        self.contents.check()?;
         if let Some(found) = postcard::from_bytes(&bytes).ok().filter(|&format| format != FORMAT) {
             return Err(DiskError::Format { found, expected: FORMAT });
         }
         let Ok((head, layers)) = postcard::from_bytes::<(Head, Layers)>(&bytes) else {
             return self.do_without_head();
         };
-        (self.generation, self.log, self.layers) = (head.generation, head.log % 2, layers);
-        self.loss = (head.fingerprint != self.blobs.fingerprint()).then_some(Loss::Blobs);
+        (self.wal.generation, self.wal.log, self.contents.layers) = (head.generation, head.log % 2, layers);
+        self.loss = (head.fingerprint != self.contents.blobs.fingerprint()).then_some(Loss::Blobs);
         Ok(())
     }
 
     /// The disk is empty, or has lost both copies of its head. Then the layers cannot be read, and nothing says which
     /// log the blobs have overtaken, so all writes in both are orphans.
     fn do_without_head(&mut self) -> Result<(), DiskError> {
-        (self.flush_wanted, self.loss) = (true, self.blobs.keys().next().map(|_| Loss::Blobs));
-        for layer in self.numbers(Kind::Layer) {
-            self.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
-            self.layers = Layers::after(layer);
+        (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| Loss::Blobs));
+        for layer in self.contents.numbers(Kind::Layer) {
+            self.contents.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
+            self.contents.layers = Layers::after(layer);
         }
         let generations = [self.read_log(0)?.generation(), self.read_log(1)?.generation()];
         if let Some(oldest) = (0..2).filter_map(|log| Some((generations[log]?, log))).min() {
-            ((self.generation, self.log), self.loss) = (oldest, Some(Loss::Blobs));
+            ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(Loss::Blobs));
             self.lose_commit();
         }
         Ok(())
@@ -124,9 +85,9 @@ impl Store {
 
     /// Says whether the log in use has a torn tail.
     fn replay_logs(&mut self) -> Result<bool, DiskError> {
-        let (first, mut is_torn) = (self.log, false);
+        let (first, mut is_torn) = (self.wal.log, false);
         let mut written = FxHashSet::default();
-        for (log, expected) in [(first, self.generation), (1 - first, self.generation + 1)] {
+        for (log, expected) in [(first, self.wal.generation), (1 - first, self.wal.generation + 1)] {
             let found = self.read_log(log)?;
             let generation = found.generation().unwrap_or(expected);
             if generation > expected {
@@ -137,12 +98,12 @@ impl Store {
             if log == first || len > 0 {
                 // The blobs must overtake both logs before either can be used again. A flush also ends the need for a
                 // log whose copy differs from it.
-                self.flush_wanted |= log != first || !found.agree(len);
-                (self.log, self.generation, self.log_bytes) = (log, generation.max(expected), len as u64);
+                self.needs_flush |= log != first || !found.agree(len);
+                (self.wal.log, self.wal.generation, self.wal.bytes) = (log, generation.max(expected), len as u64);
                 is_torn = len < found.log.len();
             }
         }
-        self.disk.choose_log(self.log);
+        self.contents.disk.choose_log(self.wal.log);
         Ok(is_torn)
     }
 
@@ -156,9 +117,9 @@ impl Store {
             Replayed::Write(write, key, bytes) => {
                 // What it goes on from may have vanished.
                 if self.loss.is_some() && !is_kept_twice(key) && written.insert(key) {
-                    self.entries_to_append_to(key).add(Holds::Hole, &[]);
+                    self.contents.append_hole(key);
                 }
-                self.remember(write, key, bytes);
+                self.contents.remember(write, key, bytes);
             }
         })
     }
@@ -169,7 +130,7 @@ impl Store {
     }
 
     fn read_log(&mut self, log: usize) -> Result<Found, DiskError> {
-        self.disk.choose_log(log);
-        Ok(Found { log: self.disk.read_log()?, copy: self.disk.read_log_copy()? })
+        self.contents.disk.choose_log(log);
+        Ok(Found { log: self.contents.disk.read_log()?, copy: self.contents.disk.read_log_copy()? })
     }
 }

@@ -143,11 +143,11 @@ impl Fleet {
     /// The peer stops at its next write, until [`Fleet::mend_disk`].
     pub fn fill_disk(&mut self, peer: usize) {
         self.say(format_args!("{peer}'s disk is full"));
-        self.machines[peer].host.disk.set_full(true);
+        self.machines[peer].host.disk.fill_after(Some(0));
     }
 
     pub fn mend_disk(&mut self, peer: usize) {
-        self.machines[peer].host.disk.set_full(false);
+        self.machines[peer].host.disk.fill_after(None);
         self.machines[peer].host.disk.crash_after(None);
     }
 

@@ -4,7 +4,7 @@ mod damage;
 
 pub use damage::{Harm, Place};
 
-use super::{Blob, Disk, DiskError};
+use super::disk::{Blob, Disk, DiskError};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -39,6 +39,13 @@ struct Log {
     /// The copy is so many of the same bytes. Damage to one file alone loses nothing, so it is not modelled.
     copied: usize,
     copy_synced: usize,
+}
+
+/// What a write does to the space in use. Only one that grows it fails on a full disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Space {
+    Grows,
+    Stays,
 }
 
 impl Platter {
@@ -113,10 +120,6 @@ impl MemoryDisk {
         self.platter().writes_until_crash = writes;
     }
 
-    pub fn set_full(&self, full: bool) {
-        self.fill_after(full.then_some(0));
-    }
-
     pub fn fill_after(&self, writes: Option<u64>) {
         self.platter().writes_until_full = writes;
     }
@@ -138,14 +141,14 @@ impl MemoryDisk {
         self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
-    fn for_writing(&self, grows: bool) -> Result<MutexGuard<'_, Platter>, DiskError> {
+    fn for_writing(&self, space: Space) -> Result<MutexGuard<'_, Platter>, DiskError> {
         let mut platter = self.platter();
         match &mut platter.writes_until_crash {
             Some(0) => return Err(DiskError::Failed("the power went".into())),
             Some(left) => *left -= 1,
             None => {}
         }
-        if let Some(left) = platter.writes_until_full.as_mut().filter(|_| grows) {
+        if let Some(left) = platter.writes_until_full.as_mut().filter(|_| space == Space::Grows) {
             *left = left.checked_sub(1).ok_or(DiskError::Full)?;
         }
         Ok(platter)
@@ -162,12 +165,12 @@ impl Disk for MemoryDisk {
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.for_writing(true)?.log().bytes.extend_from_slice(bytes);
+        self.for_writing(Space::Grows)?.log().bytes.extend_from_slice(bytes);
         Ok(())
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(false)?;
+        let mut platter = self.for_writing(Space::Stays)?;
         platter.log().synced = platter.log().bytes.len();
         platter.syncs += 1;
         match platter.undo.1.checked_sub(1) {
@@ -184,19 +187,19 @@ impl Disk for MemoryDisk {
     }
 
     fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
-        self.for_writing(true)?.log().copied += bytes.len();
+        self.for_writing(Space::Grows)?.log().copied += bytes.len();
         Ok(())
     }
 
     fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(false)?;
+        let mut platter = self.for_writing(Space::Stays)?;
         platter.log().copy_synced = platter.log().copied;
         platter.syncs += 1;
         Ok(())
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(false)?;
+        let mut platter = self.for_writing(Space::Stays)?;
         let log = platter.log();
         log.bytes.truncate(len as usize);
         log.bytes.shrink_to_fit();
@@ -221,7 +224,7 @@ impl Disk for MemoryDisk {
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(true)?;
+        let mut platter = self.for_writing(Space::Grows)?;
         platter.syncs += u64::from(blobs.is_empty());
         platter.undo = (platter.replace(blobs), SYNCS_BEHIND);
         Ok(())
@@ -232,7 +235,7 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(false)?;
+        let mut platter = self.for_writing(Space::Stays)?;
         platter.syncs += u64::from(!std::mem::take(&mut platter.undo).0.is_empty());
         Ok(())
     }

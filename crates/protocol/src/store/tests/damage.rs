@@ -1,6 +1,6 @@
 use super::*;
+use crate::store::contents::HEAD;
 use crate::store::log::{Found, Replayed};
-use crate::store::recovery::HEAD;
 use crate::store::spare::spare_of;
 use crate::time::Time;
 use std::time::Duration;

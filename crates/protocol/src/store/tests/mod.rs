@@ -1,5 +1,6 @@
 mod damage;
 
+use super::log::Frame;
 use super::*;
 use driftline_rules::Rule;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -135,7 +136,7 @@ fn text_in_a_retired_log_does_not_pass_for_a_frame() {
     store.commit().unwrap();
     let mut forged = Frame::new();
     forged.push(Write::Delete, ours.key(), &[]);
-    store.append(theirs, forged.finish(store.generation + 2, 1));
+    store.append(theirs, forged.finish(store.wal.generation + 2, 1));
     store.flush_after(1, 0);
     store.commit().unwrap();
     assert_eq!(open(&disk).unwrap().read(ours).unwrap(), b"saved");

@@ -3,7 +3,7 @@
 //! While edits flow there is one every 30 s. When they stop there are only those that bring the table up to date, and
 //! those end, because a row can rise only so often before it reaches the last checkpoint with news.
 
-use super::message::Message;
+use super::message::{Message, Poll, Vote};
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
@@ -13,7 +13,6 @@ use crate::ledger::{Ledger, Record, Row};
 use crate::time::Time;
 use driftline_rules::Rule;
 use driftline_text::{Id, Span, Version};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -36,21 +35,6 @@ const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a majority of votes waits for the rest, and how long a poll waits before it is repeated.
 const STRAGGLERS: Duration = Duration::from_secs(2);
 const REPEAT: Duration = Duration::from_secs(8);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Poll {
-    /// The newest checkpoint, against whose cut votes are coded.
-    after: Index,
-    /// How far a voter must have read.
-    fresh_from: Index,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Vote {
-    poll: Poll,
-    read: Index,
-    have: Vec<u8>,
-}
 
 impl Poll {
     fn of(ledger: &Ledger) -> Poll {
@@ -107,10 +91,9 @@ impl Checkpoints {
         }
     }
 
-    pub fn expect_news(&mut self, now: Time, holds_uncut: bool) {
-        if holds_uncut {
-            self.uncut_since.get_or_insert(now);
-        }
+    /// Someone holds edits that no cut covers.
+    pub fn expect_news(&mut self, now: Time) {
+        self.uncut_since.get_or_insert(now);
     }
 
     pub fn is_polling(&self) -> bool {
@@ -139,7 +122,9 @@ impl Checkpoints {
         let cut = turn.ledger.newest().cut.clone();
         if self.uncut_since.is_none() {
             let is_owed = self.rows.values().any(|[_, newest]| !cut.includes(&newest.owed));
-            self.expect_news(turn.now, is_owed || turn.holds_uncut());
+            if is_owed || turn.holds_uncut() {
+                self.expect_news(turn.now);
+            }
         }
         let last = self.last;
         let after_last = |interval| last.map_or(Time::default(), |last| last + interval);
@@ -199,6 +184,7 @@ impl Checkpoints {
         if leader_votes {
             round.votes.insert(turn.me, (turn.cx.read, turn.cx.have.without(&cut)));
         }
+        assert!(round.votes.len() >= turn.majority(), "a cut needs the votes of a majority");
         cut.extend(held_by(turn.majority(), round.votes.values().map(|vote| &vote.1)));
         Some((cut, round.votes.values().map(|vote| vote.0).min()?))
     }

@@ -10,7 +10,7 @@
 //! held all that it ever acknowledged. Both rounds need answers that overlap every majority which included it.
 
 use super::log::Log;
-use super::message::Message;
+use super::message::{Answer, Ask, Memory, Message};
 use super::shortfall::Shortfall;
 use super::turn::Turn;
 use crate::change::Index;
@@ -19,7 +19,6 @@ use crate::ledger::{Member, Position, Standing};
 use crate::time::Time;
 use crate::wait::{Cause, Reason};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -29,34 +28,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const LONE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ask {
-    nonce: u64,
-    /// None in the first round.
-    pub fence: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Answer {
-    pub ask: Ask,
-    /// The highest term that it has been in, or been sounded out for.
-    pub term: u64,
-    pub last: Position,
-    /// Which list of voters it goes by.
-    pub voters: Index,
-    pub memory: Memory,
-}
-
-/// How far a witness's answer can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Memory {
-    /// It knows only the ledger, or its log is a copy of any age.
-    Blank,
-    /// From a log that is not confirmed or is below its floor, or while the voters may be changing.
-    Doubtful,
-    Sure,
-}
 
 pub(super) struct Confirmation {
     ask: Ask,

@@ -3,8 +3,8 @@
 //! Raft is never ticked: our own timers say when to campaign and when to repeat, so it is deterministic, and silent
 //! when idle. Its messages travel in our own encoding, and are checked first, because the library panics on nonsense.
 
-use super::log::{Line, Log, entry, peer_id, raft_id};
-use super::message::Message;
+use super::log::{Log, entry, peer_id, raft_id};
+use super::message::{Body, Message, Packet};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -12,46 +12,8 @@ use crate::ledger::{Entry, Ledger, Position, Record};
 use crate::store::encode;
 use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
 use raft::{RawNode, StateRole};
-use serde::{Deserialize, Serialize};
 
 const MAX_APPEND_BYTES: u64 = 16 << 10;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Packet {
-    pub term: u64,
-    pub body: Body,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Body {
-    Append {
-        after: Position,
-        lines: Vec<Line>,
-        commit: u64,
-    },
-    Appended {
-        index: u64,
-    },
-    Refused {
-        index: u64,
-        hint: Position,
-    },
-    Heartbeat {
-        commit: u64,
-    },
-    Beat {
-        commit: u64,
-    },
-    /// A pre-vote only sounds the voters out, and changes nobody's term.
-    Canvass {
-        pre: bool,
-        last: Position,
-    },
-    Ballot {
-        pre: bool,
-        granted: bool,
-    },
-}
 
 pub(super) struct Consensus(RawNode<Log>);
 

@@ -3,7 +3,7 @@
 //! The ledger is the log's snapshot, so an entry is dropped as soon as the ledger has read it, whether through Raft or
 //! from a neighbour. What is left is the undecided entries: usually none.
 
-use super::LOG_SLOT;
+use super::slots::LOG_SLOT;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::ledger::{Ledger, Position};
@@ -70,6 +70,7 @@ impl Log {
 
     pub fn append(&mut self, entries: &[Entry]) {
         if let Some(first) = entries.first() {
+            assert!(first.index > self.base.index.0, "an entry that the ledger has read is never replaced");
             self.lines.truncate((first.index - self.base.index.0 - 1) as usize);
             self.lines.extend(entries.iter().map(|entry| (entry.term, entry.data.to_vec())));
         }
@@ -95,6 +96,11 @@ impl Log {
 
     pub fn voters(&self) -> &[PeerId] {
         &self.voters
+    }
+
+    pub fn check_invariants(&self) {
+        let terms = [self.base.term].into_iter().chain(self.lines.iter().map(|line| line.0)).chain([self.term]);
+        assert!(terms.is_sorted(), "the terms of a log never go down, nor beyond the voter's own");
     }
 
     fn term_at(&self, index: u64) -> Option<u64> {

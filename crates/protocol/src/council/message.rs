@@ -1,12 +1,9 @@
 //! What councils say to each other.
 
-use super::checkpoints::{Poll, Vote};
-use super::confirmation::{Answer, Ask};
-use super::consensus::Packet;
-use super::waiting::Kept;
+use super::log::Line;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Petition, Row, Uptime};
+use crate::ledger::{Petition, Position, Row, Uptime};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -43,6 +40,99 @@ pub(super) enum Message {
     Uptime(Uptime),
     /// To the voters: its sender lacks part of the cut, and no more is coming.
     Starved,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Packet {
+    pub term: u64,
+    pub body: Body,
+}
+
+/// Raft's messages, in an encoding of our own that is a fraction of the library's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Append {
+        after: Position,
+        lines: Vec<Line>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Refused {
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    Beat {
+        commit: u64,
+    },
+    /// A pre-vote only sounds the voters out, and changes nobody's term.
+    Canvass {
+        pre: bool,
+        last: Position,
+    },
+    Ballot {
+        pre: bool,
+        granted: bool,
+    },
+}
+
+/// A voter that has started asks this of the others. See `confirmation`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ask {
+    pub nonce: u64,
+    /// None in the first round.
+    pub fence: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub ask: Ask,
+    /// The highest term that it has been in, or been sounded out for.
+    pub term: u64,
+    pub last: Position,
+    /// Which list of voters it goes by.
+    pub voters: Index,
+    pub memory: Memory,
+}
+
+/// How far a witness's answer can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Memory {
+    /// It knows only the ledger, or its log is a copy of any age.
+    Blank,
+    /// From a log that is not confirmed or is below its floor, or while the voters may be changing.
+    Doubtful,
+    Sure,
+}
+
+/// The leader asks the voters which edits they hold, to work out the next cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Poll {
+    /// The newest checkpoint, against whose cut votes are coded.
+    pub after: Index,
+    /// How far a voter must have read.
+    pub fresh_from: Index,
+}
+
+/// A voter's answer to a poll.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Vote {
+    pub poll: Poll,
+    pub read: Index,
+    pub have: Vec<u8>,
+}
+
+/// One waiting checkpoint, on its way to a new voter.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Kept {
+    pub index: Index,
+    /// The stable checkpoint, against whose cut this one's is coded.
+    pub stable: Index,
+    pub cut: Vec<u8>,
 }
 
 /// Each message says where its sender's council was last restored, and means nothing to any other council.

@@ -6,13 +6,12 @@
 
 use super::message::Message;
 use super::turn::Turn;
-use super::{Denial, Motion, MotionId};
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Ledger, Petition};
+use crate::ledger::{Denial, Ledger, Motion, Petition};
 use crate::store::encode;
 use crate::time::Time;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 const REPEAT: Duration = Duration::from_secs(8);
@@ -22,6 +21,10 @@ const MOTIONS_PER_PETITION: usize = 64;
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
 const RESTORE_AFTER: Duration = Duration::from_secs(90);
+
+/// Chosen by the caller, to match a decision with its motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MotionId(pub u64);
 
 type Decisions = VecDeque<(MotionId, Result<(), Denial>)>;
 
@@ -79,6 +82,11 @@ impl Motions {
 
     pub fn retract(&mut self, id: MotionId) {
         self.pending.retain(|pending| pending.id != id);
+    }
+
+    pub fn check_invariants(&self) {
+        let tokens = BTreeSet::from_iter(self.pending.iter().map(|pending| pending.token));
+        assert_eq!(tokens.len(), self.pending.len(), "each motion has a token of its own");
     }
 
     pub fn advance(&mut self, turn: &mut Turn, decisions: &mut Decisions) {

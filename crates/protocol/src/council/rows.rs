@@ -3,9 +3,9 @@
 //! Each peer holds the rows that have passed through it until its ledger shows them, and sends them again when the way
 //! changes. A group that is cut off from the council shares its rows, so that any of them can carry all of them home.
 
-use super::ROWS_SLOT;
 use super::checkpoints::Checkpoints;
 use super::message::Message;
+use super::slots::ROWS_SLOT;
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -104,7 +104,7 @@ impl Rows {
             }
             return;
         }
-        let way = (way(turn, leader.is_some()), turn.ledger.position().term);
+        let way = (way(turn, leader.as_deref()), turn.ledger.position().term);
         let is_new_way = std::mem::replace(&mut self.way, way) != way || (way.0 == Way::Share && turn.contact_changed);
         if is_new_way || turn.is_due(self.repeat_at) {
             self.held.values_mut().for_each(|held| held.1 = false);
@@ -124,6 +124,10 @@ impl Rows {
             turn.wake(self.repeat_at);
             self.send(turn, leader);
         }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.held.iter().all(|(member, (row, _))| row.member == *member), "rows are filed by member");
     }
 
     fn send(&mut self, turn: &mut Turn, leader: Option<&mut Checkpoints>) {
@@ -146,10 +150,11 @@ impl Rows {
     }
 }
 
-fn way(turn: &Turn, leads: bool) -> Way {
+/// `own_checkpoints` are given if this peer leads.
+fn way(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Way {
     let leader = turn.ledger.leader().filter(|&leader| leader != turn.me && turn.reaches(leader));
     match turn.cx.parent {
-        _ if leads && turn.has_quorum() => Way::Here,
+        _ if own_checkpoints.is_some() && turn.has_quorum() => Way::Here,
         Some(parent) => Way::To(parent),
         None if turn.has_quorum() => leader.map_or(Way::Unknown, Way::To),
         None => Way::Share,

@@ -1,15 +1,15 @@
 //! A voter: confirming after its start, then following, and at times leading.
 
-use super::LOG_SLOT;
-use super::checkpoints::{Checkpoints, Poll};
-use super::confirmation::{Answer, Ask, Confirmation, Memory};
-use super::consensus::{Body, Consensus, Packet};
+use super::checkpoints::Checkpoints;
+use super::confirmation::Confirmation;
+use super::consensus::Consensus;
 use super::election::Election;
 use super::leader::Leader;
 use super::log::Log;
-use super::message::Message;
+use super::message::{Answer, Ask, Body, Memory, Message, Packet, Poll};
 use super::presence::Presence;
 use super::shortfall::Shortfall;
+use super::slots::LOG_SLOT;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::identity::PeerId;
@@ -129,7 +129,9 @@ impl Seat {
             (Message::Leading { term }, ..) => self.election.hear_from(turn.now, from, term),
             (Message::NotLeading, ..) => self.election.forget(from),
             (Message::Nudge { holds_uncut }, _, Some(leader)) => {
-                leader.checkpoints.expect_news(turn.now, holds_uncut);
+                if holds_uncut {
+                    leader.checkpoints.expect_news(turn.now);
+                }
                 turn.send(from, Message::Leading { term });
             }
             (Message::Petition(petition), _, Some(leader)) if petition.from == from => leader.hold(turn, petition),
@@ -157,6 +159,19 @@ impl Seat {
         self.waiting.recall(turn, self.leader());
         if self.saved.as_ref() != Some(self.consensus.log()) {
             turn.cx.store.save(LOG_SLOT, self.saved.insert(self.consensus.log().clone()));
+        }
+    }
+
+    pub fn check_invariants(&self, ledger: &Ledger) {
+        let log = self.consensus.log();
+        log.check_invariants();
+        assert!(self.saved.as_ref() == Some(log), "the log is saved before the turn ends");
+        assert_eq!(self.leader.is_some(), self.consensus.is_leader(), "a voter leads when Raft says so");
+        assert!(self.is_confirmed() || self.leader.is_none(), "a voter leads only once it is confirmed");
+        // An update from a neighbour reaches the voter in the next turn.
+        if self.seen == ledger.position() {
+            assert_eq!((log.base(), log.voters()), (ledger.position(), ledger.voters()), "the log follows the ledger");
+            self.waiting.check_invariants(ledger);
         }
     }
 

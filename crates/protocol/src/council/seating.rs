@@ -2,9 +2,8 @@
 //!
 //! The voters change one at a time, and only if those that are known to answer still make a majority afterwards.
 
-use super::majority;
 use super::presence::Presence;
-use super::turn::Turn;
+use super::turn::{Turn, majority};
 use crate::identity::{PeerId, PeerSet};
 use crate::ledger::{Attendance, COUNCIL_SIZE, Uptime, choose_voters};
 use std::time::Duration;
@@ -46,8 +45,7 @@ impl Seating<'_> {
         }
 
         let mut next = voters.to_vec();
-        if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming.is_some()))
-        {
+        if let Some(voter) = outgoing.into_iter().find(|&voter| self.may_drop(voter, wanted.len(), incoming)) {
             next.retain(|&other| other != voter);
         } else {
             let all_answer = voters.iter().all(|voter| self.able.contains(voter) || !self.turn.reaches(*voter));
@@ -57,18 +55,18 @@ impl Seating<'_> {
         Some(next)
     }
 
-    fn may_drop(&self, voter: PeerId, wanted: usize, has_successor: bool) -> bool {
+    fn may_drop(&self, voter: PeerId, wanted: usize, successor: Option<PeerId>) -> bool {
         let seats = self.turn.ledger.voters().len();
         let is_leaving = self.leaving.contains(&voter);
         let spare = if is_leaving {
             // A new leader that has heard only one of two rival petitions might unseat the successor for the other.
             let is_sure = self.is_settled || !self.turn.reaches(voter);
             // A council of one has no witness for its disk, so only a removal leads there.
-            is_sure && (seats > 2 || (seats == 2 && !has_successor))
+            is_sure && (seats > 2 || (seats == 2 && successor.is_none()))
         } else if self.is_absent(voter) {
             // An even council has the majority of the odd one above it, and needs one witness fewer after a restart. To
             // shrink any further would leave the fleet depending on the last laptops to be shut.
-            seats > 2 && (has_successor || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
+            seats > 2 && (successor.is_some() || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {
             self.is_settled && seats > wanted
         };

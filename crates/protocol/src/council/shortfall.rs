@@ -20,13 +20,24 @@ const REPEAT: Duration = Duration::from_secs(10);
 const FRESH: Duration = Duration::from_secs(25);
 const TOGETHER: Duration = Duration::from_secs(30);
 
+/// Whether this peer is getting what it lacks of the cut.
+#[derive(Clone, Copy, Default)]
+enum Supply {
+    /// It lacks nothing, or its links are busy.
+    #[default]
+    Flowing,
+    /// It lacks something, and its links have had nothing to carry since then.
+    Idle { since: Time },
+    /// That has lasted long enough to tell the voters.
+    Starved { since: Time },
+}
+
 #[derive(Default)]
 pub(super) struct Shortfall {
     /// The checkpoints that this peer held, and that was stable, at the last turn. If either moves, all is asked anew.
     held: Index,
     stable: Index,
-    idle_since: Option<Time>,
-    is_starved: bool,
+    supply: Supply,
     repeat_at: Time,
     /// When each member last said that it is starved.
     starved: BTreeMap<PeerId, Time>,
@@ -36,11 +47,11 @@ pub(super) struct Shortfall {
 
 impl Shortfall {
     pub fn is_idle(&self) -> bool {
-        self.idle_since.is_some()
+        !matches!(self.supply, Supply::Flowing)
     }
 
     pub fn is_starved(&self) -> bool {
-        self.is_starved
+        matches!(self.supply, Supply::Starved { .. })
     }
 
     pub fn note_starved(&mut self, now: Time, member: PeerId) {
@@ -52,15 +63,24 @@ impl Shortfall {
         if (self.held, self.stable) != (held, stable) {
             *self = Shortfall { held, stable, ..Shortfall::default() };
         }
-        self.idle_since = turn.cx.lacks_in_vain.then(|| self.idle_since.unwrap_or(turn.now));
-        self.is_starved = self.idle_since.is_some_and(|since| turn.is_due(since + turn.patience(IDLE)));
-        if self.is_starved && turn.is_due(self.repeat_at) {
+        let since = match self.supply {
+            Supply::Flowing => turn.now,
+            Supply::Idle { since } | Supply::Starved { since } => since,
+        };
+        self.supply = if !turn.cx.lacks_in_vain {
+            Supply::Flowing
+        } else if turn.is_due(since + turn.patience(IDLE)) {
+            Supply::Starved { since }
+        } else {
+            Supply::Idle { since }
+        };
+        if self.is_starved() && turn.is_due(self.repeat_at) {
             self.repeat_at = turn.now + REPEAT;
             turn.wake(self.repeat_at);
             turn.other_voters().into_iter().for_each(|voter| turn.send(voter, Message::Starved));
         }
         let is_starved = |peer| peer == turn.me || self.starved.get(&peer).is_some_and(|&said| turn.now < said + FRESH);
-        let together = self.is_starved && turn.cx.contact.iter().all(is_starved);
+        let together = self.is_starved() && turn.cx.contact.iter().all(is_starved);
         self.together_since = together.then(|| self.together_since.unwrap_or(turn.now));
     }
 

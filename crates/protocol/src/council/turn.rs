@@ -1,13 +1,14 @@
 //! What every part of the council may use during one call of `advance`.
 
 use super::message::{Mail, Message};
-use super::{Context, majority};
 use crate::change::Index;
 use crate::counts::Counts;
-use crate::identity::{Key, PeerId};
+use crate::identity::{Key, PeerId, PeerSet};
 use crate::ledger::{Age, Ledger};
-use crate::time::Time;
+use crate::store::Store;
+use crate::time::{Time, Wall};
 use crate::wait::{Cause, Reason};
+use driftline_text::Version;
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
@@ -17,6 +18,25 @@ const HOPS: u32 = 3;
 const BYTES_PER_SPAN: usize = 12;
 /// No link that is any use is thinner.
 const THINNEST_KBIT: u32 = 2;
+
+/// What the council needs to know of its peer.
+pub struct Context<'a> {
+    pub store: &'a mut Store,
+    pub wall: Wall,
+    /// What the peer holds on disk. It has withdrawn all that was dead as of `read`.
+    pub have: &'a Version,
+    pub read: Index,
+    /// The newest checkpoint that it holds in full.
+    pub held: Index,
+    /// That is not the newest, and no link has anything to bring it or to pass on.
+    pub lacks_in_vain: bool,
+    /// The next hop up the tree. None at its root.
+    pub parent: Option<PeerId>,
+    /// Who is in this tree.
+    pub contact: &'a PeerSet,
+    /// How much later than usual a neighbour's answer may come, because peers are overloaded or far apart.
+    pub lag: Duration,
+}
 
 pub(super) struct Turn<'a, 'cx> {
     pub now: Time,
@@ -102,4 +122,8 @@ impl Turn<'_, '_> {
     pub fn holds_uncut(&self) -> bool {
         !self.ledger.newest().cut.includes(self.cx.have)
     }
+}
+
+pub(super) fn majority(voters: usize) -> usize {
+    voters / 2 + 1
 }

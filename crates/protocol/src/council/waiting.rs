@@ -3,17 +3,16 @@
 //! Stable advances to the newest of these that every member has acknowledged. Rounding down is always safe, so this is
 //! only a cache: it may be thinned, and need not be the same on every voter.
 
-use super::WAITING_SLOT;
-use super::message::Message;
+use super::message::{Kept, Message};
+use super::slots::{WAITING_SLOT, cut_slot};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::codec::{decode_version, encode_version};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger};
-use crate::store::{Kind, Slot, Store};
+use crate::store::Store;
 use crate::time::Time;
 use driftline_text::Version;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const MAX_KEPT: usize = 48;
@@ -22,15 +21,6 @@ const MAX_KEPT: usize = 48;
 const WORTH_OF_A_ROW: u128 = 64;
 
 const REPEAT: Duration = Duration::from_secs(20);
-
-/// One waiting checkpoint, on its way to a new voter.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Kept {
-    index: Index,
-    /// The stable checkpoint, against whose cut this one's is coded.
-    stable: Index,
-    cut: Vec<u8>,
-}
 
 pub(super) struct Waiting {
     /// In order. Their cuts are on disk.
@@ -46,7 +36,7 @@ impl Waiting {
     }
 
     pub fn clear(self, store: &mut Store) {
-        self.kept.into_iter().map(slot).chain([WAITING_SLOT]).for_each(|slot| store.delete(slot));
+        self.kept.into_iter().map(cut_slot).chain([WAITING_SLOT]).for_each(|slot| store.delete(slot));
     }
 
     pub fn follow(&mut self, turn: &mut Turn) {
@@ -63,7 +53,7 @@ impl Waiting {
         if index == ledger.news() {
             return Some(Checkpoint { index, cut: ledger.newest().cut.clone() });
         }
-        let cut = decode_version(&store.read(slot(index))?, &Version::default()).ok()?;
+        let cut = decode_version(&store.read(cut_slot(index))?, &Version::default()).ok()?;
         Some(Checkpoint { index, cut: cut.into() })
     }
 
@@ -107,18 +97,24 @@ impl Waiting {
         }
     }
 
+    pub fn check_invariants(&self, ledger: &Ledger) {
+        assert!(self.kept.is_sorted_by(|one, next| one < next), "waiting checkpoints are in order");
+        assert!(self.kept.len() <= MAX_KEPT, "waiting checkpoints are thinned");
+        assert!(self.kept.first().is_none_or(|&oldest| oldest > ledger.stable().index), "what is stable waits no more");
+    }
+
     fn keep(&mut self, turn: &mut Turn, index: Index, cut: &Version) {
         let (store, stable, before) = (&mut *turn.cx.store, turn.ledger.stable().index, self.kept.clone());
         if let Err(at) = self.kept.binary_search(&index)
             && index > stable
         {
             self.kept.insert(at, index);
-            store.put(slot(index), &encode_version(cut, &Version::default()));
+            store.put(cut_slot(index), &encode_version(cut, &Version::default()));
         }
         let passed = self.kept.partition_point(|&index| index <= stable);
-        self.kept.drain(..passed).for_each(|index| store.delete(slot(index)));
+        self.kept.drain(..passed).for_each(|index| store.delete(cut_slot(index)));
         if self.kept.len() > MAX_KEPT {
-            store.delete(slot(self.kept.remove(least_useful(&self.kept, &turn.ledger.rows()))));
+            store.delete(cut_slot(self.kept.remove(least_useful(&self.kept, &turn.ledger.rows()))));
             turn.counts.bump("checkpoint-thinned");
         }
         if self.kept != before {
@@ -136,8 +132,4 @@ fn least_useful(kept: &[Index], rows: &[Index]) -> usize {
         (u128::from(gap) << u32::BITS) / u128::from(age) * if is_a_row { WORTH_OF_A_ROW } else { 1 }
     };
     (1..kept.len() - 1).min_by_key(worth).expect("more than two are kept")
-}
-
-fn slot(index: Index) -> Slot {
-    Kind::Council.slot(index.0 as u32 | 1 << 31)
 }

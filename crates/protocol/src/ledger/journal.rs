@@ -68,6 +68,11 @@ impl Journal {
         self.reach(ledger);
     }
 
+    /// How far the ledger on disk has read.
+    pub fn index(&self) -> Index {
+        self.index
+    }
+
     fn reach(&mut self, ledger: &Ledger) {
         (self.index, self.newest, self.stable) = (ledger.index(), ledger.newest.clone(), ledger.stable.clone());
     }

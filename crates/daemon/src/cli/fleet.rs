@@ -7,7 +7,7 @@ use crate::http::fleet::{self, Fleet, Member};
 use crate::http::operate::{self, Agreed, Expelled, Invited};
 use anyhow::{Result, ensure};
 use clap::Args;
-use driftline_protocol::ledger::Event;
+use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::ledger::Standing;
 
 #[derive(Args)]
@@ -213,7 +213,7 @@ pub async fn restore(peer: &Client, Restore { reason, yes, wait }: Restore) -> R
     );
     peer.post::<Agreed>(&wait.path("restore"), &operate::Restore { reason }).await?;
     let history = peer.get::<Fleet>("/v1/fleet").await?.history;
-    if !history.iter().any(|epoch| epoch.epoch > fleet.epoch && epoch.event == Event::Restored) {
+    if !history.iter().any(|epoch| epoch.epoch > fleet.epoch && epoch.event == EpochKind::Restored) {
         return say("The council works, and has given up the edits that no peer in contact holds. Nobody was removed.");
     }
     let next = (!missing.is_empty()).then(|| format!(" Next, retire those that are lost: {}.", list(&missing)));

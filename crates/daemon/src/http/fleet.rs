@@ -6,7 +6,7 @@ use driftline_node::engine::NodeView;
 use driftline_node::hex;
 use driftline_node::problem::Problem;
 use driftline_protocol::api::Rejection;
-use driftline_protocol::ledger::{self, Event, Ledger, Standing};
+use driftline_protocol::ledger::{self, EpochKind, Ledger, Standing};
 use driftline_protocol::wait::Work;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -113,7 +113,7 @@ pub struct Epoch {
     pub epoch: u64,
     /// `founded`, `joined`, `returned`, `removed`, `retired`, `revoked`, `restored` or `lost`.
     #[schema(value_type = String)]
-    pub event: Event,
+    pub event: EpochKind,
     pub names: Vec<String>,
     pub by: Option<String>,
     pub reason: String,

@@ -60,7 +60,7 @@ impl Poll {
     }
 }
 
-struct Round {
+struct PollRound {
     poll: Poll,
     /// How far each voter had read, and what it holds beyond the cut.
     votes: BTreeMap<PeerId, (Index, Version)>,
@@ -76,7 +76,7 @@ pub(super) struct Checkpoints {
     last: Option<Time>,
     /// Since when someone has held edits that no cut covers.
     uncut_since: Option<Time>,
-    round: Option<Round>,
+    round: Option<PollRound>,
     /// When the last poll ended.
     polled: Option<Time>,
 }
@@ -163,7 +163,7 @@ impl Checkpoints {
             turn.counts.bump("poll-overtaken");
         }
         let round =
-            self.round.get_or_insert(Round { poll, votes: BTreeMap::new(), repeat_at: turn.now, close_at: None });
+            self.round.get_or_insert(PollRound { poll, votes: BTreeMap::new(), repeat_at: turn.now, close_at: None });
         round.votes.retain(|voter, _| turn.ledger.voters().contains(voter));
         let mut missing = turn.other_voters();
         missing.retain(|voter| turn.reaches(*voter) && !round.votes.contains_key(voter));

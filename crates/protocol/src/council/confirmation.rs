@@ -9,9 +9,9 @@
 //! It then takes part, but helps to elect nobody whose log ends below the floor, itself included: just as if it still
 //! held all that it ever acknowledged. Both rounds need answers that overlap every majority which included it.
 
-use super::log::Log;
-use super::message::{Answer, Ask, Memory, Message};
-use super::shortfall::Shortfall;
+use super::log::RaftLog;
+use super::lost_cut::LostCut;
+use super::message::{ConfirmReply, ConfirmRequest, Memory, Message};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -30,19 +30,19 @@ const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
 
 pub(super) struct Confirmation {
-    ask: Ask,
+    ask: ConfirmRequest,
     voters: Index,
     began: Time,
     /// Since when it has had enough answers, if the doubtful ones are counted.
     hopeful_since: Option<Time>,
-    answers: BTreeMap<PeerId, Answer>,
+    answers: BTreeMap<PeerId, ConfirmReply>,
     asked: BTreeMap<PeerId, Time>,
 }
 
 impl Confirmation {
     pub fn begin(turn: &mut Turn) -> Confirmation {
         Confirmation {
-            ask: Ask { nonce: turn.rng.random(), fence: None },
+            ask: ConfirmRequest { nonce: turn.rng.random(), fence: None },
             voters: turn.ledger.voters_index(),
             began: turn.now,
             hopeful_since: None,
@@ -51,8 +51,8 @@ impl Confirmation {
         }
     }
 
-    pub fn receive(&mut self, from: PeerId, answer: Answer) {
-        // A witness that knows of a later council cannot vouch for this one. The ledger will bring the news.
+    pub fn receive(&mut self, from: PeerId, answer: ConfirmReply) {
+        // A respondent that knows of a later council cannot vouch for this one. The ledger will bring the news.
         let is_sane = answer.term < Position::LIMIT - 1 && answer.last.is_sane();
         if answer.ask == self.ask && answer.voters <= self.voters && is_sane {
             self.answers.insert(from, answer);
@@ -60,22 +60,22 @@ impl Confirmation {
     }
 
     /// The fence and the floor, once both rounds are done.
-    pub fn advance(&mut self, turn: &mut Turn, log: &Log, shortfall: &Shortfall) -> Result<(u64, Position), Reason> {
+    pub fn advance(&mut self, turn: &mut Turn, log: &RaftLog, lost_cut: &LostCut) -> Result<(u64, Position), Reason> {
         if self.voters != turn.ledger.voters_index() {
             *self = Confirmation::begin(turn);
         }
         loop {
-            let witnesses = self.witnesses(turn, log);
+            let respondents = self.respondents(turn, log);
             let has_enough = match turn.other_voters().is_empty() {
-                true => self.has_enough_alone(turn, log, &witnesses, shortfall),
-                false => self.has_enough(turn, &witnesses),
+                true => self.has_enough_alone(turn, log, &respondents, lost_cut),
+                false => self.has_enough(turn, &respondents),
             };
-            has_enough.inspect_err(|_| self.repeat(turn, &witnesses))?;
+            has_enough.inspect_err(|_| self.repeat(turn, &respondents))?;
             let answers = std::mem::take(&mut self.answers).into_values();
             if let Some(fence) = self.ask.fence {
                 return Ok((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
             }
-            let highest = answers.map(|answer| answer.term).fold(log.term.max(log.sounded), u64::max);
+            let highest = answers.map(|answer| answer.term).fold(log.term.max(log.highest_pre_vote), u64::max);
             let leap = if turn.other_voters().is_empty() { turn.rng.random_range(1..LONE_LEAP) } else { 1 };
             self.ask.fence = Some(highest + leap);
             self.asked.clear();
@@ -84,7 +84,7 @@ impl Confirmation {
 
     /// The other voters. But if a whole majority may have forgotten, only the members' ledgers remember what it
     /// decided.
-    fn witnesses(&self, turn: &Turn, log: &Log) -> Vec<PeerId> {
+    fn respondents(&self, turn: &Turn, log: &RaftLog) -> Vec<PeerId> {
         let others = turn.other_voters();
         let is_blank = |voter: &&PeerId| self.answers.get(voter).is_some_and(|answer| answer.memory == Memory::Blank);
         let forgetful = others.iter().filter(is_blank).count() + usize::from(log.is_foreign(turn.storage_id));
@@ -96,9 +96,9 @@ impl Confirmation {
         turn.ledger.roster().iter().filter(may_know).map(|peer| peer.id).filter(|&peer| peer != turn.me).collect()
     }
 
-    fn has_enough(&mut self, turn: &mut Turn, witnesses: &[PeerId]) -> Result<(), Reason> {
+    fn has_enough(&mut self, turn: &mut Turn, respondents: &[PeerId]) -> Result<(), Reason> {
         let others = turn.other_voters();
-        if witnesses.iter().all(|witness| self.answers.contains_key(witness)) {
+        if respondents.iter().all(|respondent| self.answers.contains_key(respondent)) {
             return Ok(());
         }
         let answers = others.iter().filter_map(|voter| self.answers.get(voter));
@@ -107,7 +107,7 @@ impl Confirmation {
         let overlap = others.len() + 2 - turn.majority();
         let overlaps =
             at_least(Memory::Sure) >= overlap || (at_least(Memory::Doubtful) >= overlap && self.has_waited(turn));
-        if overlaps { Ok(()) } else { Err(self.unanswered(turn, witnesses)) }
+        if overlaps { Ok(()) } else { Err(self.unanswered(turn, respondents)) }
     }
 
     /// A council of one has no majority to overlap, so anyone may have read what its disk lacks. Every member must
@@ -117,24 +117,24 @@ impl Confirmation {
     fn has_enough_alone(
         &mut self,
         turn: &mut Turn,
-        log: &Log,
-        witnesses: &[PeerId],
-        shortfall: &Shortfall,
+        log: &RaftLog,
+        respondents: &[PeerId],
+        lost_cut: &LostCut,
     ) -> Result<(), Reason> {
         // It could otherwise agree to remove the last member that has the documents.
         let lacks_the_cut = log.storage_id.is_none()
             && !turn.cx.have.includes(&turn.ledger.newest().cut)
-            && !shortfall.is_lost_everywhere(turn);
+            && !lost_cut.is_lost_everywhere(turn);
         if lacks_the_cut {
             turn.wake(turn.now + FIRST_REPEAT);
         }
         let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
         let is_hopeless = match log.storage_id {
             Some(storage_id) => storage_id != turn.storage_id,
-            None => witnesses.iter().any(|&witness| !roster.is_member(witness)),
+            None => respondents.iter().any(|&respondent| !roster.is_member(respondent)),
         };
         let is_restored = ledger.voters_index() == ledger.restored() && log.storage_id.is_some();
-        let silent: Vec<_> = witnesses.iter().filter(|witness| !self.answers.contains_key(witness)).collect();
+        let silent: Vec<_> = respondents.iter().filter(|respondent| !self.answers.contains_key(respondent)).collect();
         let may_go_without = is_restored || !silent.iter().any(|&&peer| roster.is_member(peer));
         if is_hopeless {
             return Err(Cause::CopiedDisk.into());
@@ -143,17 +143,17 @@ impl Confirmation {
         }
         turn.knows_every_contact()?;
         let has_all = silent.is_empty() || (may_go_without && self.has_waited(turn));
-        if has_all { Ok(()) } else { Err(self.unanswered(turn, witnesses)) }
+        if has_all { Ok(()) } else { Err(self.unanswered(turn, respondents)) }
     }
 
-    fn unanswered(&self, turn: &Turn, witnesses: &[PeerId]) -> Reason {
-        let silent = witnesses.iter().copied().filter(|witness| !self.answers.contains_key(witness));
+    fn unanswered(&self, turn: &Turn, respondents: &[PeerId]) -> Reason {
+        let silent = respondents.iter().copied().filter(|respondent| !self.answers.contains_key(respondent));
         // Removed peers only get a minute, so bringing them into contact ends no wait for a member.
         let is_member = |peer: &PeerId| turn.ledger.roster().is_member(*peer);
         let awaits_members = silent.clone().any(|peer| is_member(&peer));
         let silent = silent.filter(|peer| is_member(peer) || !awaits_members);
         let voters = turn.ledger.voters();
-        let asks_everyone = voters.len() > 1 && witnesses.iter().any(|witness| !voters.contains(witness));
+        let asks_everyone = voters.len() > 1 && respondents.iter().any(|respondent| !voters.contains(respondent));
         if asks_everyone { Cause::CopiedDisks } else { Cause::Unconfirmed }.about_peers(turn.ledger.roster(), silent)
     }
 
@@ -165,22 +165,23 @@ impl Confirmation {
         out_of_patience
     }
 
-    fn repeat(&mut self, turn: &mut Turn, witnesses: &[PeerId]) {
+    fn repeat(&mut self, turn: &mut Turn, respondents: &[PeerId]) {
         let interval = ((turn.now - self.began) / 8).clamp(FIRST_REPEAT, LAST_REPEAT);
-        for &witness in witnesses {
-            let may_improve = |answer: &Answer| answer.memory < Memory::Sure && turn.ledger.voters().contains(&witness);
-            if !turn.reaches(witness) || !self.answers.get(&witness).is_none_or(may_improve) {
-                self.asked.remove(&witness);
-            } else if self.asked.get(&witness).is_none_or(|&again| turn.is_due(again)) {
-                self.asked.insert(witness, turn.now + interval);
+        for &respondent in respondents {
+            let may_improve =
+                |answer: &ConfirmReply| answer.memory < Memory::Sure && turn.ledger.voters().contains(&respondent);
+            if !turn.reaches(respondent) || !self.answers.get(&respondent).is_none_or(may_improve) {
+                self.asked.remove(&respondent);
+            } else if self.asked.get(&respondent).is_none_or(|&again| turn.is_due(again)) {
+                self.asked.insert(respondent, turn.now + interval);
                 turn.wake(turn.now + interval);
-                turn.send(witness, Message::Ask(self.ask));
+                turn.send(respondent, Message::ConfirmRequest(self.ask));
             }
         }
     }
 }
 
-pub(super) fn answer_without_seat(turn: &mut Turn, from: PeerId, ask: Ask) {
+pub(super) fn answer_as_non_voter(turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
     let (last, voters) = (turn.ledger.position(), turn.ledger.voters_index());
-    turn.send(from, Message::Answer(Answer { ask, term: last.term, last, voters, memory: Memory::Blank }));
+    turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term: last.term, last, voters, memory: Memory::Blank }));
 }

@@ -3,8 +3,8 @@
 //! Raft is never ticked: our own timers say when to campaign and when to repeat, so it is deterministic, and silent
 //! when idle. Its messages travel in our own encoding, and are checked first, because the library panics on nonsense.
 
-use super::log::{Log, entry, peer_id, raft_id};
-use super::message::{Body, Message, Packet};
+use super::log::{RaftLog, entry, peer_id, raft_id};
+use super::message::{Message, RaftBody, RaftMessage};
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -15,10 +15,10 @@ use raft::{RawNode, StateRole};
 
 const MAX_APPEND_BYTES: u64 = 16 << 10;
 
-pub(super) struct Consensus(RawNode<Log>);
+pub(super) struct Consensus(RawNode<RaftLog>);
 
 impl Consensus {
-    pub fn new(me: PeerId, log: Log) -> Consensus {
+    pub fn new(me: PeerId, log: RaftLog) -> Consensus {
         let config = raft::Config {
             id: raft_id(me),
             applied: log.base().index.0,
@@ -32,7 +32,7 @@ impl Consensus {
         Consensus(RawNode::new(&config, log, &silent).expect("the settings are constant, and the voters distinct"))
     }
 
-    pub fn log(&self) -> &Log {
+    pub fn log(&self) -> &RaftLog {
         self.0.store()
     }
 
@@ -46,7 +46,7 @@ impl Consensus {
     }
 
     /// Changes the log behind Raft's back, and so starts Raft afresh, as a follower.
-    pub fn rewrite(&mut self, change: impl FnOnce(&mut Log)) {
+    pub fn rewrite(&mut self, change: impl FnOnce(&mut RaftLog)) {
         let mut log = self.log().clone();
         change(&mut log);
         *self = Consensus::new(peer_id(self.0.raft.id), log);
@@ -64,7 +64,7 @@ impl Consensus {
     }
 
     pub fn campaign(&mut self, turn: &mut Turn) {
-        self.note_sounding(self.log().term + 1);
+        self.note_pre_vote(self.log().term + 1);
         let _only_if_a_voter = self.0.campaign();
         self.settle(turn);
     }
@@ -84,19 +84,19 @@ impl Consensus {
         index
     }
 
-    pub fn step(&mut self, turn: &mut Turn, from: PeerId, packet: Packet) {
+    pub fn step(&mut self, turn: &mut Turn, from: PeerId, packet: RaftMessage) {
         if !self.is_sound(&packet) {
             return turn.counts.bump("council-message-dropped");
         }
-        let Packet { term, body } = packet;
+        let RaftMessage { term, body } = packet;
         match body {
-            Body::Canvass { pre: true, .. } => self.note_sounding(term),
+            RaftBody::RequestVote { pre: true, .. } => self.note_pre_vote(term),
             // Raft would count a late answer to the sounding of an earlier term.
-            Body::Ballot { pre: true, granted: true } if term != self.log().term + 1 => return,
+            RaftBody::VoteReply { pre: true, granted: true } if term != self.log().term + 1 => return,
             // What a voter has committed, it holds. This tells the leader where to go on from, if it has lost the
             // place in a log that is trimmed, or the ledger has caught the voter up.
-            Body::Beat { commit } => {
-                self.step(turn, from, Packet { term, body: Body::Appended { index: commit } });
+            RaftBody::HeartbeatReply { commit } => {
+                self.step(turn, from, RaftMessage { term, body: RaftBody::Appended { index: commit } });
             }
             _ => {}
         }
@@ -105,25 +105,27 @@ impl Consensus {
         self.settle(turn);
     }
 
-    fn note_sounding(&mut self, term: u64) {
+    fn note_pre_vote(&mut self, term: u64) {
         let log = self.0.mut_store();
-        log.sounded = log.sounded.max(term);
+        log.highest_pre_vote = log.highest_pre_vote.max(term);
     }
 
-    fn is_sound(&self, Packet { term, body }: &Packet) -> bool {
+    fn is_sound(&self, RaftMessage { term, body }: &RaftMessage) -> bool {
         let (ours, last) = (self.log().term, self.log().last().index.0);
         // Only one voter leads in a term.
         let from_leader = !(self.is_leader() && *term == ours);
         (1..Position::LIMIT).contains(term)
             && match body {
-                Body::Append { after, lines, .. } => {
+                RaftBody::Append { after, lines, .. } => {
                     let terms = [1, after.term].into_iter().chain(lines.iter().map(|line| line.0)).chain([*term]);
                     from_leader && after.is_sane() && terms.is_sorted()
                 }
-                Body::Heartbeat { commit } => from_leader && *commit <= last,
-                Body::Appended { index } | Body::Beat { commit: index } => *index <= last || *term != ours,
-                Body::Refused { index, hint } => (*index <= last && hint.index.0 <= *index) || *term != ours,
-                Body::Canvass { .. } | Body::Ballot { .. } => true,
+                RaftBody::Heartbeat { commit } => from_leader && *commit <= last,
+                RaftBody::Appended { index } | RaftBody::HeartbeatReply { commit: index } => {
+                    *index <= last || *term != ours
+                }
+                RaftBody::Refused { index, hint } => (*index <= last && hint.index.0 <= *index) || *term != ours,
+                RaftBody::RequestVote { .. } | RaftBody::VoteReply { .. } => true,
             }
     }
 
@@ -144,8 +146,8 @@ impl Consensus {
             self.0.advance_apply();
             for message in messages {
                 let (to, term) = (peer_id(message.to), message.term);
-                if let Some(body) = Body::of(message) {
-                    turn.send(to, Message::Raft(Packet { term, body }));
+                if let Some(body) = RaftBody::of(message) {
+                    turn.send(to, Message::Raft(RaftMessage { term, body }));
                 }
             }
             for entry in committed {
@@ -178,48 +180,54 @@ impl Consensus {
     }
 }
 
-impl Body {
-    fn of(message: eraftpb::Message) -> Option<Body> {
+impl RaftBody {
+    fn of(message: eraftpb::Message) -> Option<RaftBody> {
         let eraftpb::Message { index, log_term, commit, reject, .. } = message;
         let position = |index| Position { term: log_term, index: Index(index) };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 let lines = message.entries.iter().map(|entry| (entry.term, entry.data.to_vec())).collect();
-                Body::Append { after: position(index), lines, commit }
+                RaftBody::Append { after: position(index), lines, commit }
             }
-            MessageType::MsgAppendResponse if reject => Body::Refused { index, hint: position(message.reject_hint) },
-            MessageType::MsgAppendResponse => Body::Appended { index },
-            MessageType::MsgHeartbeat => Body::Heartbeat { commit },
-            MessageType::MsgHeartbeatResponse => Body::Beat { commit },
-            MessageType::MsgRequestPreVote => Body::Canvass { pre: true, last: position(index) },
-            MessageType::MsgRequestVote => Body::Canvass { pre: false, last: position(index) },
-            MessageType::MsgRequestPreVoteResponse => Body::Ballot { pre: true, granted: !reject },
-            MessageType::MsgRequestVoteResponse => Body::Ballot { pre: false, granted: !reject },
+            MessageType::MsgAppendResponse if reject => {
+                RaftBody::Refused { index, hint: position(message.reject_hint) }
+            }
+            MessageType::MsgAppendResponse => RaftBody::Appended { index },
+            MessageType::MsgHeartbeat => RaftBody::Heartbeat { commit },
+            MessageType::MsgHeartbeatResponse => RaftBody::HeartbeatReply { commit },
+            MessageType::MsgRequestPreVote => RaftBody::RequestVote { pre: true, last: position(index) },
+            MessageType::MsgRequestVote => RaftBody::RequestVote { pre: false, last: position(index) },
+            MessageType::MsgRequestPreVoteResponse => RaftBody::VoteReply { pre: true, granted: !reject },
+            MessageType::MsgRequestVoteResponse => RaftBody::VoteReply { pre: false, granted: !reject },
             _ => return None,
         })
     }
 }
 
-impl From<Body> for eraftpb::Message {
-    fn from(body: Body) -> eraftpb::Message {
+impl From<RaftBody> for eraftpb::Message {
+    fn from(body: RaftBody) -> eraftpb::Message {
         use eraftpb::Message as M;
         let of = |msg_type| M { msg_type, ..M::default() };
         let at = |position: Position, msg_type| M { index: position.index.0, log_term: position.term, ..of(msg_type) };
         match body {
-            Body::Append { after, lines, commit } => {
+            RaftBody::Append { after, lines, commit } => {
                 let entries = (after.index.0 + 1..).zip(lines).map(|(index, line)| entry(index, line)).collect();
                 M { entries, commit, ..at(after, MessageType::MsgAppend) }
             }
-            Body::Appended { index } => M { index, ..of(MessageType::MsgAppendResponse) },
-            Body::Refused { index, hint } => {
+            RaftBody::Appended { index } => M { index, ..of(MessageType::MsgAppendResponse) },
+            RaftBody::Refused { index, hint } => {
                 M { index, reject: true, reject_hint: hint.index.0, ..at(hint, MessageType::MsgAppendResponse) }
             }
-            Body::Heartbeat { commit } => M { commit, ..of(MessageType::MsgHeartbeat) },
-            Body::Beat { commit } => M { commit, ..of(MessageType::MsgHeartbeatResponse) },
-            Body::Canvass { pre: true, last } => at(last, MessageType::MsgRequestPreVote),
-            Body::Canvass { pre: false, last } => at(last, MessageType::MsgRequestVote),
-            Body::Ballot { pre: true, granted } => M { reject: !granted, ..of(MessageType::MsgRequestPreVoteResponse) },
-            Body::Ballot { pre: false, granted } => M { reject: !granted, ..of(MessageType::MsgRequestVoteResponse) },
+            RaftBody::Heartbeat { commit } => M { commit, ..of(MessageType::MsgHeartbeat) },
+            RaftBody::HeartbeatReply { commit } => M { commit, ..of(MessageType::MsgHeartbeatResponse) },
+            RaftBody::RequestVote { pre: true, last } => at(last, MessageType::MsgRequestPreVote),
+            RaftBody::RequestVote { pre: false, last } => at(last, MessageType::MsgRequestVote),
+            RaftBody::VoteReply { pre: true, granted } => {
+                M { reject: !granted, ..of(MessageType::MsgRequestPreVoteResponse) }
+            }
+            RaftBody::VoteReply { pre: false, granted } => {
+                M { reject: !granted, ..of(MessageType::MsgRequestVoteResponse) }
+            }
         }
     }
 }

@@ -1,16 +1,16 @@
-//! What the leader proposes, and in which order: changes of voters, petitions, the policy's verdicts, and checkpoints.
+//! What the leader proposes, and in which order: changes of voters, batches, the policy's verdicts, and checkpoints.
 
 use super::checkpoints::Checkpoints;
 use super::consensus::Consensus;
 use super::election::LOOK;
+use super::lost_cut::LostCut;
 use super::presence::Presence;
-use super::seating::Seating;
-use super::shortfall::Shortfall;
+use super::reconfiguration::Reconfiguration;
 use super::turn::Turn;
 use super::waiting::Waiting;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Petition, Record};
+use crate::ledger::{MotionBatch, Record};
 use crate::time::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,10 +18,10 @@ use std::time::Duration;
 /// How long a voter may lag before it is asked how far it has got.
 const RESEND: Duration = Duration::from_secs(4);
 
-/// A petition that waits is forgotten unless its sender repeats it.
+/// A batch that waits is forgotten unless its sender repeats it.
 const HOLD: Duration = Duration::from_secs(30);
 
-/// The last leader may have changed the voters for a petition. A new one undoes nothing until it can have heard that.
+/// The last leader may have changed the voters for a batch. A new one undoes nothing until it can have heard that.
 const SETTLE: Duration = Duration::from_secs(5);
 
 /// How long members have to tell a new leader their uptimes.
@@ -36,10 +36,10 @@ const TICK: Duration = Duration::from_secs(3600);
 
 /// What an undecided entry is for. There is at most one of each.
 #[derive(Clone, Copy, PartialEq)]
-enum Business {
+enum Subject {
     /// Nothing is proposed behind this one: a term's first entries, a change of voters, and a write-off.
     Exclusive,
-    Petition(PeerId),
+    MotionBatch(PeerId),
     Review,
     Checkpoint,
 }
@@ -49,8 +49,8 @@ pub(super) struct Leader {
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
     established: Option<Time>,
-    undecided: Vec<(Index, Business)>,
-    petitions: BTreeMap<PeerId, (Petition, Time)>,
+    undecided: Vec<(Index, Subject)>,
+    batches: BTreeMap<PeerId, (MotionBatch, Time)>,
     /// While any voter in contact lags.
     resend_at: Option<Time>,
     look_at: Time,
@@ -63,18 +63,18 @@ impl Leader {
             first: consensus.log().last().index,
             established: None,
             undecided: Vec::new(),
-            petitions: BTreeMap::new(),
+            batches: BTreeMap::new(),
             resend_at: None,
             look_at: turn.now,
         };
-        // Tells every peer where to send its rows and petitions.
-        leader.propose(turn, consensus, Business::Exclusive, Record::Tick);
+        // Tells every peer where to send its rows and batches.
+        leader.propose(turn, consensus, Subject::Exclusive, Record::Tick);
         leader
     }
 
-    pub fn hold(&mut self, turn: &Turn, petition: Petition) {
-        if turn.ledger.would_hear(petition.from, petition.read) {
-            self.petitions.insert(petition.from, (petition, turn.now + HOLD));
+    pub fn hold(&mut self, turn: &Turn, batch: MotionBatch) {
+        if turn.ledger.would_hear(batch.from, batch.read) {
+            self.batches.insert(batch.from, (batch, turn.now + HOLD));
         }
     }
 
@@ -84,22 +84,22 @@ impl Leader {
         consensus: &mut Consensus,
         presence: &Presence,
         waiting: &Waiting,
-        shortfall: &Shortfall,
+        lost_cut: &LostCut,
     ) {
         self.undecided.retain(|&(index, _)| index > turn.ledger.index());
-        self.petitions.retain(|&from, (held, until)| turn.now < *until && turn.ledger.would_hear(from, held.read));
+        self.batches.retain(|&from, (held, until)| turn.now < *until && turn.ledger.would_hear(from, held.read));
         let Some(quorum_since) = presence.quorum_since() else { return };
         if turn.now >= self.look_at {
             self.look_at = turn.now + LOOK;
         }
         turn.wake(self.look_at);
         self.resend(turn, consensus);
-        if self.awaits(Business::Exclusive) {
+        if self.awaits(Subject::Exclusive) {
             return;
         }
 
-        let operator_insists = || self.petitions.values().any(|(petition, _)| turn.ledger.asks_to_restore(petition));
-        if shortfall.is_lost_everywhere(turn) || (shortfall.is_lost_here(turn) && operator_insists()) {
+        let operator_insists = || self.batches.values().any(|(batch, _)| turn.ledger.asks_to_restore(batch));
+        if lost_cut.is_lost_everywhere(turn) || (lost_cut.is_lost_here(turn) && operator_insists()) {
             return self.write_off(turn, consensus);
         }
 
@@ -113,27 +113,27 @@ impl Leader {
         if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
             if self.undecided.is_empty() {
                 turn.counts.bump("voters-changed");
-                self.propose(turn, consensus, Business::Exclusive, Record::Voters(voters));
+                self.propose(turn, consensus, Subject::Exclusive, Record::Voters(voters));
             }
             return;
         }
-        self.hear_petitions(turn, consensus);
+        self.propose_batches(turn, consensus);
 
         let removes = overdue.iter().any(|peer| !turn.ledger.voters().contains(peer));
         let warns = judges && !turn.ledger.silence().to_warn(turn.age).is_empty();
         // The table lacks the rows that wait for a poll, and a poll can be stuck for long if voters only seem present.
-        if (removes || warns) && !self.awaits(Business::Review) && !self.checkpoints.is_polling() {
+        if (removes || warns) && !self.awaits(Subject::Review) && !self.checkpoints.is_polling() {
             turn.counts.bump(if removes { "policy-removal" } else { "policy-warning" });
-            self.propose(turn, consensus, Business::Review, Record::Review);
+            self.propose(turn, consensus, Subject::Review, Record::Review);
         }
-        if !self.awaits(Business::Checkpoint)
+        if !self.awaits(Subject::Checkpoint)
             && let Some(checkpoint) = self.checkpoints.advance(turn, waiting)
         {
-            self.propose(turn, consensus, Business::Checkpoint, checkpoint);
+            self.propose(turn, consensus, Subject::Checkpoint, checkpoint);
         }
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
         if is_held_up && self.undecided.is_empty() && turn.age.since(turn.ledger.age()) >= TICK {
-            self.propose(turn, consensus, Business::Review, Record::Tick);
+            self.propose(turn, consensus, Subject::Review, Record::Tick);
         }
     }
 
@@ -142,16 +142,16 @@ impl Leader {
         if self.undecided.is_empty() && turn.write_off.is_none() && turn.cx.read == turn.ledger.index() {
             let (after, ids) = (turn.ledger.newest().index, turn.ledger.newest().cut.without(turn.cx.have));
             *turn.write_off = Some(Index(consensus.log().last().index.0 + 1));
-            self.propose(turn, consensus, Business::Exclusive, Record::WriteOff { after, ids });
+            self.propose(turn, consensus, Subject::Exclusive, Record::WriteOff { after, ids });
         }
     }
 
-    fn awaits(&self, business: Business) -> bool {
-        self.undecided.iter().any(|undecided| undecided.1 == business)
+    fn awaits(&self, subject: Subject) -> bool {
+        self.undecided.iter().any(|undecided| undecided.1 == subject)
     }
 
-    fn propose(&mut self, turn: &mut Turn, consensus: &mut Consensus, business: Business, record: Record) {
-        self.undecided.push((consensus.propose(turn, record), business));
+    fn propose(&mut self, turn: &mut Turn, consensus: &mut Consensus, subject: Subject, record: Record) {
+        self.undecided.push((consensus.propose(turn, record), subject));
         self.resend(turn, consensus);
     }
 
@@ -176,9 +176,9 @@ impl Leader {
         let established = *self.established.get_or_insert(turn.now);
         let is_settled = turn.is_due(established + SETTLE);
         let mut leaving = overdue.to_vec();
-        for (petition, _) in self.petitions.values() {
-            let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(petition)));
-            // Two petitions that each remove the other's sender would leave nobody to take a seat, so one goes first.
+        for (batch, _) in self.batches.values() {
+            let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(batch)));
+            // Two batches that each remove the other's sender would leave nobody to take a seat, so one goes first.
             if turn.ledger.roster().members().any(|it| turn.reaches(it.id) && !with_these.contains(&it.id)) {
                 leaving = with_these;
             }
@@ -186,17 +186,17 @@ impl Leader {
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
         let knows_attendance = turn.now - established >= turn.patience(TIME_TO_INTRODUCE);
-        Seating { turn, presence, leaving, able, is_settled, knows_attendance }.next()
+        Reconfiguration { turn, presence, leaving, able, is_settled, knows_attendance }.next()
     }
 
-    fn hear_petitions(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
-        for from in self.petitions.keys().copied().collect::<Vec<_>>() {
-            let unseats = turn.ledger.expels(&self.petitions[&from].0).any(|peer| turn.ledger.voters().contains(&peer));
+    fn propose_batches(&mut self, turn: &mut Turn, consensus: &mut Consensus) {
+        for from in self.batches.keys().copied().collect::<Vec<_>>() {
+            let unseats = turn.ledger.expels(&self.batches[&from].0).any(|peer| turn.ledger.voters().contains(&peer));
             if !unseats
-                && !self.awaits(Business::Petition(from))
-                && let Some((petition, _)) = self.petitions.remove(&from)
+                && !self.awaits(Subject::MotionBatch(from))
+                && let Some((batch, _)) = self.batches.remove(&from)
             {
-                self.propose(turn, consensus, Business::Petition(from), Record::Petition(petition));
+                self.propose(turn, consensus, Subject::MotionBatch(from), Record::MotionBatch(batch));
             }
         }
     }

@@ -13,10 +13,10 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 /// An entry's term and bytes.
-pub(super) type Line = (u64, Vec<u8>);
+pub(super) type RawEntry = (u64, Vec<u8>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Log {
+pub(super) struct RaftLog {
     /// Which council it belongs to.
     pub restored: Index,
     /// Of the disk on which it was last known to have caught up. None on a new seat or an empty disk.
@@ -24,22 +24,22 @@ pub(super) struct Log {
     pub term: u64,
     pub vote: u64,
     /// The highest term that anyone has sounded this voter out for. No term begins before a majority has noted it.
-    pub sounded: u64,
+    pub highest_pre_vote: u64,
     base: Position,
-    lines: Vec<Line>,
+    lines: Vec<RawEntry>,
     voters: Vec<PeerId>,
 }
 
-impl Log {
-    pub fn new(ledger: &Ledger, storage_id: Option<u64>) -> Log {
-        let mut log = Log { restored: ledger.restored(), storage_id, ..Log::default() };
+impl RaftLog {
+    pub fn new(ledger: &Ledger, storage_id: Option<u64>) -> RaftLog {
+        let mut log = RaftLog { restored: ledger.restored(), storage_id, ..RaftLog::default() };
         log.trim(ledger);
         log
     }
 
-    pub fn load(store: &mut Store, ledger: &Ledger, storage_id: u64) -> Log {
-        let kept = store.load::<Log>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
-        let mut log = kept.unwrap_or_else(|| Log::new(ledger, None));
+    pub fn load(store: &mut Store, ledger: &Ledger, storage_id: u64) -> RaftLog {
+        let kept = store.load::<RaftLog>(LOG_SLOT).filter(|log| log.restored == ledger.restored());
+        let mut log = kept.unwrap_or_else(|| RaftLog::new(ledger, None));
         // Founders start from copies of one disk.
         if log.term == 1 && log.voters.len() > 1 {
             log.storage_id = log.storage_id.and(Some(storage_id));
@@ -120,11 +120,11 @@ pub(super) fn peer_id(raft_id: u64) -> PeerId {
     PeerId((raft_id - 1) as u16)
 }
 
-pub(super) fn entry(index: u64, (term, bytes): Line) -> Entry {
+pub(super) fn entry(index: u64, (term, bytes): RawEntry) -> Entry {
     Entry { index, term, data: bytes.into(), ..Entry::default() }
 }
 
-impl raft::Storage for Log {
+impl raft::Storage for RaftLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let hard = HardState { term: self.term, vote: self.vote, commit: self.base.index.0, ..HardState::default() };
         Ok(RaftState::new(hard, ConfState::from((self.voters.iter().copied().map(raft_id), []))))

@@ -1,9 +1,9 @@
 //! What councils say to each other.
 
-use super::log::Line;
+use super::log::RawEntry;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::{Petition, Position, Row, Uptime};
+use crate::ledger::{MotionBatch, Position, Row, Uptime};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -14,10 +14,10 @@ const MAX_UNREAD: usize = 4096;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
     Rows(Vec<Row>),
-    Petition(Petition),
-    Raft(Packet),
-    Ask(Ask),
-    Answer(Answer),
+    MotionBatch(MotionBatch),
+    Raft(RaftMessage),
+    ConfirmRequest(ConfirmRequest),
+    ConfirmReply(ConfirmReply),
     /// There is work for the council. A voter answers whether it leads, and if not, makes sure that another does.
     Nudge {
         holds_uncut: bool,
@@ -29,12 +29,12 @@ pub(super) enum Message {
     Poll(Poll),
     Vote(Vote),
     /// A new voter asks for the next waiting checkpoint above this one.
-    Recall {
+    FetchWaiting {
         above: Index,
     },
-    Kept {
+    WaitingCut {
         above: Index,
-        kept: Option<Kept>,
+        kept: Option<WaitingCut>,
     },
     /// To the leader: how long its sender has been running.
     Uptime(Uptime),
@@ -43,17 +43,17 @@ pub(super) enum Message {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Packet {
+pub(super) struct RaftMessage {
     pub term: u64,
-    pub body: Body,
+    pub body: RaftBody,
 }
 
 /// Raft's messages, in an encoding of our own that is a fraction of the library's.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Body {
+pub(super) enum RaftBody {
     Append {
         after: Position,
-        lines: Vec<Line>,
+        lines: Vec<RawEntry>,
         commit: u64,
     },
     Appended {
@@ -66,15 +66,15 @@ pub(super) enum Body {
     Heartbeat {
         commit: u64,
     },
-    Beat {
+    HeartbeatReply {
         commit: u64,
     },
     /// A pre-vote only sounds the voters out, and changes nobody's term.
-    Canvass {
+    RequestVote {
         pre: bool,
         last: Position,
     },
-    Ballot {
+    VoteReply {
         pre: bool,
         granted: bool,
     },
@@ -82,15 +82,15 @@ pub(super) enum Body {
 
 /// A voter that has started asks this of the others. See `confirmation`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ask {
+pub(super) struct ConfirmRequest {
     pub nonce: u64,
     /// None in the first round.
     pub fence: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Answer {
-    pub ask: Ask,
+pub(super) struct ConfirmReply {
+    pub ask: ConfirmRequest,
     /// The highest term that it has been in, or been sounded out for.
     pub term: u64,
     pub last: Position,
@@ -99,7 +99,7 @@ pub(super) struct Answer {
     pub memory: Memory,
 }
 
-/// How far a witness's answer can be trusted.
+/// How far a respondent's answer can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Memory {
     /// It knows only the ledger, or its log is a copy of any age.
@@ -128,7 +128,7 @@ pub(super) struct Vote {
 
 /// One waiting checkpoint, on its way to a new voter.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Kept {
+pub(super) struct WaitingCut {
     pub index: Index,
     /// The stable checkpoint, against whose cut this one's is coded.
     pub stable: Index,
@@ -137,12 +137,12 @@ pub(super) struct Kept {
 
 /// Each message says where its sender's council was last restored, and means nothing to any other council.
 #[derive(Default)]
-pub(super) struct Mail {
+pub(super) struct Mailbox {
     unread: VecDeque<(PeerId, Index, Message)>,
     unsent: VecDeque<(PeerId, Vec<u8>)>,
 }
 
-impl Mail {
+impl Mailbox {
     pub fn receive(&mut self, from: PeerId, bytes: &[u8], restored: Index) -> Option<()> {
         let (theirs, message): (Index, Message) = postcard::from_bytes(bytes).ok()?;
         (theirs == restored && self.unread.len() < MAX_UNREAD).then(|| self.keep(from, message, restored))

@@ -1,14 +1,14 @@
 //! This peer's undecided motions.
 //!
-//! They go to the leader together, as a petition that says how far its sender has read. The ledger keeps each peer's
-//! last decision, and ignores a petition whose sender had not read that. So a repeat can never take effect twice, and
+//! They go to the leader together, as a batch that says how far its sender has read. The ledger keeps each peer's
+//! last decision, and ignores a batch whose sender had not read that. So a repeat can never take effect twice, and
 //! no decision is overwritten before its peer has seen it.
 
 use super::message::Message;
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{Denial, Ledger, Motion, Petition};
+use crate::ledger::{Denial, Ledger, Motion, MotionBatch};
 use crate::store::encode;
 use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
@@ -17,7 +17,7 @@ use std::time::Duration;
 const REPEAT: Duration = Duration::from_secs(8);
 /// A claim of many edits is large, and must not be repeated while it is still crossing a thin link.
 const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
-const MOTIONS_PER_PETITION: usize = 64;
+const MOTIONS_PER_BATCH: usize = 64;
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
 const RESTORE_AFTER: Duration = Duration::from_secs(90);
@@ -28,7 +28,7 @@ pub struct MotionId(pub u64);
 
 type Decisions = VecDeque<(MotionId, Result<(), Denial>)>;
 
-struct Pending {
+struct PendingMotion {
     id: MotionId,
     token: u32,
     on_behalf_of: PeerId,
@@ -38,7 +38,7 @@ struct Pending {
     read: Index,
 }
 
-impl Pending {
+impl PendingMotion {
     /// If it would remove every member in contact: those who stay, one of whom must be there to take over the council.
     fn awaited(&self, ledger: &Ledger, me: PeerId, contact: &PeerSet) -> Vec<PeerId> {
         let expelled = self.motion.expels();
@@ -50,8 +50,8 @@ impl Pending {
     }
 }
 
-/// The last petition.
-struct Sent {
+/// The last batch.
+struct SentBatch {
     /// The leader, and its term.
     to: (Option<PeerId>, u64),
     read: Index,
@@ -60,8 +60,8 @@ struct Sent {
 
 #[derive(Default)]
 pub(super) struct Motions {
-    pending: Vec<Pending>,
-    sent: Option<Sent>,
+    pending: Vec<PendingMotion>,
+    sent: Option<SentBatch>,
     /// The ledger's index, and since when it has stood there.
     still: (Index, Time),
 }
@@ -77,7 +77,7 @@ impl Motions {
     }
 
     pub fn submit(&mut self, now: Time, id: MotionId, token: u32, on_behalf_of: PeerId, motion: Motion) {
-        self.pending.push(Pending { id, token, on_behalf_of, motion, submitted: now, read: self.still.0 });
+        self.pending.push(PendingMotion { id, token, on_behalf_of, motion, submitted: now, read: self.still.0 });
     }
 
     pub fn retract(&mut self, id: MotionId) {
@@ -102,9 +102,9 @@ impl Motions {
             }));
             decision.is_none()
         });
-        // The council takes a petition in order, so one that would wait for days must not stand before the rest.
-        let is_ready = |pending: &&Pending| pending.awaited(ledger, me, turn.cx.contact).is_empty();
-        let ready: Vec<&Pending> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_PETITION).collect();
+        // The council takes a batch in order, so one that would wait for days must not stand before the rest.
+        let is_ready = |pending: &&PendingMotion| pending.awaited(ledger, me, turn.cx.contact).is_empty();
+        let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();
         if ready.is_empty() || !is_member || !turn.has_quorum() {
             return self.sent = None;
         }
@@ -125,11 +125,11 @@ impl Motions {
         if let Some(leader) = to.0 {
             let motions =
                 ready.iter().map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
-            let petition = Petition { from: me, read, motions };
-            repeat_at = repeat_at + REPEAT_PER_BYTE * encode(&petition).len() as u32;
-            turn.send(leader, Message::Petition(petition));
+            let batch = MotionBatch { from: me, read, motions };
+            repeat_at = repeat_at + REPEAT_PER_BYTE * encode(&batch).len() as u32;
+            turn.send(leader, Message::MotionBatch(batch));
         }
-        self.sent = Some(Sent { to, read, repeat_at });
+        self.sent = Some(SentBatch { to, read, repeat_at });
         turn.wake(repeat_at);
     }
 
@@ -142,7 +142,7 @@ impl Motions {
         if !turn.is_due(self.pending[at].submitted.max(self.still.1) + RESTORE_AFTER) {
             return None;
         }
-        let Pending { id, on_behalf_of, motion, .. } = self.pending.remove(at);
+        let PendingMotion { id, on_behalf_of, motion, .. } = self.pending.remove(at);
         let decision = turn.ledger.check(turn.me, on_behalf_of, &motion);
         decisions.push_back((id, decision));
         match (motion, decision) {

@@ -28,7 +28,7 @@ const FIRST_REPEAT: Duration = Duration::from_secs(10);
 const SLEEP: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Default)]
-struct Seen {
+struct Sighting {
     /// Since when it has been in contact, or out of it.
     since: Time,
     lapsed_until: Time,
@@ -39,7 +39,7 @@ struct Seen {
 /// Every voter keeps this, so a new leader need not start over.
 pub(super) struct Presence {
     contact: PeerSet,
-    seen: Vec<Seen>,
+    seen: Vec<Sighting>,
     quorum_since: Option<Time>,
 }
 
@@ -49,7 +49,7 @@ impl Presence {
     }
 
     pub fn update(&mut self, turn: &Turn) {
-        self.seen.resize(turn.ledger.roster().len(), Seen { since: turn.now, ..Seen::default() });
+        self.seen.resize(turn.ledger.roster().len(), Sighting { since: turn.now, ..Sighting::default() });
         if self.contact != *turn.cx.contact {
             for peer in turn.ledger.roster().iter().map(|peer| peer.id) {
                 let (was_there, is_there) = (self.contact.contains(peer), turn.cx.contact.contains(peer));
@@ -87,7 +87,7 @@ impl Presence {
     }
 
     pub fn attendance(&self, now: Time, peer: PeerId) -> Attendance {
-        let Seen { lapsed_until, uptime: (uptime, until), .. } =
+        let Sighting { lapsed_until, uptime: (uptime, until), .. } =
             self.seen.get(usize::from(peer.0)).copied().unwrap_or_default();
         Attendance { uptime: if now < until { uptime } else { Uptime::Moments }, has_lapsed: now < lapsed_until }
     }

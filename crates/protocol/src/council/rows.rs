@@ -29,7 +29,7 @@ const MAX_SHARING_GROUP: usize = 32;
 const ROWS_PER_MESSAGE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Way {
+enum Route {
     To(PeerId),
     /// This peer leads.
     Here,
@@ -42,7 +42,7 @@ pub(super) struct Rows {
     /// Each with whether it has been sent the present way.
     held: BTreeMap<PeerId, (Row, bool)>,
     /// With the council's term: a new leader starts with no rows.
-    way: (Way, u64),
+    way: (Route, u64),
     read: Index,
     relays: bool,
     send_at: Option<Time>,
@@ -57,7 +57,7 @@ impl Rows {
         Rows {
             is_on_disk: !rows.is_empty(),
             held: rows.into_iter().map(|row| (row.member, (row, false))).collect(),
-            way: (Way::Unknown, 0),
+            way: (Route::Unknown, 0),
             read: Index(0),
             relays: false,
             send_at: None,
@@ -105,18 +105,19 @@ impl Rows {
             return;
         }
         let way = (way(turn, leader.as_deref()), turn.ledger.position().term);
-        let is_new_way = std::mem::replace(&mut self.way, way) != way || (way.0 == Way::Share && turn.contact_changed);
+        let is_new_way =
+            std::mem::replace(&mut self.way, way) != way || (way.0 == Route::Share && turn.contact_changed);
         if is_new_way || turn.is_due(self.repeat_at) {
             self.held.values_mut().for_each(|held| held.1 = false);
             self.repeats = if is_new_way { 0 } else { self.repeats + 1 };
             (self.send_at, self.repeat_at) = (None, Time::NEVER);
         }
-        if way.0 == Way::Unknown || (self.send_at.is_none() && self.held.values().all(|held| held.1)) {
+        if way.0 == Route::Unknown || (self.send_at.is_none() && self.held.values().all(|held| held.1)) {
             return;
         }
         let wait = match way.0 {
-            Way::Share => SHARE_AFTER,
-            Way::To(_) if self.relays => GATHER,
+            Route::Share => SHARE_AFTER,
+            Route::To(_) if self.relays => GATHER,
             _ => Duration::ZERO,
         };
         if turn.is_due(*self.send_at.get_or_insert(turn.now + wait)) {
@@ -139,8 +140,8 @@ impl Rows {
         let unsent = self.held.values_mut().filter_map(|(row, sent)| (!std::mem::replace(sent, true)).then_some(&*row));
         let rows: Vec<Row> = unsent.cloned().collect();
         let recipients = match (self.way.0, leader) {
-            (Way::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(row)),
-            (Way::To(next), _) => vec![next],
+            (Route::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(row)),
+            (Route::To(next), _) => vec![next],
             _ if turn.cx.contact.len() > MAX_SHARING_GROUP => Vec::new(),
             _ => turn.cx.contact.iter().filter(|&peer| peer != turn.me).collect(),
         };
@@ -151,12 +152,12 @@ impl Rows {
 }
 
 /// `own_checkpoints` are given if this peer leads.
-fn way(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Way {
+fn way(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Route {
     let leader = turn.ledger.leader().filter(|&leader| leader != turn.me && turn.reaches(leader));
     match turn.cx.parent {
-        _ if own_checkpoints.is_some() && turn.has_quorum() => Way::Here,
-        Some(parent) => Way::To(parent),
-        None if turn.has_quorum() => leader.map_or(Way::Unknown, Way::To),
-        None => Way::Share,
+        _ if own_checkpoints.is_some() && turn.has_quorum() => Route::Here,
+        Some(parent) => Route::To(parent),
+        None if turn.has_quorum() => leader.map_or(Route::Unknown, Route::To),
+        None => Route::Share,
     }
 }

@@ -29,7 +29,7 @@ impl Tokens {
         }
     }
 
-    /// Whether another process keeps petitioning with this peer's key.
+    /// Whether another process keeps sending motions with this peer's key.
     pub fn has_twin(&self) -> bool {
         self.strange >= MANY_STRANGE
     }

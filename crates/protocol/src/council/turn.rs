@@ -1,6 +1,6 @@
 //! What every part of the council may use during one call of `advance`.
 
-use super::message::{Mail, Message};
+use super::message::{Mailbox, Message};
 use crate::change::Index;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
@@ -49,7 +49,7 @@ pub(super) struct Turn<'a, 'cx> {
     pub storage_id: u64,
     pub write_off: &'a mut Option<Index>,
     pub ledger: &'a mut Ledger,
-    pub mail: &'a mut Mail,
+    pub mail: &'a mut Mailbox,
     pub rng: &'a mut SmallRng,
     pub counts: &'a mut Counts,
     /// When the next turn is wanted.

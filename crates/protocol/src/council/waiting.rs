@@ -3,7 +3,7 @@
 //! Stable advances to the newest of these that every member has acknowledged. Rounding down is always safe, so this is
 //! only a cache: it may be thinned, and need not be the same on every voter.
 
-use super::message::{Kept, Message};
+use super::message::{Message, WaitingCut};
 use super::slots::{WAITING_SLOT, cut_slot};
 use super::turn::Turn;
 use crate::change::Index;
@@ -26,13 +26,13 @@ pub(super) struct Waiting {
     /// In order. Their cuts are on disk.
     kept: Vec<Index>,
     /// How far a new voter has got in fetching those from before its time, and when it asks next.
-    recall: Option<(Index, Time)>,
+    fetch: Option<(Index, Time)>,
 }
 
 impl Waiting {
     pub fn open(store: &mut Store) -> Waiting {
         let kept: Vec<Index> = store.load(WAITING_SLOT).unwrap_or_default();
-        Waiting { recall: kept.is_empty().then(Default::default), kept }
+        Waiting { fetch: kept.is_empty().then(Default::default), kept }
     }
 
     pub fn clear(self, store: &mut Store) {
@@ -57,15 +57,15 @@ impl Waiting {
         Some(Checkpoint { index, cut: cut.into() })
     }
 
-    pub fn recall(&mut self, turn: &mut Turn, leader: Option<PeerId>) {
-        let Some((above, again)) = &mut self.recall else { return };
+    pub fn fetch(&mut self, turn: &mut Turn, leader: Option<PeerId>) {
+        let Some((above, again)) = &mut self.fetch else { return };
         let mut others = leader.into_iter().chain(turn.other_voters());
         if let Some(other) = others.find(|&other| other != turn.me && turn.reaches(other))
             && turn.is_due(*again)
         {
             *again = turn.now + REPEAT;
             turn.wake(*again);
-            turn.send(other, Message::Recall { above: *above });
+            turn.send(other, Message::FetchWaiting { above: *above });
         }
     }
 
@@ -74,17 +74,17 @@ impl Waiting {
         let kept =
             next.and_then(|&index| self.load(turn.cx.store, turn.ledger, index)).map(|Checkpoint { index, cut }| {
                 let stable = turn.ledger.stable();
-                Kept { index, stable: stable.index, cut: encode_version(&cut, &stable.cut) }
+                WaitingCut { index, stable: stable.index, cut: encode_version(&cut, &stable.cut) }
             });
-        turn.send(from, Message::Kept { above, kept });
+        turn.send(from, Message::WaitingCut { above, kept });
     }
 
-    pub fn receive(&mut self, turn: &mut Turn, above: Index, kept: Option<Kept>) {
-        if self.recall.is_none_or(|recall| recall.0 != above) {
+    pub fn receive(&mut self, turn: &mut Turn, above: Index, kept: Option<WaitingCut>) {
+        if self.fetch.is_none_or(|fetch| fetch.0 != above) {
             return;
         }
         let Some(kept) = kept.filter(|kept| kept.index > above && kept.index < turn.ledger.news()) else {
-            return self.recall = None;
+            return self.fetch = None;
         };
         let (stable, newest) = (turn.ledger.stable(), turn.ledger.newest());
         if kept.stable == stable.index
@@ -92,7 +92,7 @@ impl Waiting {
             && newest.cut.includes(&cut)
         {
             self.keep(turn, kept.index, &cut);
-            self.recall = Some((kept.index, turn.now));
+            self.fetch = Some((kept.index, turn.now));
             turn.counts.bump("checkpoint-recalled");
         }
     }

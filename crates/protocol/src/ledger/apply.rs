@@ -6,12 +6,12 @@
 
 use super::checkpoint::Checkpoint;
 use super::claim::Claim;
-use super::entry::{Entry, Proposal, Record, StableCut};
-use super::epoch::Event;
+use super::entry::{CheckpointProposal, Entry, Record, StableCut};
+use super::epoch::EpochKind;
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::state::{Dated, Head, Ledger, Settings, Warning, is_council};
-use super::table::Table;
+use super::table::AckTable;
 use super::transition::Transition;
 use super::voters::{Attendance, choose_voters};
 use crate::change::Index;
@@ -39,13 +39,13 @@ impl Ledger {
             head: Head { position: Position { term: 1, index }, wall, stable_advanced: index, ..Head::default() },
             newest: first.clone(),
             stable: first,
-            table: Table::default().next(&vec![index; members.len()], Some(index), Age::default()),
+            table: AckTable::default().next(&vec![index; members.len()], Some(index), Age::default()),
             settings: Dated { changed: index, value: Settings { policy, ..Settings::default() } },
             ..Ledger::default()
         };
         let mut founding = Transition { ledger: &mut ledger, follows: Index(0) };
         let peers = members.into_iter().map(|member| founding.enrol(member)).collect();
-        founding.begin_epoch(Event::Founded, peers, None, String::new());
+        founding.begin_epoch(EpochKind::Founded, peers, None, String::new());
         ledger.voters =
             Dated { changed: index, value: choose_voters(&ledger, |_| true, |_| Some(Attendance::default())) };
         ledger.derive();
@@ -79,7 +79,7 @@ impl Ledger {
         }
         let mut restoring = Transition { ledger: self, follows };
         restoring.readmit(by);
-        restoring.begin_epoch(Event::Restored, given_up, Some(by), reason);
+        restoring.begin_epoch(EpochKind::Restored, given_up, Some(by), reason);
         // Nobody takes edits from a peer that has not read the newest claim, and a forked peer cannot read this one.
         restoring.record_claim(Claim::of_nothing(by, leap, follows));
     }
@@ -90,7 +90,7 @@ impl Transition<'_> {
         match record {
             Record::Tick => {}
             Record::Checkpoint(proposal) => checkpoint(self.ledger, proposal).unwrap_or_default(),
-            Record::Petition(petition) => self.decide(petition),
+            Record::MotionBatch(batch) => self.decide(batch),
             Record::Voters(voters) => change_voters(self.ledger, voters),
             Record::Review => self.review(),
             Record::WriteOff { after, ids } if after == self.ledger.newest.index => self.write_off(leader, ids),
@@ -109,7 +109,7 @@ impl Transition<'_> {
         overdue.retain(|peer| !self.ledger.voters().contains(peer));
         let reason =
             format!("silent for {} hours", self.ledger.policy().remove_after.unwrap_or_default().as_secs() / 3600);
-        self.expel(Event::Removed, &overdue, None, reason);
+        self.expel(EpochKind::Removed, &overdue, None, reason);
         for peer in self.ledger.silence().to_warn(age) {
             self.ledger.settings.change(index).warnings.push(Warning { peer, age });
         }
@@ -119,7 +119,7 @@ impl Transition<'_> {
     /// lost, and its holders issue it again. No marker goes before every member has acknowledged the checkpoint.
     fn write_off(&mut self, by: PeerId, ids: Version) {
         let index = self.ledger.index();
-        self.begin_epoch_with(Event::Lost, Vec::new(), Some(by), WRITE_OFF_REASON.into(), ids);
+        self.begin_epoch_with(EpochKind::Lost, Vec::new(), Some(by), WRITE_OFF_REASON.into(), ids);
         self.record_claim(Claim::of_nothing(by, 0, self.follows));
         self.ledger.table = self.ledger.table.next(&self.ledger.rows(), Some(index), self.ledger.age());
         self.ledger.newest = Checkpoint { index, cut: self.ledger.newest.cut.clone() };
@@ -128,14 +128,14 @@ impl Transition<'_> {
 }
 
 /// `None` if the proposal has been overtaken.
-fn checkpoint(ledger: &mut Ledger, proposal: Proposal) -> Option<()> {
+fn checkpoint(ledger: &mut Ledger, proposal: CheckpointProposal) -> Option<()> {
     // A vote cast before a claim or an advance of stable may hold edits that have since died.
     let overtaken = Rule::FreshVotes.holds() && proposal.read < ledger.fresh_from();
     if overtaken || proposal.after != ledger.newest.index {
         return None;
     }
     let cut = decode_version(&proposal.cut, &ledger.newest.cut).ok().filter(|cut| cut.includes(&ledger.newest.cut))?;
-    let proposed = proposal.rows.marks().map(|mark| mark.acknowledged.min(ledger.newest.index));
+    let proposed = proposal.rows.acks().map(|ack| ack.acknowledged.min(ledger.newest.index));
     let mut rows: Vec<Index> = ledger.rows().into_iter().zip(proposed).map(|(old, new)| old.max(new)).collect();
 
     // Someone may have been admitted since the proposal. Then the cut stands, and stable stays where it was.

@@ -56,23 +56,23 @@ impl Claim {
 pub(super) struct Claimed {
     pub index: Index,
     pub age: Age,
-    claim: Packed,
+    claim: PackedClaim,
 }
 
 /// A claim as the ledger keeps it, which is for ever. A vessel's has a range for each burst of typing, and a range takes
 /// two bytes like this, rather than sixteen.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Claim", into = "Claim")]
-struct Packed(Arc<[u8]>);
+struct PackedClaim(Arc<[u8]>);
 
-impl From<Claim> for Packed {
-    fn from(claim: Claim) -> Packed {
-        Packed(store::encode(&claim).into())
+impl From<Claim> for PackedClaim {
+    fn from(claim: Claim) -> PackedClaim {
+        PackedClaim(store::encode(&claim).into())
     }
 }
 
-impl From<Packed> for Claim {
-    fn from(packed: Packed) -> Claim {
+impl From<PackedClaim> for Claim {
+    fn from(packed: PackedClaim) -> Claim {
         postcard::from_bytes(&packed.0).expect("we packed it ourselves")
     }
 }

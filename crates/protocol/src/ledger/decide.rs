@@ -1,8 +1,8 @@
 //! What each motion does to the ledger, once `permission` has let it pass.
 
 use super::claim::Claim;
-use super::epoch::{Event, digest};
-use super::motion::{Decision, Denial, Motion, Petition};
+use super::epoch::{EpochKind, digest};
+use super::motion::{Decision, Denial, Motion, MotionBatch};
 use super::roster::Standing;
 use super::state::Ledger;
 use super::ticket::Ticket;
@@ -18,22 +18,22 @@ const MAX_DOUBLINGS: usize = 8;
 
 impl Transition<'_> {
     /// Decides motions in order, and leaves the rest to be sent again when it meets one that must wait.
-    pub fn decide(&mut self, petition: Petition) {
-        if !self.ledger.would_hear(petition.from, petition.read) {
+    pub fn decide(&mut self, batch: MotionBatch) {
+        if !self.ledger.would_hear(batch.from, batch.read) {
             return;
         }
         let (index, mut results) = (self.ledger.index(), Vec::new());
-        for (token, on_behalf_of, motion) in petition.motions {
-            let checked = self.ledger.check(petition.from, on_behalf_of, &motion);
+        for (token, on_behalf_of, motion) in batch.motions {
+            let checked = self.ledger.check(batch.from, on_behalf_of, &motion);
             let must_wait = motion.expels().iter().any(|peer| self.ledger.voters().contains(peer))
                 || (matches!(motion, Motion::Claim(_) | Motion::Revoke { .. } | Motion::GiveUp { .. })
                     && self.ledger.newest_claim() == index);
             if checked.is_ok() && must_wait {
                 break;
             }
-            results.push((token, checked.and_then(|()| self.enact(petition.from, on_behalf_of, motion))));
+            results.push((token, checked.and_then(|()| self.enact(batch.from, on_behalf_of, motion))));
         }
-        self.ledger.decisions.change(index).insert(petition.from, Decision { index, results });
+        self.ledger.decisions.change(index).insert(batch.from, Decision { index, results });
     }
 
     /// Carries out a motion that has passed `check`. Asking for what is already so succeeds, and changes nothing.
@@ -52,14 +52,14 @@ impl Transition<'_> {
                     let ticket = self.use_ticket(&invitation)?;
                     let peer = self.enrol((profile, ticket.operator));
                     self.inherit_seat(peer);
-                    self.begin_epoch(Event::Joined, vec![peer], Some(ticket.by), String::new());
+                    self.begin_epoch(EpochKind::Joined, vec![peer], Some(ticket.by), String::new());
                 }
             },
             Motion::Return => self.readmit(on_behalf_of),
             Motion::SetProfile(profile) => self.ledger.roster.change(from, index).profile = profile,
-            Motion::Remove { peers, reason } => self.expel(Event::Removed, &peers, Some(from), reason),
-            Motion::Retire { peers, reason } => self.expel(Event::Retired, &peers, Some(from), reason),
-            Motion::Revoke { peers, reason } => self.expel(Event::Revoked, &peers, Some(from), reason),
+            Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(from), reason),
+            Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(from), reason),
+            Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(from), reason),
             Motion::SetVoters(mut voters) => {
                 voters.sort_unstable();
                 voters.dedup();

@@ -3,10 +3,10 @@
 //! A new kind of entry is a variant of [`Record`]. The council's `leader` proposes it, and `apply` says what it does.
 
 use super::checkpoint::Checkpoint;
-use super::motion::Petition;
+use super::motion::MotionBatch;
 use super::position::Age;
 use super::state::Ledger;
-use super::table::Table;
+use super::table::AckTable;
 use crate::change::Index;
 use crate::codec::encode_version;
 use crate::identity::PeerId;
@@ -28,8 +28,8 @@ pub(crate) struct Entry {
 pub(crate) enum Record {
     /// Says only who leads, and how old the fleet is.
     Tick,
-    Checkpoint(Proposal),
-    Petition(Petition),
+    Checkpoint(CheckpointProposal),
+    MotionBatch(MotionBatch),
     /// Differs from the last list by one voter, so that any two majorities overlap.
     Voters(Vec<PeerId>),
     /// Applies the policy for silence.
@@ -44,14 +44,14 @@ pub(crate) enum Record {
 
 /// A checkpoint, as the leader proposes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub(crate) struct CheckpointProposal {
     /// The checkpoint that it follows, against whose cut its own is coded.
     pub(super) after: Index,
     pub(super) cut: Vec<u8>,
     /// How far the least well read of the votes behind the cut had read.
     pub(super) read: Index,
     /// Only its rows count.
-    pub(super) rows: Table,
+    pub(super) rows: AckTable,
     pub(super) stable: Index,
     pub(super) stable_cut: StableCut,
 }
@@ -67,13 +67,19 @@ pub(super) enum StableCut {
 
 impl Ledger {
     /// A checkpoint to follow the newest. `cut` comes from votes that had all read as far as `read`.
-    pub(crate) fn propose(&self, cut: &Version, read: Index, rows: &[Index], stable: &Checkpoint) -> Proposal {
+    pub(crate) fn propose(
+        &self,
+        cut: &Version,
+        read: Index,
+        rows: &[Index],
+        stable: &Checkpoint,
+    ) -> CheckpointProposal {
         let stable_cut = match stable.index {
             index if index == self.stable.index => StableCut::Unchanged,
             index if index == self.newest.index => StableCut::OfNewest,
             _ => StableCut::Coded(encode_version(&stable.cut, &self.newest.cut)),
         };
-        let (cut, rows) = (encode_version(cut, &self.newest.cut), Table::default().next(rows, None, Age::default()));
-        Proposal { after: self.newest.index, cut, read, rows, stable: stable.index, stable_cut }
+        let (cut, rows) = (encode_version(cut, &self.newest.cut), AckTable::default().next(rows, None, Age::default()));
+        CheckpointProposal { after: self.newest.index, cut, read, rows, stable: stable.index, stable_cut }
     }
 }

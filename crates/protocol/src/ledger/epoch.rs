@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// What began an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum Event {
+pub enum EpochKind {
     Founded,
     Joined,
     Returned,
@@ -25,15 +25,15 @@ pub enum Event {
     Lost,
 }
 
-impl Event {
+impl EpochKind {
     /// The standing that it gives to the peers that its epoch names, if it changes that.
     pub(super) fn standing(self) -> Option<Standing> {
         match self {
-            Event::Founded | Event::Joined | Event::Returned => Some(Standing::Member),
-            Event::Removed => Some(Standing::Removed),
-            Event::Retired => Some(Standing::Retired),
-            Event::Revoked => Some(Standing::Revoked),
-            Event::Restored | Event::Lost => None,
+            EpochKind::Founded | EpochKind::Joined | EpochKind::Returned => Some(Standing::Member),
+            EpochKind::Removed => Some(Standing::Removed),
+            EpochKind::Retired => Some(Standing::Retired),
+            EpochKind::Revoked => Some(Standing::Revoked),
+            EpochKind::Restored | EpochKind::Lost => None,
         }
     }
 }
@@ -44,7 +44,7 @@ pub struct Epoch {
     pub number: u64,
     pub index: Index,
     pub wall: Wall,
-    pub event: Event,
+    pub event: EpochKind,
     pub peers: Vec<PeerId>,
     /// The operator behind it. None for the founding, a return, and a removal by policy.
     pub by: Option<PeerId>,

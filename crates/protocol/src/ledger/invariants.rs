@@ -1,6 +1,6 @@
 //! What holds of every ledger, whether it was reached by applying entries or by reading updates.
 
-use super::epoch::Event;
+use super::epoch::EpochKind;
 use super::state::{Ledger, is_council};
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -20,7 +20,7 @@ impl Ledger {
             assert!(epoch.number == number && epoch.follows < epoch.index && epoch.index <= index, "{epoch:?}");
         }
         assert!(self.history.is_sorted_by_key(|epoch| epoch.index), "epochs are in order");
-        let restoration = self.history.iter().rfind(|epoch| epoch.event == Event::Restored);
+        let restoration = self.history.iter().rfind(|epoch| epoch.event == EpochKind::Restored);
         assert_eq!(self.restored, restoration.map_or(Index(0), |epoch| epoch.index), "the last restoration is known");
 
         for (number, peer) in (0..).zip(self.roster.iter()) {

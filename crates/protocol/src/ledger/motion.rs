@@ -101,7 +101,7 @@ pub enum Denial {
 
 /// One peer's undecided motions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Petition {
+pub(crate) struct MotionBatch {
     pub from: PeerId,
     /// How far its sender had read. One that had not read its last decision may be a repeat, and is ignored.
     pub read: Index,

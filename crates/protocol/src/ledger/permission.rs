@@ -3,7 +3,7 @@
 //! A motion is judged when it is applied, against the ledger as it then stands. So it does not matter what its sender
 //! or the leader believed: an operator who has just been removed is refused.
 
-use super::motion::{Denial, Motion, Petition};
+use super::motion::{Denial, Motion, MotionBatch};
 use super::roster::{Member, Roster, Standing};
 use super::state::Ledger;
 use crate::identity::{PeerId, Profile};
@@ -58,21 +58,20 @@ impl Ledger {
         }
     }
 
-    /// The peers that a petition would remove, retire or revoke. Voters among them must give up their seats first: removed
+    /// The peers that a batch would remove, retire or revoke. Voters among them must give up their seats first: removed
     /// peers are cut off from the rest, so removing them outright could cost the council its majority.
-    pub(crate) fn expels<'a>(&'a self, petition: &'a Petition) -> impl Iterator<Item = PeerId> + 'a {
-        let passes = |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| {
-            self.check(petition.from, *on_behalf_of, motion).is_ok()
-        };
-        let mut expelled = petition.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
+    pub(crate) fn expels<'a>(&'a self, batch: &'a MotionBatch) -> impl Iterator<Item = PeerId> + 'a {
+        let passes =
+            |(_, on_behalf_of, motion): &&(u32, PeerId, Motion)| self.check(batch.from, *on_behalf_of, motion).is_ok();
+        let mut expelled = batch.motions.iter().filter(passes).map(|(.., motion)| motion.expels());
         // One motion at a time, since together they might leave nobody.
         expelled.find(|peers| !peers.is_empty()).unwrap_or_default().iter().copied()
     }
 
-    /// Whether an operator asks in this petition to restore the council.
-    pub(crate) fn asks_to_restore(&self, petition: &Petition) -> bool {
-        petition.motions.iter().any(|(_, on_behalf_of, motion)| {
-            matches!(motion, Motion::Restore { .. }) && self.check(petition.from, *on_behalf_of, motion).is_ok()
+    /// Whether an operator asks in this batch to restore the council.
+    pub(crate) fn asks_to_restore(&self, batch: &MotionBatch) -> bool {
+        batch.motions.iter().any(|(_, on_behalf_of, motion)| {
+            matches!(motion, Motion::Restore { .. }) && self.check(batch.from, *on_behalf_of, motion).is_ok()
         })
     }
 }

@@ -77,8 +77,8 @@ impl<'a> Silence<'a> {
 
     /// The members that have news to acknowledge, and since when.
     pub(crate) fn behind(self) -> impl Iterator<Item = (PeerId, Age)> + 'a {
-        let members = self.ledger.roster.iter().zip(self.ledger.table.marks()).filter(|(peer, _)| peer.is_member());
-        members.filter_map(move |(member, mark)| Some((member.id, mark.behind_since?.max(member.since))))
+        let members = self.ledger.roster.iter().zip(self.ledger.table.acks()).filter(|(peer, _)| peer.is_member());
+        members.filter_map(move |(member, ack)| Some((member.id, ack.behind_since?.max(member.since))))
     }
 
     /// The newest checkpoint that may be called stable, given everyone's `rows`.

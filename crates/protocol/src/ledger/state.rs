@@ -2,12 +2,12 @@
 
 use super::checkpoint::{Checkpoint, Row};
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, Event, WriteOff, digest};
+use super::epoch::{Epoch, EpochKind, WriteOff, digest};
 use super::motion::{Decision, Denial};
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
-use super::table::Table;
+use super::table::AckTable;
 use super::ticket::{Ticket, Tickets};
 use crate::change::Index;
 use crate::identity::{Invitation, PeerId};
@@ -79,13 +79,13 @@ pub struct Ledger {
     pub(super) history: Vec<Epoch>,
     pub(super) newest: Checkpoint,
     pub(super) stable: Checkpoint,
-    pub(super) table: Table,
+    pub(super) table: AckTable,
     pub(super) claims: Vec<Claimed>,
     /// Where each term began that a lone voter led. Those terms are random, and so tell two histories apart.
     pub(super) lone_terms: Vec<Position>,
     pub(super) voters: Dated<Vec<PeerId>>,
     pub(super) settings: Dated<Settings>,
-    /// The answer to each peer's last petition.
+    /// The answer to each peer's last batch.
     pub(super) decisions: Dated<BTreeMap<PeerId, Decision>>,
     /// The least row of any member. Derived.
     pub(super) least_row: Index,
@@ -132,7 +132,7 @@ impl Ledger {
 
     /// The newest checkpoint that `peer` is known to have acknowledged, or zero.
     pub fn row(&self, peer: PeerId) -> Index {
-        self.table.mark(peer).acknowledged
+        self.table.ack(peer).acknowledged
     }
 
     /// Whether the table shows the stable checkpoint acknowledged by every member of the current epoch.
@@ -229,13 +229,13 @@ impl Ledger {
 
     /// Every peer's row, by number.
     pub(crate) fn rows(&self) -> Vec<Index> {
-        self.table.marks().map(|mark| mark.acknowledged).take(self.roster.len()).collect()
+        self.table.acks().map(|ack| ack.acknowledged).take(self.roster.len()).collect()
     }
 
     /// Works out again what follows from the table and the roster.
     pub(super) fn derive(&mut self) {
-        let rows = self.roster.iter().zip(self.table.marks());
-        let least = rows.filter(|(peer, _)| peer.is_member()).map(|(_, mark)| mark.acknowledged).min();
+        let rows = self.roster.iter().zip(self.table.acks());
+        let least = rows.filter(|(peer, _)| peer.is_member()).map(|(_, ack)| ack.acknowledged).min();
         self.least_row = least.unwrap_or_default();
     }
 
@@ -252,7 +252,7 @@ impl Ledger {
     /// Oldest first.
     pub fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
         let epochs = &self.history[self.history.partition_point(|epoch| epoch.index <= index)..];
-        let write_offs = epochs.iter().filter(|epoch| epoch.event == Event::Lost);
+        let write_offs = epochs.iter().filter(|epoch| epoch.event == EpochKind::Lost);
         write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.clone() })
     }
 
@@ -306,7 +306,7 @@ impl Ledger {
         results.iter().find(|result| result.0 == token).map(|result| result.1)
     }
 
-    /// Whether a petition counts whose sender had read this far.
+    /// Whether a batch counts whose sender had read this far.
     pub(crate) fn would_hear(&self, from: PeerId, read: Index) -> bool {
         let decided = self.decisions.value.get(&from).map_or(Index(0), |decision| decision.index);
         self.roster.get(from).is_some_and(|sender| sender.is_member() && read >= decided.max(sender.admitted))
@@ -319,7 +319,7 @@ impl Ledger {
     }
 
     pub(super) fn remember_epoch(&mut self, epoch: Epoch) {
-        if epoch.event == Event::Restored {
+        if epoch.event == EpochKind::Restored {
             self.restored = epoch.index;
         }
         self.history.push(epoch);

@@ -39,8 +39,8 @@ impl Ledger {
 
     pub(crate) fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {
         let (from, token) = (PeerId(from), self.index().0 as u32);
-        let petition = Petition { from, read: self.index(), motions: vec![(token, PeerId(on_behalf_of), motion)] };
-        self.record(0, Record::Petition(petition));
+        let batch = MotionBatch { from, read: self.index(), motions: vec![(token, PeerId(on_behalf_of), motion)] };
+        self.record(0, Record::MotionBatch(batch));
         self.decision(from, token)
     }
 
@@ -116,7 +116,7 @@ fn only_operators_change_the_roster_and_a_revoked_key_never_returns() {
     assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.join(9), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.ask_claim(1, ids(9, 1)), Some(Err(Denial::RevokedAuthor)));
-    let events = [Event::Founded, Event::Removed, Event::Returned, Event::Revoked];
+    let events = [EpochKind::Founded, EpochKind::Removed, EpochKind::Returned, EpochKind::Revoked];
     assert!(ledger.history().iter().map(|epoch| epoch.event).eq(events));
 }
 
@@ -211,15 +211,15 @@ fn updates_and_the_disk_give_back_the_very_same_ledger() {
     let rng = &mut SmallRng::seed_from_u64(2);
     let history = history(rng);
     let mut store = Store::open(Box::new(MemoryDisk::new())).unwrap();
-    let mut journal = Journal::default();
+    let mut saved = SavedLedger::default();
     for (at, ledger) in history.iter().enumerate() {
         let mut older = history[rng.random_range(0..=at)].clone();
         let since = Index(rng.random_range(0..=older.index().0));
         assert_eq!(ledger.clone().learn(&older.update_since(since)), Ok(false));
         older.learn(&ledger.update_since(since)).unwrap();
         assert_eq!(&older, ledger);
-        journal.save(&mut store, ledger);
-        assert_eq!(Journal::open(&mut store).1.as_ref(), Some(ledger));
+        saved.save(&mut store, ledger);
+        assert_eq!(SavedLedger::open(&mut store).1.as_ref(), Some(ledger));
     }
     assert_eq!(history[0].clone().learn(&history[9].update_since(history[5].index())), Err(BadUpdate::Gap));
 }

@@ -1,7 +1,7 @@
 //! The changes that several kinds of entry have in common: beginning an epoch, and recording a claim.
 
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, Event, digest};
+use super::epoch::{Epoch, EpochKind, digest};
 use super::roster::{Member, Standing};
 use super::state::Ledger;
 use crate::change::Index;
@@ -34,8 +34,9 @@ impl Transition<'_> {
         id
     }
 
-    pub fn begin_epoch(&mut self, event: Event, peers: Vec<PeerId>, by: Option<PeerId>, reason: String) {
-        let is_theirs = |span: &Span| event == Event::Removed && peers.contains(&PeerId::author_of(span.start.stream));
+    pub fn begin_epoch(&mut self, event: EpochKind, peers: Vec<PeerId>, by: Option<PeerId>, reason: String) {
+        let is_theirs =
+            |span: &Span| event == EpochKind::Removed && peers.contains(&PeerId::author_of(span.start.stream));
         let held = self.ledger.newest.cut.spans().filter(is_theirs).collect();
         self.begin_epoch_with(event, peers, by, reason, held);
     }
@@ -43,7 +44,7 @@ impl Transition<'_> {
     /// See [`Epoch::held`].
     pub fn begin_epoch_with(
         &mut self,
-        event: Event,
+        event: EpochKind,
         peers: Vec<PeerId>,
         by: Option<PeerId>,
         reason: String,
@@ -79,23 +80,23 @@ impl Transition<'_> {
 
     pub fn readmit(&mut self, peer: PeerId) {
         if !self.ledger.roster.is_member(peer) {
-            self.begin_epoch(Event::Returned, vec![peer], None, String::new());
+            self.begin_epoch(EpochKind::Returned, vec![peer], None, String::new());
         }
     }
 
     /// Removes, retires or revokes those of the peers for whom that is a change.
-    pub fn expel(&mut self, event: Event, peers: &[PeerId], by: Option<PeerId>, reason: String) {
+    pub fn expel(&mut self, event: EpochKind, peers: &[PeerId], by: Option<PeerId>, reason: String) {
         let changes = |peer: &&Member| match peer.standing {
             Standing::Member => true,
-            Standing::Removed => event != Event::Removed,
-            Standing::Retired => event == Event::Revoked,
+            Standing::Removed => event != EpochKind::Removed,
+            Standing::Retired => event == EpochKind::Revoked,
             Standing::Revoked => false,
         };
         let named = self.ledger.roster.iter().filter(|peer| peers.contains(&peer.id));
         let peers: Vec<PeerId> = named.filter(changes).map(|peer| peer.id).collect();
         if !peers.is_empty() {
             self.begin_epoch(event, peers, by, reason);
-            if let (Event::Revoked, Some(by)) = (event, by) {
+            if let (EpochKind::Revoked, Some(by)) = (event, by) {
                 // Changes die of this, so votes must be cast and feeds begun afresh, as after any claim.
                 self.record_claim(Claim::of_nothing(by, 0, self.follows));
             }

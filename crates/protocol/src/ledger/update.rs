@@ -7,7 +7,7 @@ use super::motion::Decision;
 use super::position::Position;
 use super::roster::Member;
 use super::state::{Dated, Head, Ledger, Settings, is_council};
-use super::table::Table;
+use super::table::AckTable;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
@@ -46,7 +46,7 @@ struct Rest {
     seal: u64,
     epochs: Vec<Epoch>,
     peers: Vec<Member>,
-    table: Option<Table>,
+    table: Option<AckTable>,
     claims: Vec<Claimed>,
     /// Beginning with the last that the receiver should have.
     lone_terms: Vec<Position>,

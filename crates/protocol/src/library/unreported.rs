@@ -12,7 +12,7 @@ use super::Library;
 use crate::api;
 use crate::change::{Change, DocId, Index};
 use crate::identity::PeerId;
-use crate::ledger::{Epoch, Event, Ledger, Member};
+use crate::ledger::{Epoch, EpochKind, Ledger, Member};
 use crate::store::{Kind, Store};
 use driftline_text::{Document, Edit, Id, Outcome, OwnSide, Span, Version};
 use serde::{Deserialize, Serialize};
@@ -80,16 +80,17 @@ impl Library {
         self.report_unharmed(me);
         let admitted = self.progress.admitted;
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me.id));
-        self.unreported.last_removal = ours.clone().find(|epoch| epoch.event == Event::Removed).cloned();
+        self.unreported.last_removal = ours.clone().find(|epoch| epoch.event == EpochKind::Removed).cloned();
         if let Some(removal) = &self.unreported.last_removal {
             let later = ledger.history().iter().rev().take_while(|epoch| epoch.index >= removal.index);
-            let returned = later.filter(|epoch| epoch.event == Event::Returned).flat_map(|epoch| &epoch.peers);
+            let returned = later.filter(|epoch| epoch.event == EpochKind::Returned).flat_map(|epoch| &epoch.peers);
             let out = ledger.roster().iter().filter(|peer| !peer.is_member()).map(|peer| &peer.id);
             self.unreported.absent = returned.chain(out).copied().collect();
         }
         // A removal may share its entry with the admission before it.
-        let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == Event::Removed);
-        self.unreported.removal = since.filter(|epoch| epoch.event == Event::Removed && admitted.0 > 0).last().cloned();
+        let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == EpochKind::Removed);
+        self.unreported.removal =
+            since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last().cloned();
         if me.standing.is_final() {
             // Its shipmates may still bring some of its changes into a cut.
             let ours: Version = ledger.newest().cut.spans().filter(|&span| self.is_ours(span)).collect();

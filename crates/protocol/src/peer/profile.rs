@@ -13,7 +13,7 @@ pub struct OwnProfile {
     /// What it last agreed to, since this start.
     agreed: Option<Profile>,
     /// The roster has had another profile since. Only a peer's own key can change that, and the ledger ignores
-    /// petitions from before its last decision, so it was no earlier start: a copy of this peer is running.
+    /// motions from before its last decision, so it was no earlier start: a copy of this peer is running.
     has_clone: bool,
 }
 

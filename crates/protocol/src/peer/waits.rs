@@ -71,7 +71,7 @@ impl Inspector<'_> {
             return reason.filter(|reason| !reason.whom.is_empty()).unwrap_or_else(nobody);
         }
         // With nothing on its way from the neighbours, it must come from those who made the cut.
-        let reason = self.catching_up().or_else(|| peer.council.shortfall()).or_else(|| peer.council.obstacle());
+        let reason = self.catching_up().or_else(|| peer.council.lost_cut()).or_else(|| peer.council.obstacle());
         reason.unwrap_or_else(|| {
             Cause::UnderWay { progress: peer.library.held().index.0 }.about(self.feeding_neighbours())
         })
@@ -122,7 +122,7 @@ impl Inspector<'_> {
         if !silent.is_empty() {
             reasons.push(Cause::Silent.about_peers(roster, silent));
         }
-        let shortfall = self.0.council.shortfall().filter(|_| self.catching_up().is_none());
+        let shortfall = self.0.council.lost_cut().filter(|_| self.catching_up().is_none());
         // With no council to record it, a member that has answered would be taken for one that has not.
         let is_table_current = shortfall.is_none() && self.0.council.obstacle().is_none();
         reasons.extend(shortfall);

@@ -16,18 +16,18 @@ const KEY_BITS: u32 = 40;
 
 /// What a slot has been given since the last flush.
 #[derive(Clone)]
-pub enum Change<T> {
+pub enum SlotChange<T> {
     Replaced(T),
     Appended(T),
     Deleted,
 }
 
-impl<T> Change<T> {
-    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Change<U> {
+impl<T> SlotChange<T> {
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> SlotChange<U> {
         match self {
-            Change::Replaced(contents) => Change::Replaced(convert(contents)),
-            Change::Appended(contents) => Change::Appended(convert(contents)),
-            Change::Deleted => Change::Deleted,
+            SlotChange::Replaced(contents) => SlotChange::Replaced(convert(contents)),
+            SlotChange::Appended(contents) => SlotChange::Appended(convert(contents)),
+            SlotChange::Deleted => SlotChange::Deleted,
         }
     }
 }
@@ -80,20 +80,20 @@ impl Blobs {
     pub fn cut_up(
         &mut self,
         disk: &mut dyn Disk,
-        slots: Vec<(u64, Change<Vec<u8>>)>,
+        slots: Vec<(u64, SlotChange<Vec<u8>>)>,
     ) -> Result<Vec<(u64, Option<Blob>)>, DiskError> {
         let mut blobs = Vec::with_capacity(slots.len());
         for (key, slot) in slots {
             let before = self.0.remove(&key).unwrap_or(0);
             let rest = match slot {
-                Change::Appended(more) if before > 0 => {
+                SlotChange::Appended(more) if before > 0 => {
                     let mut bytes = Vec::new();
                     read_extent(disk, extent(key, before - 1), &mut bytes)?;
                     let is_full = bytes.len() >= FULL_EXTENT_BYTES;
                     Some(if is_full { (before, more) } else { (before - 1, [bytes, more].concat()) })
                 }
-                Change::Appended(bytes) | Change::Replaced(bytes) => Some((0, bytes)),
-                Change::Deleted => None,
+                SlotChange::Appended(bytes) | SlotChange::Replaced(bytes) => Some((0, bytes)),
+                SlotChange::Deleted => None,
             };
             let after = rest.as_ref().map_or(0, |(first, bytes)| first + extents_for(bytes.len()));
             blobs.extend((after..before).map(|number| (extent(key, number), None)));

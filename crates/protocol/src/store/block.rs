@@ -15,7 +15,7 @@ pub const HOLE: &[u8] = &[0];
 const LONGEST_HEADER_BYTES: usize = 16;
 
 /// What some bytes begin with.
-pub enum Start {
+pub enum Parsed {
     /// A sound block, with its entries in this range.
     Block(Range<usize>),
     /// Perhaps a block, if more bytes follow.
@@ -32,17 +32,17 @@ pub fn header(key: u64, entries: &[u8]) -> Vec<u8> {
     header
 }
 
-pub fn start_of(key: u64, bytes: &[u8]) -> Start {
+pub fn start_of(key: u64, bytes: &[u8]) -> Parsed {
     let mut rest = bytes;
     let Some((len, sum, found)) = take_header(&mut rest) else {
-        return if bytes.len() < LONGEST_HEADER_BYTES { Start::Short } else { Start::Damage };
+        return if bytes.len() < LONGEST_HEADER_BYTES { Parsed::Short } else { Parsed::Damage };
     };
     let start = bytes.len() - rest.len();
     match rest.get(..len as usize) {
-        _ if found != check(len, sum) => Start::Damage,
-        None => Start::Short,
-        Some(entries) if checksum(key, entries) == sum => Start::Block(start..start + entries.len()),
-        Some(_) => Start::Damage,
+        _ if found != check(len, sum) => Parsed::Damage,
+        None => Parsed::Short,
+        Some(entries) if checksum(key, entries) == sum => Parsed::Block(start..start + entries.len()),
+        Some(_) => Parsed::Damage,
     }
 }
 
@@ -50,7 +50,7 @@ pub fn start_of(key: u64, bytes: &[u8]) -> Start {
 pub fn entries_of(key: u64, mut blocks: Vec<u8>) -> Option<Vec<u8>> {
     let (mut read, mut kept) = (0, 0);
     while read < blocks.len() {
-        let Start::Block(entries) = start_of(key, &blocks[read..]) else { return None };
+        let Parsed::Block(entries) = start_of(key, &blocks[read..]) else { return None };
         blocks.copy_within(read + entries.start..read + entries.end, kept);
         (read, kept) = (read + entries.end, kept + entries.len());
     }

@@ -2,8 +2,8 @@
 //!
 //! Nothing here knows of commits. Writes are remembered until a flush moves them all to the disk's blobs at once.
 
-use super::blobs::{Blobs, Change, LARGEST_EXTENT_BYTES, extent, read_extent};
-use super::block::{self, Start};
+use super::blobs::{Blobs, LARGEST_EXTENT_BYTES, SlotChange, extent, read_extent};
+use super::block::{self, Parsed};
 use super::disk::{Disk, DiskError};
 use super::entries::{Entries, Holds};
 use super::layers::{Layers, Settle, Writes};
@@ -19,7 +19,7 @@ pub const HEAD: Slot = Kind::Head.slot(0);
 
 /// The [`Layers`] follow it, in the same slot.
 #[derive(Serialize, Deserialize)]
-pub struct Head {
+pub struct Superblock {
     pub format: u32,
     /// Rises with each flush. A crash can leave frames of the last one in the log, and they must not count twice.
     pub generation: u32,
@@ -58,7 +58,7 @@ pub struct Contents {
     pub disk: Box<dyn Disk>,
     pub blobs: Blobs,
     pub layers: Layers,
-    unflushed: FxHashMap<u64, Change<Entries>>,
+    unflushed: FxHashMap<u64, SlotChange<Entries>>,
     unflushed_bytes: u64,
     /// The first failure of the disk, which every later commit returns.
     pub failure: Option<DiskError>,
@@ -91,8 +91,8 @@ impl Contents {
     pub fn remember(&mut self, write: Write, key: u64, bytes: &[u8]) {
         self.unflushed_bytes += bytes.len() as u64;
         match write {
-            Write::Put => _ = self.unflushed.insert(key, Change::Replaced(bytes.to_vec().into())),
-            Write::Delete => _ = self.unflushed.insert(key, Change::Deleted),
+            Write::Put => _ = self.unflushed.insert(key, SlotChange::Replaced(bytes.to_vec().into())),
+            Write::Delete => _ = self.unflushed.insert(key, SlotChange::Deleted),
             Write::Append => self.entries_to_append_to(key).push(bytes),
             Write::AppendPacked => self.entries_to_append_to(key).push_packed(bytes),
         }
@@ -100,7 +100,7 @@ impl Contents {
 
     pub fn replace(&mut self, key: u64, entries: Entries) {
         self.unflushed_bytes += entries.bytes().len() as u64;
-        self.unflushed.insert(key, Change::Replaced(entries));
+        self.unflushed.insert(key, SlotChange::Replaced(entries));
     }
 
     /// Says that entries may have been lost at the slot's present end.
@@ -109,13 +109,13 @@ impl Contents {
     }
 
     fn entries_to_append_to(&mut self, key: u64) -> &mut Entries {
-        let change = self.unflushed.entry(key).or_insert(Change::Appended(Entries::default()));
-        if let Change::Deleted = change {
-            *change = Change::Replaced(Entries::default());
+        let change = self.unflushed.entry(key).or_insert(SlotChange::Appended(Entries::default()));
+        if let SlotChange::Deleted = change {
+            *change = SlotChange::Replaced(Entries::default());
         }
         match change {
-            Change::Replaced(entries) | Change::Appended(entries) => entries,
-            Change::Deleted => unreachable!("it was replaced above"),
+            SlotChange::Replaced(entries) | SlotChange::Appended(entries) => entries,
+            SlotChange::Deleted => unreachable!("it was replaced above"),
         }
     }
 
@@ -128,8 +128,8 @@ impl Contents {
         blobs.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
 
         let fingerprint = self.blobs.fingerprint();
-        let head = Head { format: FORMAT, generation: wal.generation, log: wal.log, fingerprint };
-        let heads = with_spare(HEAD.key(), Change::Replaced(encode(&(head, &self.layers)).into()));
+        let head = Superblock { format: FORMAT, generation: wal.generation, log: wal.log, fingerprint };
+        let heads = with_spare(HEAD.key(), SlotChange::Replaced(encode(&(head, &self.layers)).into()));
         blobs.extend(self.blobs.cut_up(&mut *self.disk, heads.collect())?);
         self.disk.write_blobs(blobs)
     }
@@ -157,7 +157,7 @@ impl Contents {
     pub fn numbers(&self, kind: Kind) -> Vec<u32> {
         let mut keys: Vec<_> = self.keys().collect();
         keys.retain(|&key| kind.slot(key as u32).key() == key);
-        keys.retain(|key| !matches!(self.unflushed.get(key), Some(Change::Deleted)));
+        keys.retain(|key| !matches!(self.unflushed.get(key), Some(SlotChange::Deleted)));
         keys.sort_unstable();
         keys.dedup();
         keys.into_iter().map(|key| key as u32).collect()
@@ -170,19 +170,19 @@ impl Contents {
         while cursor.taken < cursor.blocks.len() || cursor.fetched < to_fetch {
             let rest = &cursor.blocks[cursor.taken..];
             match block::start_of(key, rest) {
-                Start::Block(entries) => {
+                Parsed::Block(entries) => {
                     (cursor.taken, cursor.is_in_hole) = (cursor.taken + entries.end, false);
                     visited_bytes += entries.len();
                     visit(&rest[entries]);
                 }
                 _ if visited_bytes > 0 => return Part::Entries,
-                Start::Short if cursor.fetched < to_fetch => {
+                Parsed::Short if cursor.fetched < to_fetch => {
                     if let Err(failure) = self.fetch(key, cursor) {
                         self.fail::<()>(failure);
                         return Part::End;
                     }
                 }
-                Start::Short | Start::Damage => {
+                Parsed::Short | Parsed::Damage => {
                     cursor.taken += 1;
                     if !std::mem::replace(&mut cursor.is_in_hole, true) {
                         return Part::Hole;
@@ -223,13 +223,13 @@ impl Contents {
     /// Whether the disk has some of the slot that still counts.
     fn is_on_disk(&self, key: u64) -> bool {
         (self.blobs.extents(key) > 0 || self.layers.has(key))
-            && matches!(self.unflushed.get(&key), None | Some(Change::Appended(_)))
+            && matches!(self.unflushed.get(&key), None | Some(SlotChange::Appended(_)))
     }
 
     fn in_memory(&self, key: u64) -> Option<&Entries> {
         match self.unflushed.get(&key)? {
-            Change::Replaced(entries) | Change::Appended(entries) => Some(entries),
-            Change::Deleted => None,
+            SlotChange::Replaced(entries) | SlotChange::Appended(entries) => Some(entries),
+            SlotChange::Deleted => None,
         }
     }
 
@@ -244,7 +244,7 @@ impl Contents {
             let lengths = copies.each_ref().map(|copy| copy.as_ref().map(|entries| entries.bytes().len()));
             let better = copies.into_iter().flatten().max_by_key(|entries| entries.bytes().len());
             if let Some(better) = better.filter(|_| lengths[0] != lengths[1]) {
-                self.unflushed.insert(key, Change::Replaced(better));
+                self.unflushed.insert(key, SlotChange::Replaced(better));
                 has_restored = true;
             } else if self.blobs.extents(key) == 0 {
                 // Its spare is damaged, and shows that there was something to lose.
@@ -271,7 +271,7 @@ impl Contents {
         let mut held_bytes = 0;
         for (&key, change) in &self.unflushed {
             assert!(Slot::from_key(key).is_some(), "only slots are written, and their spares follow at a flush");
-            if let Change::Replaced(entries) | Change::Appended(entries) = change {
+            if let SlotChange::Replaced(entries) | SlotChange::Appended(entries) = change {
                 entries.check_invariants();
                 // One that was restored from its spare is flushed by the first commit, and not counted.
                 held_bytes += if is_kept_twice(key) { 0 } else { entries.bytes().len() as u64 };

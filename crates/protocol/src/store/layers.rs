@@ -5,7 +5,7 @@
 //! followed by its **pieces** of the last few layers. Each flush **settles** a share of the slots, by moving their pieces
 //! to their blobs. So every layer empties in time, and is dropped whole.
 
-use super::blobs::{Change, extent, read_blob};
+use super::blobs::{SlotChange, extent, read_blob};
 use super::disk::{Blob, Disk, DiskError};
 use super::slot::Kind;
 use super::spare::is_kept_twice;
@@ -18,7 +18,7 @@ const LAYERS: u64 = if cfg!(test) { 3 } else { 8 };
 const SHEET_BYTES: usize = if cfg!(test) { 16 } else { (16 << 10) - 32 };
 
 #[derive(Serialize, Deserialize)]
-struct Piece {
+struct LayerPiece {
     layer: u32,
     start: u32,
     len: u32,
@@ -30,7 +30,7 @@ pub struct Layers {
     /// How many sheets each layer has.
     sheets: BTreeMap<u32, u64>,
     /// By slot, oldest first.
-    pieces: BTreeMap<u64, Vec<Piece>>,
+    pieces: BTreeMap<u64, Vec<LayerPiece>>,
 }
 
 /// Which slots a flush settles.
@@ -44,7 +44,7 @@ pub enum Settle {
 
 /// What one flush writes: slots, for the blobs, and sheets.
 pub struct Writes {
-    pub slots: Vec<(u64, Change<Vec<u8>>)>,
+    pub slots: Vec<(u64, SlotChange<Vec<u8>>)>,
     pub sheets: Vec<(u64, Option<Blob>)>,
 }
 
@@ -83,22 +83,22 @@ impl Layers {
     pub fn lay(
         &mut self,
         disk: &mut dyn Disk,
-        mut unflushed: BTreeMap<u64, Change<Vec<u8>>>,
+        mut unflushed: BTreeMap<u64, SlotChange<Vec<u8>>>,
         settle: Settle,
     ) -> Result<Writes, DiskError> {
         self.newest += 1;
         let newest = self.newest;
         let is_due = |key: u64| settle == Settle::All || key % LAYERS == u64::from(newest) % LAYERS;
         for key in self.keys().filter(|&key| is_due(key)) {
-            unflushed.entry(key).or_insert(Change::Appended(Vec::new()));
+            unflushed.entry(key).or_insert(SlotChange::Appended(Vec::new()));
         }
         let (mut slots, mut layer) = (Vec::new(), Vec::new());
         for (key, mut slot) in unflushed {
-            if let Change::Appended(more) = &mut slot {
+            if let SlotChange::Appended(more) = &mut slot {
                 // Two copies in one sheet would share their fate.
                 if !is_due(key) && !is_kept_twice(key) && more.len() < SHEET_BYTES {
                     let (start, len) = (layer.len() as u32, more.len() as u32);
-                    self.pieces.entry(key).or_default().push(Piece { layer: newest, start, len });
+                    self.pieces.entry(key).or_default().push(LayerPiece { layer: newest, start, len });
                     layer.append(more);
                     continue;
                 }

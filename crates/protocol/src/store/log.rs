@@ -110,7 +110,7 @@ impl Frame {
 }
 
 /// A log and its copy, as a start finds them.
-pub struct Found {
+pub struct LogFiles {
     pub log: Vec<u8>,
     pub copy: Vec<u8>,
 }
@@ -121,7 +121,7 @@ pub enum Replayed<'a> {
     Lost,
 }
 
-impl Found {
+impl LogFiles {
     /// Of its frames, if it has any.
     pub fn generation(&self) -> Option<u32> {
         // Only the copy is searched. The log may end in a torn frame, whose text could be made to look like a header.

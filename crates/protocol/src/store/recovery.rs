@@ -1,9 +1,9 @@
 //! Opening a store: the blobs, and then whichever logs they have not overtaken. No damage stops that.
 
-use super::contents::{Contents, Damaged, FORMAT, HEAD, Head};
+use super::contents::{Contents, Damaged, FORMAT, HEAD, Superblock};
 use super::disk::{Disk, DiskError};
 use super::layers::Layers;
-use super::log::{Found, Replayed, Wal, Write};
+use super::log::{LogFiles, Replayed, Wal, Write};
 use super::slot::{Kind, Slot};
 use super::spare::is_kept_twice;
 use rustc_hash::FxHashSet;
@@ -59,7 +59,7 @@ impl Recovery {
         if let Some(found) = postcard::from_bytes(&bytes).ok().filter(|&format| format != FORMAT) {
             return Err(DiskError::Format { found, expected: FORMAT });
         }
-        let Ok((head, layers)) = postcard::from_bytes::<(Head, Layers)>(&bytes) else {
+        let Ok((head, layers)) = postcard::from_bytes::<(Superblock, Layers)>(&bytes) else {
             return self.do_without_head();
         };
         (self.wal.generation, self.wal.log, self.contents.layers) = (head.generation, head.log % 2, layers);
@@ -108,7 +108,7 @@ impl Recovery {
     }
 
     /// `written` has the slots that the replay has come to so far.
-    fn replay(&mut self, found: &Found, generation: u32, written: &mut FxHashSet<u64>) -> usize {
+    fn replay(&mut self, found: &LogFiles, generation: u32, written: &mut FxHashSet<u64>) -> usize {
         found.replay(generation, |replayed| match replayed {
             Replayed::Lost => self.lose_commit(),
             Replayed::Write(write, key, bytes) if !self.orphans.is_empty() => {
@@ -129,8 +129,8 @@ impl Recovery {
         self.orphans.push(Err(Damaged));
     }
 
-    fn read_log(&mut self, log: usize) -> Result<Found, DiskError> {
+    fn read_log(&mut self, log: usize) -> Result<LogFiles, DiskError> {
         self.contents.disk.choose_log(log);
-        Ok(Found { log: self.contents.disk.read_log()?, copy: self.contents.disk.read_log_copy()? })
+        Ok(LogFiles { log: self.contents.disk.read_log()?, copy: self.contents.disk.read_log_copy()? })
     }
 }

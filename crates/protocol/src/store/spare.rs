@@ -2,7 +2,7 @@
 //!
 //! A flush writes both, far apart in the table. Reads use only the first, and a start puts back whichever is damaged.
 
-use super::blobs::Change;
+use super::blobs::SlotChange;
 use super::entries::Entries;
 use super::slot::Slot;
 
@@ -22,7 +22,7 @@ pub fn is_kept_twice(key: u64) -> bool {
 }
 
 /// What a flush writes for one changed slot.
-pub fn with_spare(key: u64, change: Change<Entries>) -> impl Iterator<Item = (u64, Change<Vec<u8>>)> {
+pub fn with_spare(key: u64, change: SlotChange<Entries>) -> impl Iterator<Item = (u64, SlotChange<Vec<u8>>)> {
     let spare = is_kept_twice(key).then(|| (spare_of(key), change.clone()));
     spare.into_iter().chain([(key, change)]).map(|(key, change)| (key, change.map(|all| all.into_blocks(key))))
 }

@@ -4,7 +4,7 @@ use super::{Fleet, Machine};
 use crate::host::FleetSetup;
 use driftline_protocol::api::{Output, State, Witness};
 use driftline_protocol::identity::PeerId;
-use driftline_protocol::ledger::{Event, Standing};
+use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Inspector, Transcript};
 use driftline_text::{Span, Version};
 use rand::Rng;
@@ -19,7 +19,7 @@ impl Fleet {
         let known = self.epochs_read;
         let news = self.machines[reader].host.inspect(|inspector| {
             let ledger = inspector.ledger().filter(|ledger| ledger.history().len() > known)?;
-            let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == Event::Returned);
+            let returns = ledger.history()[known..].iter().filter(|epoch| epoch.event == EpochKind::Returned);
             let members = returns.flat_map(|epoch| &epoch.peers).filter_map(|&id| ledger.roster().get(id));
             let returned = Vec::from_iter(members.map(|it| (FleetSetup::peer_of(&it.profile.key), it.admitted)));
             Some((ledger.history().len(), ledger.newest().cut.clone(), returned))

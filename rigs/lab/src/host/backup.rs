@@ -5,7 +5,7 @@ use crate::chance::generator;
 use crate::check;
 use driftline_protocol::api::Witness;
 use driftline_protocol::council::Council;
-use driftline_protocol::ledger::{Event, Ledger, Standing};
+use driftline_protocol::ledger::{EpochKind, Ledger, Standing};
 use driftline_protocol::store::{MemoryDisk, Store};
 use driftline_protocol::time::Time;
 
@@ -29,7 +29,7 @@ impl Backup {
     pub fn passes_for_current(&self, peer: usize) -> bool {
         self.ledger_of_lone(peer).is_some_and(|ledger| {
             ledger.roster().iter().any(|other| other.standing == Standing::Removed)
-                || ledger.history().iter().any(|epoch| epoch.event == Event::Restored)
+                || ledger.history().iter().any(|epoch| epoch.event == EpochKind::Restored)
         })
     }
 

@@ -6,7 +6,7 @@ use crate::heap::uncharged;
 use driftline_protocol::Inspector;
 use driftline_protocol::api::{Listing, State};
 use driftline_protocol::change::Index;
-use driftline_protocol::ledger::{Event, Ledger, Standing};
+use driftline_protocol::ledger::{EpochKind, Ledger, Standing};
 use driftline_protocol::readable_changes;
 use driftline_protocol::store::Store;
 use driftline_protocol::time::Time;
@@ -34,7 +34,7 @@ fn removals(ledger: &Ledger, setup: &FleetSetup) -> Vec<String> {
     let removed = ledger
         .history()
         .iter()
-        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
+        .filter(|epoch| matches!(epoch.event, EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked))
         .flat_map(|epoch| &epoch.peers);
     let removed = removed.filter_map(|&id| ledger.roster().get(id));
     removed.map(|peer| setup.profiles[FleetSetup::peer_of(&peer.profile.key)].name.clone()).collect()
@@ -47,9 +47,9 @@ fn members_in(ledger: &Ledger, epoch: u64) -> Vec<(usize, Index)> {
         let named = epoch.peers.iter().filter_map(|&id| ledger.roster().get(id));
         for peer in named.map(|member| FleetSetup::peer_of(&member.profile.key)) {
             match epoch.event {
-                Event::Founded | Event::Joined | Event::Returned => _ = members.insert(peer, epoch.index),
-                Event::Removed | Event::Retired | Event::Revoked => _ = members.remove(&peer),
-                Event::Restored | Event::Lost => {}
+                EpochKind::Founded | EpochKind::Joined | EpochKind::Returned => _ = members.insert(peer, epoch.index),
+                EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked => _ = members.remove(&peer),
+                EpochKind::Restored | EpochKind::Lost => {}
             }
         }
     }

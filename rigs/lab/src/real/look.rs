@@ -12,7 +12,7 @@ use driftline::http::status::{Holdings, Memory, Status};
 use driftline_node::ids::Ids;
 use driftline_protocol::api::{Report, State};
 use driftline_protocol::change::Index;
-use driftline_protocol::ledger::Event;
+use driftline_protocol::ledger::EpochKind;
 use driftline_text::{Span, Version};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -101,7 +101,7 @@ async fn reports(client: &Client) -> Result<Vec<Report>> {
 async fn removals(client: &Client) -> Result<Vec<String>> {
     let history = client.get::<Fleet>("/v1/fleet").await?.history.into_iter();
     Ok(history
-        .filter(|epoch| matches!(epoch.event, Event::Removed | Event::Retired | Event::Revoked))
+        .filter(|epoch| matches!(epoch.event, EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked))
         .flat_map(|epoch| epoch.names)
         .collect())
 }

@@ -3,7 +3,7 @@
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, State};
-use driftline_protocol::ledger::Event;
+use driftline_protocol::ledger::EpochKind;
 use driftline_protocol::wait::Cause;
 use std::time::Duration;
 
@@ -12,7 +12,9 @@ fn read(fleet: &mut Fleet, peer: usize) -> Option<u64> {
 }
 
 fn write_offs(fleet: &mut Fleet, peer: usize) -> Option<usize> {
-    fleet.inspect(peer, |it| Some(it.ledger()?.history().iter().filter(|epoch| epoch.event == Event::Lost).count()))?
+    fleet.inspect(peer, |it| {
+        Some(it.ledger()?.history().iter().filter(|epoch| epoch.event == EpochKind::Lost).count())
+    })?
 }
 
 /// More than comes in one packet with the ledger.

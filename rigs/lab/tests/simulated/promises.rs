@@ -70,11 +70,11 @@ fn a_silent_member_is_named_and_delays_cleanup_until_it_is_removed() {
     fleet.isolate(&[ship]);
     fleet.delete(base, "40");
     fleet.run_for(Duration::from_secs(6 * 3600));
-    assert_eq!((fleet.markers(base), fleet.silence().blockers(base)), (2, vec![ship]));
+    assert_eq!((fleet.markers(base), fleet.blockers(base)), (2, vec![ship]));
 
     fleet.agree(base, Order::Remove(vec![ship]));
     fleet.settle();
-    assert_eq!((fleet.markers(base), fleet.silence().blockers(base)), (0, vec![]));
+    assert_eq!((fleet.markers(base), fleet.blockers(base)), (0, vec![]));
     fleet.assert_promises_kept();
 }
 

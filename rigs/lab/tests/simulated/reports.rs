@@ -5,7 +5,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
-use driftline_protocol::ledger::{Event, Standing};
+use driftline_protocol::ledger::{EpochKind, Standing};
 use std::time::Duration;
 
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
@@ -375,7 +375,7 @@ fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
     let has_caught_up = |it: &mut Inspector| {
         let history = it.ledger().unwrap().history();
         let last = history.iter().rfind(|epoch| epoch.peers.contains(&it.me().unwrap())).unwrap();
-        last.event == Event::Returned && it.held() >= last.index
+        last.event == EpochKind::Returned && it.held() >= last.index
     };
     fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
 }

@@ -2,7 +2,7 @@
 
 use super::fleet::{Fleet, id};
 use super::{HOUR, MINUTE, SECOND, remove};
-use crate::ledger::{Event, Motion, Policy};
+use crate::ledger::{EpochKind, Motion, Policy};
 
 /// Keeps one peer typing.
 fn type_for(fleet: &mut Fleet, peer: usize, seconds: u32) {
@@ -126,7 +126,7 @@ fn the_policy_warns_then_removes_by_steady_time_and_never_more_than_a_quarter() 
     assert_eq!(fleet.ledger().epoch(), 1);
     fleet.run(HOUR * 20);
     let [_, removal] = fleet.ledger().history() else { panic!("one removal") };
-    assert_eq!((removal.event, removal.by, &removal.peers[..]), (Event::Removed, None, &[id(5), id(6)][..]));
+    assert_eq!((removal.event, removal.by, &removal.peers[..]), (EpochKind::Removed, None, &[id(5), id(6)][..]));
 
     fleet.start(7);
     fleet.within(MINUTE * 2, Fleet::is_clean);

@@ -14,11 +14,11 @@ const SYNCS_BEHIND: u32 = 8;
 
 /// A handle: clones are the same disk, so a test keeps one while a peer has another.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<Platter>>);
+pub struct MemoryDisk(Arc<Mutex<Medium>>);
 
 #[derive(Clone, Default)]
-struct Platter {
-    logs: [Log; 2],
+struct Medium {
+    logs: [LogFile; 2],
     chosen: usize,
     blobs: BTreeMap<u64, Blob>,
     blob_bytes: u64,
@@ -33,7 +33,7 @@ struct Platter {
 }
 
 #[derive(Clone, Default)]
-struct Log {
+struct LogFile {
     bytes: Vec<u8>,
     synced: usize,
     /// The copy is so many of the same bytes. Damage to one file alone loses nothing, so it is not modelled.
@@ -48,8 +48,8 @@ enum Space {
     Stays,
 }
 
-impl Platter {
-    fn log(&mut self) -> &mut Log {
+impl Medium {
+    fn log(&mut self) -> &mut LogFile {
         &mut self.logs[self.chosen]
     }
 
@@ -89,23 +89,23 @@ impl MemoryDisk {
 
     /// Another disk, holding what this one has synced.
     pub fn fork(&self) -> MemoryDisk {
-        let mut copy = Platter { writes_until_crash: None, writes_until_full: None, ..self.platter().clone() };
+        let mut copy = Medium { writes_until_crash: None, writes_until_full: None, ..self.medium().clone() };
         copy.lose_power();
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 
     /// Unsynced writes vanish.
     pub fn lose_power(&self) {
-        self.platter().lose_power();
+        self.medium().lose_power();
     }
 
     /// Unsynced writes survive in part: cut short, and perhaps with a hole.
     pub fn tear(&self, rng: &mut impl Rng) {
-        let platter = &mut *self.platter();
-        if !platter.undo.0.is_empty() && rng.random() {
-            platter.lose_blobs();
+        let medium = &mut *self.medium();
+        if !medium.undo.0.is_empty() && rng.random() {
+            medium.lose_blobs();
         }
-        let Log { bytes, synced, .. } = platter.log();
+        let LogFile { bytes, synced, .. } = medium.log();
         let end = rng.random_range(*synced..=bytes.len());
         bytes.truncate(end);
         if rng.random() {
@@ -117,16 +117,16 @@ impl MemoryDisk {
 
     /// Lets this many writes and syncs succeed, then fails them all. `None` mends the disk.
     pub fn crash_after(&self, writes: Option<u64>) {
-        self.platter().writes_until_crash = writes;
+        self.medium().writes_until_crash = writes;
     }
 
     pub fn fill_after(&self, writes: Option<u64>) {
-        self.platter().writes_until_full = writes;
+        self.medium().writes_until_full = writes;
     }
 
     /// Flips one bit of one blob.
     pub fn flip_bit(&self, key: u64, rng: &mut impl Rng) {
-        if let Some(blob) = self.platter().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
+        if let Some(blob) = self.medium().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
             let bytes = Arc::make_mut(blob);
             bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
         }
@@ -134,34 +134,34 @@ impl MemoryDisk {
 
     /// How many times it has been synced, for charging time.
     pub fn syncs(&self) -> u64 {
-        self.platter().syncs
+        self.medium().syncs
     }
 
-    fn platter(&self) -> MutexGuard<'_, Platter> {
+    fn medium(&self) -> MutexGuard<'_, Medium> {
         self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
-    fn for_writing(&self, space: Space) -> Result<MutexGuard<'_, Platter>, DiskError> {
-        let mut platter = self.platter();
-        match &mut platter.writes_until_crash {
+    fn for_writing(&self, space: Space) -> Result<MutexGuard<'_, Medium>, DiskError> {
+        let mut medium = self.medium();
+        match &mut medium.writes_until_crash {
             Some(0) => return Err(DiskError::Failed("the power went".into())),
             Some(left) => *left -= 1,
             None => {}
         }
-        if let Some(left) = platter.writes_until_full.as_mut().filter(|_| space == Space::Grows) {
+        if let Some(left) = medium.writes_until_full.as_mut().filter(|_| space == Space::Grows) {
             *left = left.checked_sub(1).ok_or(DiskError::Full)?;
         }
-        Ok(platter)
+        Ok(medium)
     }
 }
 
 impl Disk for MemoryDisk {
     fn choose_log(&mut self, which: usize) {
-        self.platter().chosen = which;
+        self.medium().chosen = which;
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.platter().log().bytes.clone())
+        Ok(self.medium().log().bytes.clone())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -170,19 +170,19 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(Space::Stays)?;
-        platter.log().synced = platter.log().bytes.len();
-        platter.syncs += 1;
-        match platter.undo.1.checked_sub(1) {
-            Some(left) => platter.undo.1 = left,
-            None => platter.undo = Default::default(),
+        let mut medium = self.for_writing(Space::Stays)?;
+        medium.log().synced = medium.log().bytes.len();
+        medium.syncs += 1;
+        match medium.undo.1.checked_sub(1) {
+            Some(left) => medium.undo.1 = left,
+            None => medium.undo = Default::default(),
         }
         Ok(())
     }
 
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        let mut platter = self.platter();
-        let log = platter.log();
+        let mut medium = self.medium();
+        let log = medium.log();
         Ok(log.bytes[..log.copied].to_vec())
     }
 
@@ -192,15 +192,15 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(Space::Stays)?;
-        platter.log().copy_synced = platter.log().copied;
-        platter.syncs += 1;
+        let mut medium = self.for_writing(Space::Stays)?;
+        medium.log().copy_synced = medium.log().copied;
+        medium.syncs += 1;
         Ok(())
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(Space::Stays)?;
-        let log = platter.log();
+        let mut medium = self.for_writing(Space::Stays)?;
+        let log = medium.log();
         log.bytes.truncate(len as usize);
         log.bytes.shrink_to_fit();
         (log.synced, log.copied) = (log.bytes.len(), log.copied.min(log.bytes.len()));
@@ -209,39 +209,39 @@ impl Disk for MemoryDisk {
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
-        let platter = self.platter();
-        if platter.unreadable.contains(&key) {
+        let medium = self.medium();
+        if medium.unreadable.contains(&key) {
             return Err(DiskError::Damaged(format!("blob {key:#x}")));
         }
-        Ok(platter.blobs.get(&key).cloned())
+        Ok(medium.blobs.get(&key).cloned())
     }
 
     /// Only a start asks, and what a start finds of the blobs is durable.
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
-        let mut platter = self.platter();
-        platter.undo = Default::default();
-        Ok(platter.blobs.keys().copied().collect())
+        let mut medium = self.medium();
+        medium.undo = Default::default();
+        Ok(medium.blobs.keys().copied().collect())
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(Space::Grows)?;
-        platter.syncs += u64::from(blobs.is_empty());
-        platter.undo = (platter.replace(blobs), SYNCS_BEHIND);
+        let mut medium = self.for_writing(Space::Grows)?;
+        medium.syncs += u64::from(blobs.is_empty());
+        medium.undo = (medium.replace(blobs), SYNCS_BEHIND);
         Ok(())
     }
 
     fn is_writing_blobs(&self) -> bool {
-        !self.platter().undo.0.is_empty()
+        !self.medium().undo.0.is_empty()
     }
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {
-        let mut platter = self.for_writing(Space::Stays)?;
-        platter.syncs += u64::from(!std::mem::take(&mut platter.undo).0.is_empty());
+        let mut medium = self.for_writing(Space::Stays)?;
+        medium.syncs += u64::from(!std::mem::take(&mut medium.undo).0.is_empty());
         Ok(())
     }
 
     fn used_bytes(&self) -> u64 {
-        let platter = self.platter();
-        platter.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + platter.blob_bytes
+        let medium = self.medium();
+        medium.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + medium.blob_bytes
     }
 }

@@ -1,6 +1,6 @@
 use super::*;
 use crate::store::contents::HEAD;
-use crate::store::log::{Found, Replayed};
+use crate::store::log::{LogFiles, Replayed};
 use crate::store::spare::spare_of;
 use crate::time::Time;
 use std::time::Duration;
@@ -42,7 +42,7 @@ fn a_log_and_its_copy_stand_in_for_each_other() {
         let mut flipped = log.clone();
         flipped[at] ^= 1;
         for (log, copy) in [(flipped.clone(), log.clone()), (log.clone(), flipped), (log[..at].to_vec(), log.clone())] {
-            let (found, mut text) = (Found { log, copy }, Vec::new());
+            let (found, mut text) = (LogFiles { log, copy }, Vec::new());
             let len = found.replay(found.generation().unwrap(), |replayed| match replayed {
                 Replayed::Write(_, _, bytes) => text.extend_from_slice(bytes),
                 Replayed::Lost => panic!("byte {at}"),

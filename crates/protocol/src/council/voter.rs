@@ -5,10 +5,10 @@ use super::confirmation::Confirmation;
 use super::consensus::Consensus;
 use super::election::Election;
 use super::leader::Leader;
-use super::log::Log;
-use super::message::{Answer, Ask, Body, Memory, Message, Packet, Poll};
+use super::log::RaftLog;
+use super::lost_cut::LostCut;
+use super::message::{ConfirmReply, ConfirmRequest, Memory, Message, Poll, RaftBody, RaftMessage};
 use super::presence::Presence;
-use super::shortfall::Shortfall;
 use super::slots::LOG_SLOT;
 use super::turn::Turn;
 use super::waiting::Waiting;
@@ -22,11 +22,11 @@ use driftline_rules::Rule;
 /// without a leader, a voter that is still below its floor asks for a new one.
 const ELECTIONS_BELOW_FLOOR: u32 = 4;
 
-pub(super) struct Seat {
+pub(super) struct Voter {
     consensus: Consensus,
     /// What is on disk.
-    saved: Option<Log>,
-    /// Until this is done, the voter only bears witness for others.
+    saved: Option<RaftLog>,
+    /// Until this is done, the voter only answers others who are confirming.
     confirmation: Option<Confirmation>,
     /// Why that is not done.
     obstacle: Option<Reason>,
@@ -43,18 +43,18 @@ pub(super) struct Seat {
     seen: Position,
 }
 
-impl Seat {
+impl Voter {
     pub fn install(store: &mut Store, ledger: &Ledger, storage_id: u64) {
-        store.save(LOG_SLOT, &Log::new(ledger, Some(storage_id)));
+        store.save(LOG_SLOT, &RaftLog::new(ledger, Some(storage_id)));
     }
 
     /// The first seat of a restored council. It has no past to forget.
-    pub fn restore(turn: &mut Turn) -> Seat {
-        Seat::new(turn, Log::new(turn.ledger, Some(turn.storage_id)))
+    pub fn restore(turn: &mut Turn) -> Voter {
+        Voter::new(turn, RaftLog::new(turn.ledger, Some(turn.storage_id)))
     }
 
-    fn new(turn: &mut Turn, log: Log) -> Seat {
-        Seat {
+    fn new(turn: &mut Turn, log: RaftLog) -> Voter {
+        Voter {
             waiting: Waiting::open(turn.cx.store),
             consensus: Consensus::new(turn.me, log),
             saved: None,
@@ -71,9 +71,9 @@ impl Seat {
     }
 
     /// Takes a seat, keeps it up to date or gives it up, as the ledger says.
-    pub fn follow_ledger(seat: &mut Option<Box<Seat>>, turn: &mut Turn) {
+    pub fn follow_ledger(voter: &mut Option<Box<Voter>>, turn: &mut Turn) {
         let is_voter = turn.ledger.voters().contains(&turn.me);
-        if seat.take_if(|seat| !is_voter || seat.consensus.log().restored != turn.ledger.restored()).is_some() {
+        if voter.take_if(|voter| !is_voter || voter.consensus.log().restored != turn.ledger.restored()).is_some() {
             turn.cx.store.delete(LOG_SLOT);
             if !is_voter {
                 Waiting::open(turn.cx.store).clear(turn.cx.store);
@@ -81,12 +81,12 @@ impl Seat {
             turn.counts.bump("voter-unseated");
         }
         if is_voter {
-            let seat = seat.get_or_insert_with(|| {
-                let log = Log::load(turn.cx.store, turn.ledger, turn.storage_id);
+            let voter = voter.get_or_insert_with(|| {
+                let log = RaftLog::load(turn.cx.store, turn.ledger, turn.storage_id);
                 let confirmation = Rule::VoterConfirms.holds().then(|| Confirmation::begin(turn));
-                Box::new(Seat { confirmation, has_sat_before: log.storage_id.is_some(), ..Seat::new(turn, log) })
+                Box::new(Voter { confirmation, has_sat_before: log.storage_id.is_some(), ..Voter::new(turn, log) })
             });
-            seat.read_ledger(turn);
+            voter.read_ledger(turn);
         }
     }
 
@@ -114,11 +114,11 @@ impl Seat {
     pub fn handle(&mut self, turn: &mut Turn, from: PeerId, message: Message) {
         let term = self.consensus.log().term;
         match (message, &mut self.confirmation, &mut self.leader) {
-            (Message::Ask(ask), ..) => self.bear_witness(turn, from, ask),
+            (Message::ConfirmRequest(ask), ..) => self.answer_confirmation(turn, from, ask),
             (Message::Uptime(uptime), ..) => self.presence.note_uptime(turn.now, from, uptime),
-            (Message::Recall { above }, ..) => self.waiting.answer(turn, from, above),
-            (Message::Kept { above, kept }, ..) => self.waiting.receive(turn, above, kept),
-            (Message::Answer(answer), Some(confirmation), _) => confirmation.receive(from, answer),
+            (Message::FetchWaiting { above }, ..) => self.waiting.answer(turn, from, above),
+            (Message::WaitingCut { above, kept }, ..) => self.waiting.receive(turn, above, kept),
+            (Message::ConfirmReply(answer), Some(confirmation), _) => confirmation.receive(from, answer),
             (Message::Nudge { .. }, _, None) => {
                 self.election.expect_work(turn.now);
                 turn.send(from, Message::NotLeading);
@@ -134,29 +134,29 @@ impl Seat {
                 }
                 turn.send(from, Message::Leading { term });
             }
-            (Message::Petition(petition), _, Some(leader)) if petition.from == from => leader.hold(turn, petition),
+            (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
             (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),
-            (Message::Petition(_), ..) => self.election.expect_work(turn.now),
+            (Message::MotionBatch(_), ..) => self.election.expect_work(turn.now),
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn, shortfall: &Shortfall) {
+    pub fn advance(&mut self, turn: &mut Turn, lost_cut: &LostCut) {
         self.presence.update(turn);
-        self.obstacle = self.confirm(turn, shortfall).err();
+        self.obstacle = self.confirm(turn, lost_cut).err();
         if self.is_confirmed() {
             if !self.consensus.is_leader() && self.election.advance(turn, self.consensus.log().term) {
                 self.campaign(turn);
             }
             if let Some(leader) = &mut self.leader {
-                leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting, shortfall);
+                leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting, lost_cut);
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
             if self.consensus.log().last() >= self.floor {
                 self.consensus.mark_caught_up(turn.storage_id);
             }
         }
-        self.waiting.recall(turn, self.leader());
+        self.waiting.fetch(turn, self.leader());
         if self.saved.as_ref() != Some(self.consensus.log()) {
             turn.cx.store.save(LOG_SLOT, self.saved.insert(self.consensus.log().clone()));
         }
@@ -198,19 +198,19 @@ impl Seat {
         }
     }
 
-    fn confirm(&mut self, turn: &mut Turn, shortfall: &Shortfall) -> Result<(), Reason> {
+    fn confirm(&mut self, turn: &mut Turn, lost_cut: &LostCut) -> Result<(), Reason> {
         let Some(confirmation) = &mut self.confirmation else { return Ok(()) };
         if self.has_sat_before && turn.ledger.voters().len() > 1 {
             turn.knows_every_contact()?;
         }
-        let (fence, floor) = confirmation.advance(turn, self.consensus.log(), shortfall)?;
+        let (fence, floor) = confirmation.advance(turn, self.consensus.log(), lost_cut)?;
         (self.confirmation, self.floor) = (None, floor);
         self.consensus.rewrite(|log| log.enter(fence));
         turn.counts.bump(if floor > self.consensus.log().last() { "voter-below-floor" } else { "voter-confirmed" });
         Ok(())
     }
 
-    fn bear_witness(&mut self, turn: &mut Turn, from: PeerId, ask: Ask) {
+    fn answer_confirmation(&mut self, turn: &mut Turn, from: PeerId, ask: ConfirmRequest) {
         match ask.fence {
             None => self.election.forget(from),
             Some(fence) if (self.consensus.log().term + 1..Position::LIMIT).contains(&fence) => {
@@ -226,20 +226,24 @@ impl Seat {
             _ if log.is_foreign(turn.storage_id) => Memory::Blank,
             _ => Memory::Doubtful,
         };
-        let (term, last, voters) = (log.term.max(log.sounded), log.last(), turn.ledger.voters_index());
-        turn.send(from, Message::Answer(Answer { ask, term, last, voters, memory }));
+        let (term, last, voters) = (log.term.max(log.highest_pre_vote), log.last(), turn.ledger.voters_index());
+        turn.send(from, Message::ConfirmReply(ConfirmReply { ask, term, last, voters, memory }));
     }
 
-    fn step(&mut self, turn: &mut Turn, from: PeerId, packet: Packet) {
+    fn step(&mut self, turn: &mut Turn, from: PeerId, packet: RaftMessage) {
         let log = self.consensus.log();
         match packet.body {
-            Body::Canvass { last, .. } if last < self.floor => return turn.counts.bump("candidate-below-floor"),
-            Body::Canvass { last, .. } if last >= log.last() && packet.term > log.term => {
+            RaftBody::RequestVote { last, .. } if last < self.floor => {
+                return turn.counts.bump("candidate-below-floor");
+            }
+            RaftBody::RequestVote { last, .. } if last >= log.last() && packet.term > log.term => {
                 self.election.stand_back(turn)
             }
             // The leader has answered meanwhile.
-            Body::Ballot { pre: true, granted: true } if !self.election.is_standing() => return,
-            Body::Append { .. } | Body::Heartbeat { .. } => self.election.hear_from(turn.now, from, packet.term),
+            RaftBody::VoteReply { pre: true, granted: true } if !self.election.is_standing() => return,
+            RaftBody::Append { .. } | RaftBody::Heartbeat { .. } => {
+                self.election.hear_from(turn.now, from, packet.term)
+            }
             _ => {}
         }
         self.consensus.step(turn, from, packet);

@@ -8,7 +8,7 @@ use super::message::Message;
 use super::turn::Turn;
 use crate::change::Index;
 use crate::identity::PeerId;
-use crate::ledger::Event;
+use crate::ledger::EpochKind;
 use crate::time::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,7 +33,7 @@ enum Supply {
 }
 
 #[derive(Default)]
-pub(super) struct Shortfall {
+pub(super) struct LostCut {
     /// The checkpoints that this peer held, and that was stable, at the last turn. If either moves, all is asked anew.
     held: Index,
     stable: Index,
@@ -45,7 +45,7 @@ pub(super) struct Shortfall {
     together_since: Option<Time>,
 }
 
-impl Shortfall {
+impl LostCut {
     pub fn is_idle(&self) -> bool {
         !matches!(self.supply, Supply::Flowing)
     }
@@ -61,7 +61,7 @@ impl Shortfall {
     pub fn advance(&mut self, turn: &mut Turn) {
         let (held, stable) = (turn.cx.held, turn.ledger.stable().index);
         if (self.held, self.stable) != (held, stable) {
-            *self = Shortfall { held, stable, ..Shortfall::default() };
+            *self = LostCut { held, stable, ..LostCut::default() };
         }
         let since = match self.supply {
             Supply::Flowing => turn.now,
@@ -95,7 +95,7 @@ impl Shortfall {
             return false;
         }
         let since_held = turn.ledger.history().iter().rev().take_while(|epoch| epoch.index > self.held);
-        let given_up = Vec::from_iter(since_held.filter(|it| it.event == Event::Restored).flat_map(|it| &it.peers));
+        let given_up = Vec::from_iter(since_held.filter(|it| it.event == EpochKind::Restored).flat_map(|it| &it.peers));
         let mut awaited = turn.ledger.roster().iter().filter(|peer| !peer.standing.is_final() && peer.id != turn.me);
         awaited.all(|peer| self.starved.contains_key(&peer.id) || given_up.contains(&&peer.id))
     }

@@ -17,7 +17,7 @@ const STEADY: Duration = Duration::from_secs(20);
 /// A member that has been behind for this long could not vote for much.
 const LAGGING: Duration = Duration::from_secs(120);
 
-pub(super) struct Seating<'a> {
+pub(super) struct Reconfiguration<'a> {
     pub turn: &'a Turn<'a, 'a>,
     pub presence: &'a Presence,
     /// Those who are about to be removed from the fleet.
@@ -30,7 +30,7 @@ pub(super) struct Seating<'a> {
     pub knows_attendance: bool,
 }
 
-impl Seating<'_> {
+impl Reconfiguration<'_> {
     /// The voters after the next change, if one is due and safe.
     pub fn next(&self) -> Option<Vec<PeerId>> {
         let (voters, candidates) = (self.turn.ledger.voters(), self.candidates());
@@ -59,12 +59,12 @@ impl Seating<'_> {
         let seats = self.turn.ledger.voters().len();
         let is_leaving = self.leaving.contains(&voter);
         let spare = if is_leaving {
-            // A new leader that has heard only one of two rival petitions might unseat the successor for the other.
+            // A new leader that has heard only one of two rival batches might unseat the successor for the other.
             let is_sure = self.is_settled || !self.turn.reaches(voter);
-            // A council of one has no witness for its disk, so only a removal leads there.
+            // A council of one has no respondent for its disk, so only a removal leads there.
             is_sure && (seats > 2 || (seats == 2 && successor.is_none()))
         } else if self.is_absent(voter) {
-            // An even council has the majority of the odd one above it, and needs one witness fewer after a restart. To
+            // An even council has the majority of the odd one above it, and needs one respondent fewer after a restart. To
             // shrink any further would leave the fleet depending on the last laptops to be shut.
             seats > 2 && (successor.is_some() || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {

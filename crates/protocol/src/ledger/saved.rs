@@ -16,15 +16,15 @@ const SLOT: Slot = Kind::Ledger.slot(0);
 const GROWTH: usize = 4;
 
 #[derive(Serialize, Deserialize)]
-struct Line {
-    newest: (Index, Cut),
-    stable: (Index, Cut),
+struct SavedUpdate {
+    newest: (Index, SavedCut),
+    stable: (Index, SavedCut),
     rest: Vec<u8>,
 }
 
 /// A cut, in terms of the line before.
 #[derive(Serialize, Deserialize)]
-enum Cut {
+enum SavedCut {
     Newest,
     Stable,
     AgainstNewest(Vec<u8>),
@@ -32,32 +32,32 @@ enum Cut {
 
 /// What is on disk.
 #[derive(Default)]
-pub(crate) struct Journal {
+pub(crate) struct SavedLedger {
     index: Index,
     newest: Checkpoint,
     stable: Checkpoint,
     room_bytes: usize,
 }
 
-impl Journal {
+impl SavedLedger {
     /// A ledger that is damaged is dropped whole, since the rest of the disk may be ahead of what is left of it.
-    pub fn open(store: &mut Store) -> (Journal, Option<Ledger>) {
-        let (mut journal, mut ledger) = (Journal::default(), Ledger::default());
-        let lines = store.load_each::<Line>(SLOT);
+    pub fn open(store: &mut Store) -> (SavedLedger, Option<Ledger>) {
+        let (mut saved, mut ledger) = (SavedLedger::default(), Ledger::default());
+        let lines = store.load_each::<SavedUpdate>(SLOT);
         let is_empty = lines.is_empty();
         for line in lines {
-            if line.ok().and_then(|line| journal.read(line)).is_none_or(|update| ledger.learn(&update).is_err()) {
+            if line.ok().and_then(|line| saved.read(line)).is_none_or(|update| ledger.learn(&update).is_err()) {
                 store.delete(SLOT);
                 return Default::default();
             }
-            journal.reach(&ledger);
+            saved.reach(&ledger);
         }
-        (journal, (!is_empty).then_some(ledger))
+        (saved, (!is_empty).then_some(ledger))
     }
 
     pub fn save(&mut self, store: &mut Store, ledger: &Ledger) {
         if self.room_bytes == 0 {
-            let whole = Journal::default().line(ledger);
+            let whole = SavedLedger::default().line(ledger);
             self.room_bytes = whole.len() * GROWTH;
             store.put(SLOT, &whole);
         } else {
@@ -79,20 +79,20 @@ impl Journal {
 
     fn line(&self, ledger: &Ledger) -> Vec<u8> {
         let code = |checkpoint: Checkpoint| match checkpoint.index {
-            index if index == self.newest.index => (index, Cut::Newest),
-            index if index == self.stable.index => (index, Cut::Stable),
-            index => (index, Cut::AgainstNewest(encode_version(&checkpoint.cut, &self.newest.cut))),
+            index if index == self.newest.index => (index, SavedCut::Newest),
+            index if index == self.stable.index => (index, SavedCut::Stable),
+            index => (index, SavedCut::AgainstNewest(encode_version(&checkpoint.cut, &self.newest.cut))),
         };
         let Update { newest, stable, rest } = ledger.update_since(self.index);
-        encode(&Line { newest: code(newest), stable: code(stable), rest })
+        encode(&SavedUpdate { newest: code(newest), stable: code(stable), rest })
     }
 
-    fn read(&self, line: Line) -> Option<Update> {
+    fn read(&self, line: SavedUpdate) -> Option<Update> {
         let checkpoint = |(index, cut)| {
             let cut: Arc<Version> = match cut {
-                Cut::Newest => self.newest.cut.clone(),
-                Cut::Stable => self.stable.cut.clone(),
-                Cut::AgainstNewest(bytes) => decode_version(&bytes, &self.newest.cut).ok()?.into(),
+                SavedCut::Newest => self.newest.cut.clone(),
+                SavedCut::Stable => self.stable.cut.clone(),
+                SavedCut::AgainstNewest(bytes) => decode_version(&bytes, &self.newest.cut).ok()?.into(),
             };
             Some(Checkpoint { index, cut })
         };

@@ -54,7 +54,7 @@ impl Ledger {
 
     /// Reads the committed entry at `position`. A new leader's first entry is empty.
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
-        assert!(position > self.position(), "entries are applied in order");
+        assert!(position.index > self.index(), "entries are applied in order");
         let Position { term, index: follows } = std::mem::replace(&mut self.head.position, position);
         if position.term != term && self.voters().len() == 1 {
             self.lone_terms.push(position);

@@ -34,7 +34,6 @@ impl Ledger {
         let age = Age { seconds: self.age().seconds + seconds_later };
         let entry = Entry { leader: PeerId(0), age, wall: Wall { unix_seconds: age.seconds.into() }, record };
         self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
-        self.check_invariants();
     }
 
     pub(crate) fn ask(&mut self, from: u16, on_behalf_of: u16, motion: Motion) -> Option<Result<(), Denial>> {

@@ -206,6 +206,9 @@ impl Peer {
 
     /// Panics if the peer's state contradicts itself. It is slow, reads no disk, and is meant for tests to call after a poll.
     pub fn check_invariants(&self) {
+        self.library.store.check_invariants();
+        self.council.check_invariants();
+        self.network.check_invariants();
         self.library.check_invariants();
     }
 

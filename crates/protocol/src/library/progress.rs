@@ -48,8 +48,11 @@ pub struct Progress {
 
 impl Progress {
     pub fn load(store: &mut Store) -> Progress {
-        if store.numbers(Kind::Progress).into_iter().any(|number| store.try_read(Kind::Progress.slot(number)).is_err())
-        {
+        // The records make sense only together, and one may be damaged or have vanished.
+        let is_whole =
+            store.numbers(Kind::Progress).into_iter().all(|it| store.try_read(Kind::Progress.slot(it)).is_ok());
+        let mut index = |number| store.load::<Checkpoint>(Kind::Progress.slot(number)).unwrap_or_default().index;
+        if !is_whole || (index(PURGE) > index(HELD) && Rule::HoldBeforePurge.holds()) {
             Library::forget_progress(store);
         }
         for slot in store.numbers(Kind::Cut).into_iter().map(|number| Kind::Cut.slot(number)) {

@@ -229,3 +229,20 @@ fn a_lone_voter_gets_its_document_from_a_removed_ship_once_the_council_is_restor
     assert!(fleet.run_until(|fleet| fleet.damaged(ada).is_empty()));
     assert_eq!(fleet.text(ada), "wind 40 kn");
 }
+
+#[test]
+fn a_peer_whose_checkpoint_has_vanished_purges_by_no_older_record() {
+    let mut fleet = alone_at_sea("Day 1.");
+    for day in 2..10 {
+        // By the end its checkpoint has left the layers.
+        fleet.create(SHIP, &day.to_string());
+        fleet.run_for(MOMENT);
+        restart(&mut fleet, SHIP);
+    }
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::Vanish, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    fleet.start(SHIP);
+    fleet.run_for(10 * MOMENT);
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.text(SHIP), "Day 1.");
+}

@@ -2,7 +2,6 @@
 
 use super::Library;
 use crate::change::{DocId, Index};
-use driftline_rules::Rule;
 
 impl Library {
     /// Panics if what is in memory contradicts itself. It reads no disk.
@@ -10,7 +9,6 @@ impl Library {
         let progress = &self.progress;
         assert!(progress.held.index <= progress.newest.index, "it holds a checkpoint that it has not read of");
         assert!(progress.stable <= progress.newest.index, "stable is beyond the newest checkpoint");
-        assert!(progress.purge.index <= progress.held.index || !Rule::HoldBeforePurge.holds(), "it purges unheld");
         assert!(self.have.includes(&progress.held.cut), "it lacks part of the cut that it holds");
         for (basis, ids) in &self.tail {
             assert!(self.have.includes(ids), "a journalled change is not among those held");

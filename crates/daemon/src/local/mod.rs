@@ -1,4 +1,4 @@
-//! Peers as child processes on this machine, for the demo and the lab. Neither they nor their folders outlive the
+//! Peers as child processes on this machine, for the demo, the lab and the tests. Neither they nor their folders outlive the
 //! parent, however it ends: each holds one end of a pipe, and goes when that closes.
 
 mod process;

@@ -22,7 +22,7 @@ pub struct Process {
 }
 
 impl Process {
-    /// Runs the peer in `folder`, adding to `log`. `adjust` may add arguments and variables.
+    /// Runs the peer in `folder`, adding to `log`. `adjust` may add arguments and variables, or wrap the command.
     pub fn start(
         program: &Path,
         folder: &Path,
@@ -32,27 +32,34 @@ impl Process {
     ) -> Result<Process> {
         let mut command = Command::new(program);
         command.args(["run", "--until-stdin-closes", "--clock-scale", &clock_scale.to_string(), "--dir"]).arg(folder);
+        adjust(&mut command);
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(log)?);
         // In a group of its own, Ctrl-C does not reach it, and the kernel ends it if it is orphaned while frozen.
-        adjust(command.process_group(0));
+        command.process_group(0);
         let folder = Folder::new(folder);
         folder.withdraw_announcement();
         let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
         Ok(Process { child, folder, log: log.into() })
     }
 
+    /// Its process id.
     pub fn id(&self) -> u32 {
         self.child.id()
+    }
+
+    /// False once it has ended, for whatever reason.
+    pub fn is_running(&mut self) -> Result<bool> {
+        Ok(self.child.try_wait()?.is_none())
     }
 
     /// Waits until it answers.
     pub async fn ready(&mut self) -> Result<Client> {
         let began = Instant::now();
         while self.folder.running().is_none() {
-            let is_starting = self.child.try_wait()?.is_none() && began.elapsed() < PATIENCE;
+            let is_starting = self.is_running()? && began.elapsed() < PATIENCE;
             ensure!(is_starting, "the peer in {} did not start: {}", self.folder.path().display(), self.last_words());
             tokio::time::sleep(GLANCE).await;
         }
@@ -67,6 +74,7 @@ impl Process {
         Ok(())
     }
 
+    /// Undoes [`Process::freeze`].
     pub fn thaw(&self) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), Signal::CONT)?)
     }
@@ -76,7 +84,7 @@ impl Process {
         kill_process(Pid::from_child(&self.child), Signal::TERM)?;
         self.thaw()?;
         let began = Instant::now();
-        while self.child.try_wait()?.is_none() && began.elapsed() < PATIENCE {
+        while self.is_running()? && began.elapsed() < PATIENCE {
             std::thread::sleep(GLANCE);
         }
         ensure!(
@@ -87,6 +95,7 @@ impl Process {
         Ok(())
     }
 
+    /// Returns once it is dead.
     pub fn kill(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();

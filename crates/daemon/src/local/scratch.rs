@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 /// Waits for the pipe to close. Peers that are still stopping may write meanwhile, so it tries more than once.
 const JANITOR: &str = r#"read -r _; for _ in 1 2 3 4 5 6 7 8 9 10; do rm -rf "$0" && break; sleep 1; done"#;
 
+/// The folder goes when this is dropped.
 pub struct Scratch {
     path: PathBuf,
     janitor: Child,
@@ -24,6 +25,7 @@ impl Scratch {
         Ok(Scratch { path, janitor })
     }
 
+    /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
     }

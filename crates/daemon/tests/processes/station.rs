@@ -4,19 +4,21 @@ use driftline::Client;
 use driftline::client::document_path;
 use driftline::http::documents::{Created, Document, Saved};
 use driftline::http::status::Status;
+use driftline::local::Process;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{Folder, Settings, found_fleet};
 use driftline_protocol::ledger::Policy;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Pid;
 use serde_json::json;
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_driftline");
 /// Only a broken test waits this long, even on two busy cores.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -24,7 +26,7 @@ pub struct Station {
     pub settings: Settings,
     pub folder: Folder,
     pub clock_scale: u32,
-    process: Option<Child>,
+    process: Option<Process>,
     home: tempfile::TempDir,
 }
 
@@ -85,7 +87,7 @@ impl Station {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        let mut command = Command::new(PROGRAM);
         command.args(line.split_whitespace()).arg("--dir").arg(self.folder.path()).current_dir(self.home.path());
         command
     }
@@ -127,29 +129,27 @@ impl Station {
     }
 
     pub async fn start_with(&mut self, prepare: impl FnOnce(&mut Command)) {
-        let mut command = self.command(&format!("run --clock-scale {}", self.clock_scale));
-        prepare(command.stderr(File::options().create(true).append(true).open(self.path("stderr")).unwrap()));
-        self.process = Some(command.spawn().unwrap());
+        let (program, log) = (Path::new(PROGRAM), self.path("stderr"));
+        let process = Process::start(program, self.folder.path(), self.clock_scale.into(), &log, prepare).unwrap();
+        self.process = Some(process);
+        // Not `Process::ready`: on a disk that is full or failing, a peer answers without having announced itself.
         until("the peer answers", async || {
-            assert!(self.process.as_mut()?.try_wait().unwrap().is_none(), "the peer stopped");
+            assert!(self.process.as_mut()?.is_running().unwrap(), "the peer stopped");
             self.client().get::<Status>("/v1/status").await.ok()
         })
         .await;
     }
 
     pub fn pid(&self) -> Pid {
-        Pid::from_child(self.process.as_ref().expect("it is running"))
+        Pid::from_raw(self.process.as_ref().expect("it is running").id() as i32).unwrap()
     }
 
     pub fn stop(&mut self) {
-        kill_process(self.pid(), Signal::TERM).unwrap();
-        assert!(self.process.take().unwrap().wait().unwrap().success());
+        self.process.take().unwrap().stop().unwrap();
     }
 
     pub fn kill(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            let _ = process.kill().and_then(|()| process.wait());
-        }
+        self.process = None;
     }
 
     pub fn client(&self) -> Client {

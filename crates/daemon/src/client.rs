@@ -21,7 +21,9 @@ use tokio::net::TcpStream;
 #[derive(Clone)]
 pub struct Client {
     http: legacy::Client<Connector, Full<Bytes>>,
+    /// Where the peer serves its API.
     pub address: SocketAddr,
+    /// What each request shows.
     pub token: String,
 }
 
@@ -51,14 +53,17 @@ impl Client {
         Client { http: legacy::Client::builder(TokioExecutor::new()).build(connector), address, token }
     }
 
+    /// `path` is as in `docs/api.md`, and the answer is read as JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.call(Method::GET, path, Vec::new()).await
     }
 
+    /// Like [`Client::get`], with a body in JSON.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(Method::POST, path, serde_json::to_vec(body)?).await
     }
 
+    /// Like [`Client::get`], with a body in JSON.
     pub async fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(Method::PUT, path, serde_json::to_vec(body)?).await
     }
@@ -91,12 +96,14 @@ impl Client {
 /// Why a request was not even sent.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum NoPeer {
+    /// Nothing listens there.
     #[error("no peer answers at {0}; start it with `driftline run`")]
     Silence(SocketAddr),
     #[error(
         "what answers at {0} is not this folder's peer, so nothing was sent; \
          stop it, or change `http` in config.toml, and then start the peer"
     )]
+    /// What listens there does not know the token.
     Impostor(SocketAddr),
 }
 

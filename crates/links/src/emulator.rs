@@ -32,7 +32,9 @@ pub struct Strain {
     pub late: Lateness,
     /// Packets that the kernel would not take.
     pub unsent: u64,
+    /// Packets handed on to another host's emulator.
     pub sent_to_hosts: u64,
+    /// Packets that came from one.
     pub received_from_hosts: u64,
     /// The least time that a packet took from each other host. It includes how far that host's clock is behind.
     pub least_transit_micros: BTreeMap<usize, i64>,

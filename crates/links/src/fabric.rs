@@ -18,7 +18,9 @@ const LOCAL_DELAY_MICROS: u64 = 500;
 /// A site's link to the core. Its peers share it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LinkSpec {
+    /// The rate at which the site sends, in kbit/s.
     pub up_kbit: u32,
+    /// The rate at which it receives.
     pub down_kbit: u32,
     /// To the core and back.
     pub rtt: Duration,
@@ -29,6 +31,7 @@ pub struct LinkSpec {
 /// What becomes of a packet that was just sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hop {
+    /// It is lost.
     Dropped,
     /// It stays inside its site, and arrives then.
     Arrives(u64),
@@ -41,12 +44,15 @@ pub enum Hop {
 pub struct Traffic {
     /// For other sites, whether or not it got there.
     pub sent_bytes: u64,
+    /// How many packets those bytes made.
     pub sent_packets: u64,
+    /// From other sites.
     pub received_bytes: u64,
     /// Inside the site.
     pub local_bytes: u64,
     /// Packets that met a full queue.
     pub overflows: u64,
+    /// Packets that were too large for the link.
     pub oversized: u64,
 }
 
@@ -74,6 +80,7 @@ impl std::iter::Sum for Traffic {
     }
 }
 
+/// What [`Fabric::heal`] takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PartitionId(u64);
 
@@ -113,6 +120,7 @@ impl Site {
     }
 }
 
+/// Sites, each with one link to a common core, and their peers. It has no clock: every call is told the time.
 pub struct Fabric {
     sites: Vec<Site>,
     site_of: Vec<usize>,
@@ -122,11 +130,13 @@ pub struct Fabric {
 }
 
 impl Fabric {
+    /// With no sites yet. The seed decides which packets are lost.
     pub fn new(seed: u64) -> Fabric {
         let rng = SmallRng::seed_from_u64(seed);
         Fabric { sites: Vec::new(), site_of: Vec::new(), partitions: Vec::new(), partitions_made: 0, rng }
     }
 
+    /// Sites are numbered from zero.
     pub fn add_site(&mut self, link: LinkSpec) -> usize {
         self.sites.push(Site {
             up: Queue::new(link.up_kbit),
@@ -140,11 +150,13 @@ impl Fabric {
         self.sites.len() - 1
     }
 
+    /// Peers are numbered from zero, over all sites.
     pub fn add_peer(&mut self, site: usize) -> usize {
         self.site_of.push(site);
         self.site_of.len() - 1
     }
 
+    /// Where a peer was added.
     pub fn site_of(&self, peer: usize) -> usize {
         self.site_of[peer]
     }
@@ -154,10 +166,12 @@ impl Fabric {
         self.sites[site].outages += 1;
     }
 
+    /// Ends one cut.
     pub fn restore(&mut self, site: usize) {
         self.sites[site].outages = self.sites[site].outages.checked_sub(1).expect("each restore follows a cut");
     }
 
+    /// Whether any cut is in force.
     pub fn is_cut(&self, site: usize) -> bool {
         self.sites[site].outages > 0
     }
@@ -171,6 +185,7 @@ impl Fabric {
         id
     }
 
+    /// Ends a partition.
     pub fn heal(&mut self, id: PartitionId) {
         self.partitions.retain(|partition| partition.id != id);
     }
@@ -236,6 +251,7 @@ impl Fabric {
         Some(left + site.delay_micros)
     }
 
+    /// Since the site was added.
     pub fn site_traffic(&self, site: usize) -> Traffic {
         self.sites[site].traffic
     }

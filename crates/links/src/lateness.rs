@@ -8,15 +8,18 @@ use std::time::Duration;
 pub struct Lateness([u64; 32]);
 
 impl Lateness {
+    /// Counts one more.
     pub fn record(&mut self, late: Duration) {
         let bits = u128::BITS - late.as_micros().leading_zeros();
         self.0[(bits as usize).min(self.0.len() - 1)] += 1;
     }
 
+    /// Counts all of the other's too.
     pub fn merge(&mut self, other: &Lateness) {
         self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
     }
 
+    /// How many it has counted.
     pub fn count(&self) -> u64 {
         self.0.iter().sum()
     }

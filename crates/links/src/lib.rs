@@ -3,6 +3,8 @@
 //! [`Fabric`] is the model. It does no I/O and reads no clock, so the simulator drives it on virtual time.
 //! [`Emulator`] drives the same model with real UDP packets, for real processes on one host or many.
 
+#![deny(missing_docs)]
+
 mod emulator;
 mod fabric;
 mod lateness;

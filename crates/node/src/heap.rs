@@ -14,10 +14,12 @@ const WORTH_TRIMMING_BYTES: usize = 2 << 20;
 /// The system's allocator, counted.
 pub struct Counting;
 
+/// In use now. Zero unless [`Counting`] is the global allocator.
 pub fn bytes() -> usize {
     BYTES.load(Relaxed)
 }
 
+/// The most that was ever in use.
 pub fn peak_bytes() -> usize {
     PEAK_BYTES.load(Relaxed).max(PEAK_SINCE_TRIM_BYTES.load(Relaxed))
 }

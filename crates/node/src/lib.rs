@@ -1,7 +1,24 @@
-//! A Driftline peer on a real socket and real files.
+//! A Driftline peer that a program can embed: it keeps documents in a folder, and in step with the rest of its fleet.
 //!
-//! The [`engine`] drives the protocol's `Peer` over a [`disk`] and a [`transport`]. What a peer needs besides its disk is
-//! in its [`Folder`].
+//! ```no_run
+//! # async fn example() -> anyhow::Result<()> {
+//! use driftline_node::{Folder, Node};
+//!
+//! let node = Node::start(&Folder::new("/var/lib/driftline".as_ref()))?;
+//! node.create("weather").await?;
+//! node.append("weather", "reading 1", "wind 40 kn\n").await?;
+//! println!("{}", node.read("weather").await?.text);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A peer's [`Folder`] comes from [`found_fleet`] or [`Folder::join`], or from `driftline init` or `driftline join`.
+//! `examples/two_peers.rs` shows it all. Most programs need only [`Node`] and what is named beside it.
+//!
+//! The modules are what the `driftline` program builds on: the [`engine`] drives the protocol's `Peer` over a [`disk`]
+//! and a QUIC transport.
+
+#![deny(missing_docs)]
 
 pub mod disk;
 pub mod engine;
@@ -9,14 +26,27 @@ pub mod folder;
 pub mod heap;
 pub mod ids;
 pub mod live;
+mod node;
 pub mod problem;
+pub mod schema;
 pub mod ticket;
+// These two are public only for the tests and the lab.
+#[doc(hidden)]
 pub mod transport;
+#[doc(hidden)]
 pub mod witness_log;
 
+pub use driftline_protocol::ledger::Policy;
 pub use folder::{Folder, Settings, found_fleet};
+pub use ids::{Ids, Patch, Version};
+pub use live::FromPeer;
+pub use node::{Node, Text, Watch};
+pub use problem::{Code, Problem};
+pub use ticket::Ticket;
+
 use std::time::{Duration, SystemTime};
 
+/// The machine's wall clock.
 pub fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -28,6 +58,7 @@ pub fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
+/// In lower case.
 pub fn hex(bytes: &[u8]) -> String {
     data_encoding::HEXLOWER.encode(bytes)
 }

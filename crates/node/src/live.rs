@@ -2,79 +2,157 @@
 
 use crate::ids::{Ids, Patch, Version};
 use crate::problem::{Code, Problem};
+use crate::schema;
 use driftline_protocol::api::Reach;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use utoipa::ToSchema;
 
+/// One message of a client's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FromClient {
     /// May be left out on a document's own socket.
     pub doc: Option<Arc<str>>,
+    /// What is asked about that document.
     #[serde(flatten)]
     pub request: LiveRequest,
 }
 
+/// What a client can ask about a document.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum LiveRequest {
-    Watch { open: Option<bool>, runs: Option<bool>, expects: Option<Vec<Ids>> },
+    /// Is answered with the text, and then every change.
+    Watch {
+        /// Whether the document catches up before others. True if left out.
+        open: Option<bool>,
+        /// Whether to be told the ids of the characters. False if left out.
+        runs: Option<bool>,
+        /// Ids that the client has seen. The answer says which of them this peer lacks.
+        expects: Option<Vec<Ids>>,
+    },
+    /// Ends a watch.
     Unwatch,
-    Edit { id: String, base: Option<Version>, patches: Vec<Patch> },
-    Append { id: String, text: String },
-    Recall { id: String },
-    Await { ids: Ids, tag: u64 },
+    /// Applies patches, all or none.
+    Edit {
+        /// A retry with the same id takes effect once.
+        id: String,
+        /// The version that positions refer to. The current one, if none.
+        base: Option<Version>,
+        /// In order.
+        patches: Vec<Patch>,
+    },
+    /// Adds text at the end.
+    Append {
+        /// A retry with the same id takes effect once.
+        id: String,
+        /// What to add.
+        text: String,
+    },
+    /// Asks whether an edit was saved, and changes nothing.
+    Recall {
+        /// As the edit had it.
+        id: String,
+    },
+    /// Asks to be told when an edit, from any peer, shows here.
+    Await {
+        /// The edit's.
+        ids: Ids,
+        /// Any number. It comes back in the answer.
+        tag: u64,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One message to a client. Nothing is sent before it is on disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum FromPeer {
+    /// The whole text, which replaces whatever the client had.
     Text {
+        /// The document's name.
         doc: Arc<str>,
+        /// All of it.
         text: String,
+        /// Names this text.
         version: Version,
+        /// False from a start until this peer has caught up with another member.
         confirmed: bool,
+        /// How many deleted characters it still keeps.
         markers: u64,
+        /// The ids of the text, from left to right, if the watch asked for them.
         #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(nullable = false)]
         runs: Option<Vec<Ids>>,
+        /// Those of the ids that the watch `expects` which this peer has not got, not even as deleted text.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         lacks: Vec<Ids>,
     },
+    /// Turns the last version into this one.
     Change {
+        /// The document's name.
         doc: Arc<str>,
+        /// Names the text after it.
         version: Version,
+        /// In order.
         patches: Vec<Patch>,
+        /// None if the copy was replaced as a whole, in catching up.
         ids: Option<Ids>,
+        /// The client's, if the edit was made on this peer.
         id: Option<String>,
+        /// The name of the peer that made it.
         author: Option<String>,
+        /// The ids of the characters that are new, from left to right, if the watch asked for them.
         #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(nullable = false)]
         runs: Option<Vec<Ids>>,
     },
+    /// An edit is on disk.
     Saved {
+        /// The document's name.
         doc: Arc<str>,
+        /// The client's.
         id: String,
+        /// Names the text after it.
         version: Version,
+        /// Name it for good, on every peer.
         ids: Ids,
     },
+    /// How far a watched document can be relied on.
     State {
+        /// The document's name.
         doc: Arc<str>,
+        /// Caught up, and in contact.
         fresh: bool,
+        /// False from a start until this peer has caught up with another member.
         confirmed: bool,
+        /// How far this client's last edit to it has got.
+        #[schema(schema_with = schema::one_or_none_of::<Reach>)]
         reach: Option<Reach>,
     },
+    /// An awaited edit shows here.
     Shown {
+        /// As the request had it.
         tag: u64,
+        /// When, in Unix microseconds.
         at_micros: u64,
     },
+    /// A request did not succeed.
     Error {
+        /// If it named one.
         doc: Option<Arc<str>>,
+        /// If it was an edit.
         id: Option<String>,
+        /// For programs.
         code: Code,
+        /// As in HTTP.
         status: u16,
+        /// For people.
         detail: String,
     },
 }
 
 impl FromPeer {
+    /// The answer to a request that has met `problem`.
     pub fn error(doc: Option<Arc<str>>, id: Option<String>, problem: Problem) -> FromPeer {
         FromPeer::Error { doc, id, code: problem.code, status: problem.status, detail: problem.detail }
     }

@@ -6,32 +6,57 @@ use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// What kind of problem it is. It decides the HTTP status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Code {
+    /// The request makes no sense.
     Malformed,
+    /// A document's name has 1 to 255 bytes and no control characters.
     BadName,
+    /// An edit's id has 1 to 255 bytes.
     BadId,
+    /// The token is missing or wrong.
     Unauthorized,
+    /// The `Host` header is not allowed.
     BadHost,
+    /// The `Origin` header is not allowed.
     BadOrigin,
+    /// This peer's key is retired or revoked.
     Revoked,
+    /// Only an operator may ask that.
     NotOperator,
+    /// This peer knows no document of that name.
     NoSuchDocument,
+    /// No edit with that id is remembered.
     NoSuchEdit,
+    /// The roster has no such member or site.
     NoSuchMember,
+    /// The API has no such path.
     NotFound,
+    /// The path does not take that method.
     MethodNotAllowed,
+    /// The version that the patches refer to is forgotten. Read the document again.
     BaseTooOld,
+    /// The council has refused.
     Denied,
+    /// The request or the edit is over a limit.
     TooLarge,
+    /// A patch reaches past the end of the text.
     OutOfRange,
+    /// This peer has yet to get that from the fleet.
     Joining,
+    /// The document is damaged on this disk, and is being fetched again.
     Damaged,
+    /// Ask again.
     Busy,
+    /// The peer is stopping.
     Stopping,
+    /// The disk has failed. An edit may be on it all the same, so retry with the same id.
     DiskFailed,
+    /// The council did not answer in time, and may still agree.
     Undecided,
+    /// Nothing can be saved until space is freed. Then retry with the same id.
     DiskFull,
 }
 
@@ -53,6 +78,7 @@ impl Code {
         }
     }
 
+    /// A problem of this kind.
     pub fn because(self, detail: impl ToString) -> Problem {
         let status = self.status();
         let name = serde_json::to_value(self).expect("a code is a string");
@@ -66,14 +92,20 @@ impl Code {
     }
 }
 
+/// Why a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{detail}")]
 pub struct Problem {
+    /// The code, as a URN.
     #[serde(rename = "type")]
     pub kind: String,
+    /// For programs.
     pub code: Code,
+    /// The name of the status.
     pub title: String,
+    /// As in HTTP.
     pub status: u16,
+    /// For people.
     pub detail: String,
 }
 

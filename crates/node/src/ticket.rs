@@ -1,6 +1,6 @@
 //! A ticket: an invitation, and whom to show it to. It is one word, which survives e-mail and a double click.
 
-use crate::folder::Contact;
+use crate::folder::{Contact, Contacts};
 use data_encoding::BASE32_DNSSEC;
 use driftline_protocol::identity::Invitation;
 use serde::{Deserialize, Serialize};
@@ -9,13 +9,30 @@ use std::{fmt, str::FromStr};
 const PREFIX: &str = "driftline";
 const FORMAT: char = '3';
 
+/// What a newcomer needs in order to join. It is written with `to_string`, and read with `parse`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
+    /// The random number that tells this fleet from any other.
     pub fleet: u64,
+    /// The secret that shows that an operator has invited its holder.
     pub invitation: Invitation,
     /// A member that has read the ledger this far has heard of the invitation.
     pub issued: u64,
+    /// Members to dial, the best first.
     pub contacts: Vec<Contact>,
+}
+
+/// What a peer knows that has only this ticket.
+impl From<Ticket> for Contacts {
+    fn from(Ticket { fleet, invitation, issued, contacts }: Ticket) -> Contacts {
+        Contacts {
+            fleet: Some(fleet),
+            invitation: Some(invitation),
+            as_of: issued,
+            peers: contacts,
+            reached: Vec::new(),
+        }
+    }
 }
 
 impl fmt::Display for Ticket {

@@ -4,6 +4,9 @@
 //! build the answer is the constant `true`. With the `sabotage` feature a test can drop one rule, to prove that the
 //! checks notice.
 
+#![deny(missing_docs)]
+
+/// A rule on which safety rests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// A new edit never names an item that its author knows is deleted.
@@ -37,12 +40,14 @@ pub enum Rule {
 }
 
 impl Rule {
+    /// Always true: this build has no switch.
     #[cfg(not(feature = "sabotage"))]
     #[inline(always)]
     pub const fn holds(self) -> bool {
         true
     }
 
+    /// Always true, unless a test has dropped this rule.
     #[cfg(feature = "sabotage")]
     #[inline]
     pub fn holds(self) -> bool {

@@ -9,7 +9,7 @@ mod losses;
 mod run;
 mod setup;
 mod status;
-pub mod words;
+pub(crate) mod words;
 
 use crate::Client;
 use crate::demo::Demo;
@@ -112,6 +112,7 @@ impl Format {
     }
 }
 
+/// Does what the command line says.
 pub fn main() -> ExitCode {
     let line = Line::parse();
     let runtime =

@@ -56,11 +56,7 @@ pub async fn run(folder: &Folder, run: Run) -> Result<()> {
             kill_process(getpid(), Signal::TERM)
         });
     }
-    let _lock = folder.lock()?;
-    folder.withdraw_announcement();
-    folder.ensure_token()?;
-    folder.keep_secrets_private()?;
-    folder.restore_from_spares()?;
+    let _lock = folder.prepare_to_run()?;
     let settings = folder.settings()?;
     let guard = Guard::new(folder.token()?, &settings)?;
     let listener = TcpListener::bind(settings.http).await;

@@ -86,34 +86,33 @@ pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
 }
 
 pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line: &str) -> Result<()> {
-    let Ticket { fleet, invitation, issued, contacts } = ticket.parse().map_err(|why: &str| anyhow!(why))?;
-    let through = contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
+    let ticket: Ticket = ticket.parse().map_err(|why: &str| anyhow!(why))?;
+    let through = ticket.contacts.iter().map(|contact| contact.name.clone()).collect::<Vec<_>>().join(" or ");
     let settings;
     if folder.holds_a_peer() {
         let (_lock, mut known) = (folder.lock()?, folder.contacts()?);
         if known.invitation.is_none() {
             let shown = folder.path().display();
             ensure!(
-                known.fleet.is_none_or(|ours| ours == fleet),
+                known.fleet.is_none_or(|ours| ours == ticket.fleet),
                 "this ticket is for another fleet than that of the member in {shown}; to join both, choose another --dir"
             );
             ensure!(
                 find_again,
                 "{shown} already holds a member; run it, or to join anew, move that folder away or choose another --dir"
             );
-            known.peers.splice(..0, contacts);
+            known.peers.splice(..0, ticket.contacts);
             // The roster on its disk is older than this news, and must not replace it.
-            folder.save_contacts(&Contacts { as_of: issued.max(known.as_of + 1), ..known })?;
+            folder.save_contacts(&Contacts { as_of: ticket.issued.max(known.as_of + 1), ..known })?;
             return say(format!("This member will also look for its fleet at {through}.\nNext: {run_line}"));
         }
         // One that was never admitted may try again, with another ticket or name.
         settings = place.over(folder.settings()?);
         folder.save_settings(&settings)?;
+        folder.save_contacts(&ticket.into())?;
     } else {
         settings = place.over(Settings::default());
-        folder.create(&settings)?;
+        folder.join(ticket, &settings)?;
     }
-    let (fleet, invitation) = (Some(fleet), Some(invitation));
-    folder.save_contacts(&Contacts { fleet, invitation, as_of: issued, peers: contacts, reached: Vec::new() })?;
     say(format!("{} at {} is ready to join, through {through}.\nNext: {run_line}", settings.name, settings.site))
 }

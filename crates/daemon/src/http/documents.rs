@@ -4,6 +4,7 @@ use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::ids::{Ids, Patch, Version};
+use driftline_node::schema;
 use driftline_protocol::api::{Outcome, Reach, Reply, Request};
 use driftline_protocol::identity::PeerId;
 use serde::{Deserialize, Serialize};
@@ -118,10 +119,7 @@ pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Bod
 }
 
 async fn save(app: App, request: Request) -> Answer<Saved> {
-    match app.engine.request(request).await? {
-        Reply::Saved { revision, ids } => Ok(Json(Saved { version: Version(revision), ids: Ids(ids) })),
-        other => unreachable!("an edit was answered with {other:?}"),
-    }
+    app.engine.save(request).await.map(|(version, ids)| Json(Saved { version, ids }))
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -153,8 +151,7 @@ pub(super) struct WhichEdit {
 pub struct Progress {
     /// Whether a read here would include it.
     pub shown: bool,
-    /// `this-peer`, `another-site` or `everyone`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
 }
 
@@ -176,8 +173,7 @@ pub struct Report {
     pub id: String,
     pub ids: Ids,
     pub doc: String,
-    /// `exact`, `moved`, `already-gone` or `refused`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<Outcome>)]
     pub outcome: Outcome,
     /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
     pub author: Option<String>,
@@ -186,7 +182,7 @@ pub struct Report {
     /// Where that stands now, or else where it stood.
     pub position: Option<usize>,
     /// The start and end of each part of it that is still in the text.
-    pub stretches: Vec<[usize; 2]>,
+    pub stretches: Vec<(usize, usize)>,
 }
 
 /// What became of this peer's edits after a removal or a restore, and what it dropped of a revoked peer's
@@ -200,7 +196,7 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
             let position = stretches.first().map(|first| first.start);
             let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&it.doc, id)));
             let (position, stretches) =
-                (position.or(it.position), stretches.iter().map(|it| [it.start, it.end]).collect());
+                (position.or(it.position), stretches.iter().map(|it| (it.start, it.end)).collect());
             let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
             let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
             Report { id, ids, doc: it.doc, outcome: it.outcome, author, text: it.text, position, stretches }

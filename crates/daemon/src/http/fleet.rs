@@ -4,8 +4,7 @@ use super::{Answer, App, cleanup};
 use axum::{Json, extract::State};
 use driftline_node::engine::NodeView;
 use driftline_node::hex;
-use driftline_node::problem::Problem;
-use driftline_protocol::api::Rejection;
+use driftline_node::schema;
 use driftline_protocol::ledger::{self, EpochKind, Ledger, Standing};
 use driftline_protocol::wait::Work;
 use serde::{Deserialize, Serialize};
@@ -46,8 +45,7 @@ pub struct Member {
     pub address: Option<String>,
     pub up_kbit: u32,
     pub down_kbit: u32,
-    /// `member`, `removed`, `retired` or `revoked`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<Standing>)]
     pub standing: Standing,
     pub operator: bool,
     pub voter: bool,
@@ -111,8 +109,7 @@ pub struct Cost {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Epoch {
     pub epoch: u64,
-    /// `founded`, `joined`, `returned`, `removed`, `retired`, `revoked`, `restored` or `lost`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<EpochKind>)]
     pub event: EpochKind,
     pub names: Vec<String>,
     pub by: Option<String>,
@@ -168,12 +165,7 @@ impl Cost {
 /// Members, sites, links, and who holds up cleanup
 #[utoipa::path(get, path = "/v1/fleet", responses((status = OK, body = Fleet)))]
 pub(super) async fn fleet(State(app): State<App>) -> Answer<Fleet> {
-    app.engine.inspect(|node| Ok(Fleet::of(node, ledger(node)?))).await.map(Json)
-}
-
-pub(super) fn ledger<'a>(node: &'a NodeView) -> Result<&'a Ledger, Problem> {
-    let joining = || Problem { detail: "this peer is still joining".into(), ..Rejection::Joining.into() };
-    node.peer.ledger().ok_or_else(joining)
+    app.engine.inspect(|node| Ok(Fleet::of(node, node.ledger()?))).await.map(Json)
 }
 
 impl Fleet {

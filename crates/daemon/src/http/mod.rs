@@ -24,6 +24,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, middleware, routing::get};
 use driftline_node::engine::Handle;
+use driftline_node::live::FromPeer;
 use driftline_node::problem::{Code, Problem};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 #[openapi(
     info(title = "Driftline", description = "One peer's documents, and its view of the fleet. Positions count code points."),
     security(("token" = [])),
-    components(schemas(Problem))
+    components(schemas(Problem, FromPeer))
 )]
 struct Description;
 

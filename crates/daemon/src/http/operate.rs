@@ -1,25 +1,20 @@
 //! What operators ask of the council. It is the ledger that judges who may ask, not this.
 
-use super::fleet::{Cost, Policy, ledger};
+use super::fleet::{Cost, Policy};
 use super::waits::waits;
 use super::{Answer, App, Body, cleanup};
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
-use driftline_node::folder::Contact;
 use driftline_node::problem::{Code, Problem};
-use driftline_node::ticket::Ticket;
 use driftline_node::{hex, random};
 use driftline_protocol::identity::{Invitation, PeerId};
 use driftline_protocol::ledger::{Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 use std::time::Duration;
 use utoipa::{IntoParams, ToSchema};
 
-/// A ticket names the inviter and this many more, in case the inviter cannot be reached.
-const SPARE_CONTACTS: usize = 2;
 /// A restoration first listens for a minute and a half, so the usual wait would always give it up.
 const RESTORE_WAIT_SECONDS: u32 = 180;
 
@@ -75,26 +70,12 @@ pub(super) async fn invite(
     Query(wait): Query<Wait>,
     Body(it): Body<Invite>,
 ) -> Answer<Invited> {
-    let (contacts, now) = app.engine.inspect(|node| Ok((hosts(node)?, node.clock.wall()))).await?;
     let (invitation, expires) = (Invitation(random()), Duration::from_secs(it.expires_seconds.into()));
+    // The council is not asked for a ticket that could name nobody to dial.
+    let now = app.engine.inspect(move |node| node.ticket(invitation).map(|_| node.clock.wall())).await?;
     let _ = submit(&app, wait, Motion::Invite { invitation, uses: it.uses, expires, operator: it.operator }).await?;
-    let (fleet, issued) = app.engine.inspect(|node| Ok((ledger(node)?.fleet(), ledger(node)?.index().0))).await?;
-    let ticket = Ticket { fleet, invitation, issued, contacts }.to_string();
+    let ticket = app.engine.inspect(move |node| node.ticket(invitation)).await?.to_string();
     Ok(Json(Invited { ticket, expires: now.unix_seconds + expires.as_secs() }))
-}
-
-fn hosts(node: &NodeView) -> Result<Vec<Contact>, Problem> {
-    let mut others: Vec<_> = ledger(node)?.roster().members().collect();
-    others.retain(|other| other.profile.key != node.profile.key && other.profile.address.is_some());
-    others.sort_by_key(|other| Reverse((node.peer.network().contact().contains(other.id), other.profile.up_kbit)));
-    // While the network is down, it is only the roster that has this peer's address.
-    let in_roster = ledger(node)?.roster().by_key(&node.profile.key).filter(|_| node.guesses_address);
-    let me = [node.profile].into_iter().chain(in_roster.map(|me| &me.profile)).find(|me| me.address.is_some());
-    let hosts = me.into_iter().chain(others.into_iter().take(SPARE_CONTACTS).map(|other| &other.profile));
-    let nowhere = || {
-        Code::Denied.because("no member has an address to dial; connect this machine to a network, or set `advertise`")
-    };
-    Some(hosts.map(Contact::from).collect::<Vec<_>>()).filter(|hosts| !hosts.is_empty()).ok_or_else(nowhere)
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -157,16 +138,16 @@ pub(super) async fn revoke(
 async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) -> Motion) -> Answer<Expelled> {
     let Expel { names, sites, reason, preview } = it;
     let foreseen = app.engine.inspect(move |node| {
-        let peers = find(ledger(node)?, &names, &sites)?;
+        let peers = find(node.ledger()?, &names, &sites)?;
         if peers.is_empty() {
             return Err(Code::Malformed.because("name a member or a site"));
         }
-        Ok((foresee(node, ledger(node)?, &peers), peers))
+        Ok((foresee(node, node.ledger()?, &peers), peers))
     });
     let (mut expelled, peers) = foreseen.await?;
     if !preview {
         let _ = submit(&app, wait, motion(peers, reason)).await?;
-        expelled.epoch = app.engine.inspect(|node| Ok(ledger(node)?.epoch())).await?;
+        expelled.epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
     }
     Ok(Json(expelled))
 }
@@ -224,7 +205,7 @@ pub(super) async fn set_voters(
     Query(wait): Query<Wait>,
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
-    let voters = app.engine.inspect(move |node| find(ledger(node)?, &it.names, &[])).await?;
+    let voters = app.engine.inspect(move |node| find(node.ledger()?, &it.names, &[])).await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
 }
 

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{self, Query};
 use driftline_node::engine::{NodeView, Sample};
 use driftline_node::ids::Ids;
+use driftline_node::schema;
 use driftline_node::{heap, hex};
 use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::Ledger;
@@ -24,8 +25,7 @@ pub struct Status {
     pub uptime_seconds: u64,
     /// This peer's wall clock, which its other moments are to be compared with.
     pub now: u64,
-    /// `joining`, `member`, `removed`, `rejoining`, `retired` or `revoked`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<State>)]
     pub state: State,
     /// False from a start until this peer has caught up with another member.
     pub confirmed: bool,
@@ -39,7 +39,7 @@ pub struct Status {
     pub documents: usize,
     pub markers: u64,
     /// Of the least travelled edit made here: `this-peer`, `another-site` or `everyone`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<Reach>)]
     pub reach: Reach,
     /// Edits that wait to be issued again.
     pub stranded: usize,

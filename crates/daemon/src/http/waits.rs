@@ -2,6 +2,7 @@
 
 use crate::cli::words::{count, list};
 use driftline_node::engine::NodeView;
+use driftline_node::schema;
 use driftline_protocol::identity::Key;
 use driftline_protocol::wait::{Cause, Reason, Remedy, Work};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Wait {
     /// Any of `delivery`, `cleanup`, `join`, `return`, `motion`, `profile` and `council`.
-    #[schema(value_type = Vec<String>)]
+    #[schema(schema_with = schema::list_of::<Work>)]
     pub what: Vec<Work>,
     /// The peers that it waits for.
     pub whom: Vec<String>,
@@ -23,7 +24,7 @@ pub struct Wait {
     /// What to do, in a sentence.
     pub advice: String,
     /// The advice as a word for scripts, such as `patience` or `connect-or-remove`.
-    #[schema(value_type = String)]
+    #[schema(schema_with = schema::one_of::<Remedy>)]
     pub remedy: Remedy,
     /// It is worth an alarm.
     pub problem: bool,

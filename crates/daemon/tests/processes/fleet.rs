@@ -147,7 +147,7 @@ async fn a_report_points_at_what_is_left_of_its_text() {
     ship.shows("strong wind40 kn").await;
     ship.reaches("the markers are gone", |status| status.markers == 0).await;
     let report = report().await.unwrap();
-    assert_eq!((report.position, report.stretches), (Some(11), vec![[11, 16]]));
+    assert_eq!((report.position, report.stretches), (Some(11), vec![(11, 16)]));
 }
 
 /// A restarted voter in a council of three must hear from both others, so here there is no council to name anyone.

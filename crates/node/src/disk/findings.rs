@@ -8,11 +8,14 @@ use driftline_protocol::store::DiskError;
 use std::fs::File;
 use std::path::Path;
 
+/// One thing that is wrong with a data folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
+    /// The file `format` is damaged.
     Format,
     /// The store says whether a commit is sound in neither.
     LogDiffersFromCopy(&'static str),
+    /// So many pages of the table are damaged, and its parity can mend them.
     MendablePages(usize),
     /// The table is sound. The parity is damaged, or a crash came between the two.
     Parity,
@@ -20,10 +23,12 @@ pub enum Finding {
     Table,
 }
 
+/// Whether any of a data folder's files is there.
 pub fn is_data_folder(path: &Path) -> bool {
     LOGS.into_iter().chain([BLOBS, FORMAT_FILE]).any(|file| path.join(file).is_file())
 }
 
+/// Empty if every file is sound.
 pub fn findings(data: &Path) -> Result<Vec<Finding>, DiskError> {
     let mut findings = Vec::from_iter((!format::is_sound(data)?).then_some(Finding::Format));
     for name in LOGS {

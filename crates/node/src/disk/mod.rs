@@ -31,6 +31,7 @@ use std::path::Path;
 const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
 
+/// A peer's data folder, open for writing.
 pub struct FileDisk {
     logs: [Log; 2],
     chosen: usize,

@@ -12,6 +12,7 @@ use driftline_protocol::store::{Blob, Disk, DiskError};
 use std::collections::BTreeMap;
 use std::path::Path;
 
+/// A peer's data folder, which is left as it is.
 pub struct ScratchDisk {
     /// Each with its copy.
     logs: [[Vec<u8>; 2]; 2],
@@ -26,6 +27,7 @@ enum Table {
 }
 
 impl ScratchDisk {
+    /// The folder must exist.
     pub fn open(data: &Path) -> Result<ScratchDisk, DiskError> {
         format::is_sound(data)?;
         let path = data.join(BLOBS);

@@ -69,6 +69,7 @@ impl Boot {
     }
 }
 
+/// The machine's wall clock, as the protocol takes it.
 pub fn system_wall() -> Wall {
     Wall { unix_seconds: since_1970().as_secs() }
 }

@@ -2,6 +2,7 @@
 
 use super::NodeView;
 use super::subscribers::{Outbox, SubscriberId};
+use crate::ids::{Ids, Version};
 use crate::live::LiveRequest;
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request};
@@ -31,8 +32,17 @@ pub enum Command {
 pub struct Handle(pub(super) mpsc::Sender<Command>);
 
 impl Handle {
+    /// Returns once all that the answer rests on is on disk.
     pub async fn request(&self, request: Request) -> Result<Reply, Problem> {
         self.ask(|answer| Command::Request(request, answer)).await
+    }
+
+    /// Asks for an edit or an append, and returns the version that it made and its ids.
+    pub async fn save(&self, edit: Request) -> Result<(Version, Ids), Problem> {
+        match self.request(edit).await? {
+            Reply::Saved { revision, ids } => Ok((Version(revision), Ids(ids))),
+            other => unreachable!("an edit was answered with {other:?}"),
+        }
     }
 
     /// Returns once the council has decided.
@@ -59,6 +69,7 @@ impl Handle {
         self.ask(|answer| Command::Subscribe(outbox, answer)).await
     }
 
+    /// Whatever comes of it goes to the subscriber's outbox.
     pub async fn live_request(&self, subscriber: SubscriberId, doc: Arc<str>, request: LiveRequest) {
         // A watch counts from its reply, so an unwatch must not overtake that.
         let (done, wait) = matches!(request, LiveRequest::Watch { .. }).then(oneshot::channel).unzip();
@@ -73,6 +84,7 @@ impl Handle {
         let _ = self.0.send(Command::Refuse(subscriber, problem)).await;
     }
 
+    /// Sets the peer's wall clock wrong by so much, for tests.
     pub async fn set_wall_offset(&self, seconds: i64) -> Result<(), Problem> {
         self.ask(|answer| Command::SetWallOffset(seconds, answer)).await
     }

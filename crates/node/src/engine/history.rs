@@ -18,13 +18,20 @@ const MAX_SAMPLES: usize = 720;
 /// The speed of a catch-up is taken over this many periods.
 const PACE_PERIODS: usize = 12;
 
+/// A peer's size and traffic at one moment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
+    /// In Unix seconds.
     pub at: u64,
+    /// Of deleted characters, in all documents.
     pub markers: u64,
+    /// Zero unless the program's allocator is the counting one.
     pub heap_bytes: usize,
+    /// The logs and the table.
     pub disk_bytes: u64,
+    /// Since the peer's start.
     pub sent_bytes: u64,
+    /// Since the peer's start.
     pub received_bytes: u64,
 }
 

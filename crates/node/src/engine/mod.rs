@@ -9,6 +9,7 @@ mod clock;
 mod directory;
 mod handle;
 mod history;
+mod inviting;
 mod subscribers;
 mod supervisor;
 mod wire;
@@ -33,6 +34,7 @@ use driftline_protocol::api::{Output, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{PeerId, Profile};
+use driftline_protocol::ledger::Ledger;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
 use driftline_protocol::{Inspector, Peer};
@@ -49,6 +51,7 @@ use wire::{Traffic, Wire};
 const MAX_WAITING_COMMANDS: usize = 1024;
 const MISMATCH_MEMORY: Duration = Duration::from_secs(120);
 
+/// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
     folder: Folder,
     profile: Profile,
@@ -70,32 +73,51 @@ pub struct Engine {
 
 /// All that an inspection can see.
 pub struct NodeView<'a> {
+    /// The protocol's own state.
     pub peer: Inspector<'a>,
+    /// What this peer tells the fleet about itself.
     pub profile: &'a Profile,
+    /// The address in the profile is a guess, and not from the settings.
     pub guesses_address: bool,
+    /// The peer's clocks.
     pub clock: &'a Clock,
+    /// What it has seen of itself since its start.
     pub history: &'a History,
+    /// Whom it would ask if it lost its disk.
     pub contacts: &'a Contacts,
+    /// On its socket, since its start.
     pub traffic: Traffic,
+    /// What its user should know about the machine, in a sentence.
     pub trouble: Option<String>,
     /// The peer is a stand-in, which only serves reads.
     disk_has_failed: bool,
+    /// How many the transport has.
     pub connections: usize,
+    /// How many clients have a live socket.
     pub subscribers: usize,
+    /// Since its start.
     pub saved_edits: u64,
+    /// Since its start.
     pub disk_failures: u64,
 }
 
 impl NodeView<'_> {
+    /// What the fleet has agreed, unless this peer is still joining.
+    pub fn ledger(&self) -> Result<&Ledger, Problem> {
+        self.peer.ledger().ok_or_else(|| Code::Joining.because("this peer is still joining"))
+    }
+
     /// Those that are worth a word, each with how long it has lasted in the protocol's time.
     pub fn waits(&self) -> Vec<(Wait, Duration)> {
         self.history.waits.lasting(self.clock.now(), all_waits(&self.peer, self.disk_has_failed))
     }
 
+    /// See [`NodeView::name_of`].
     pub fn names_of(&self, ids: &[PeerId]) -> Vec<String> {
         ids.iter().map(|id| self.name_of(*id)).collect()
     }
 
+    /// Empty if the roster has no such peer.
     pub fn name_of(&self, id: PeerId) -> String {
         let member = self.peer.ledger().and_then(|ledger| ledger.roster().get(id));
         member.map(|member| member.profile.name.clone()).unwrap_or_default()
@@ -107,6 +129,7 @@ fn all_waits(peer: &Inspector, disk_has_failed: bool) -> Vec<Wait> {
 }
 
 impl Engine {
+    /// Binds the socket and opens the disk, inside a Tokio runtime. Timers run `clock_scale` times as fast as real time.
     pub fn open(
         folder: &Folder,
         settings: &Settings,
@@ -153,6 +176,7 @@ impl Engine {
         Ok((engine, Handle(sender)))
     }
 
+    /// Where its socket is bound.
     pub fn address(&self) -> Result<SocketAddr> {
         Ok(self.wire.socket.local_addr()?)
     }

@@ -22,6 +22,7 @@ const STATE_PERIOD: Duration = Duration::from_millis(500);
 /// Going through the awaited edits may take one part in this many of the time.
 const AWAITS_SHARE: u32 = 20;
 
+/// Names one client's subscription to one engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SubscriberId(u64);
 
@@ -32,16 +33,19 @@ pub struct Outbox {
     _held: oneshot::Sender<()>,
 }
 
+/// Each is a [`FromPeer`] in JSON, with its share of the allowed lag.
 pub type Messages = mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>;
 
 /// The client's end of an outbox.
 pub struct Inbox {
+    /// In the order sent.
     pub messages: Messages,
     /// Ends when the engine lets go of the subscriber, however much is still to be sent.
     pub dismissal: oneshot::Receiver<()>,
 }
 
 impl Outbox {
+    /// Both ends.
     pub fn new() -> (Outbox, Inbox) {
         let ((sender, messages), (_held, dismissal)) = (mpsc::unbounded_channel(), oneshot::channel());
         (Outbox { sender, room: Arc::new(Semaphore::new(MAX_LAG_BYTES)), _held }, Inbox { messages, dismissal })

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 
 const ADDRESSES_KEPT_PER_PEER: usize = 3;
 
+/// `contacts.json`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contacts {
     /// The number of the fleet that they belong to.
@@ -22,11 +23,15 @@ pub struct Contacts {
     pub reached: Vec<Contact>,
 }
 
+/// Another peer, and where to find it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contact {
+    /// Its public key.
     #[serde(with = "key_in_hex")]
     pub key: Key,
+    /// Its name in the fleet.
     pub name: String,
+    /// None if it only dials out.
     pub address: Option<String>,
 }
 
@@ -45,7 +50,7 @@ impl Contacts {
     }
 
     /// Says whether that is news.
-    pub fn note_reached(&mut self, contact: Contact) -> bool {
+    pub(crate) fn note_reached(&mut self, contact: Contact) -> bool {
         let key = contact.key;
         if self.reached.iter().find(|known| known.key == key) == Some(&contact) {
             return false;

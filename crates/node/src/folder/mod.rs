@@ -8,11 +8,13 @@ mod settings;
 mod spares;
 mod storage_id;
 
-pub use address::guess_address;
+pub(crate) use address::guess_address;
 pub use contacts::{Contact, Contacts};
 pub use founding::{found_fleet, found_in};
 pub use settings::Settings;
+pub use spares::DamagedFile;
 
+use crate::ticket::Ticket;
 use crate::transport::Secret;
 use crate::{disk, hex, random};
 use anyhow::{Context, Result, bail, ensure};
@@ -33,6 +35,7 @@ const LINK: &str = "open.html";
 const PRIVATE: u32 = 0o600;
 const PRIVATE_FOLDER: u32 = 0o700;
 
+/// Where one peer keeps all that it has. Making one of these touches nothing.
 #[derive(Clone, Debug)]
 pub struct Folder {
     path: PathBuf,
@@ -41,8 +44,11 @@ pub struct Folder {
 /// Where the running peer can be found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Running {
+    /// Its process.
     pub pid: u32,
+    /// Where it serves the API and the page.
     pub http: SocketAddr,
+    /// Where it talks to other peers.
     pub listen: SocketAddr,
 }
 
@@ -52,18 +58,22 @@ pub struct Lock {
 }
 
 impl Folder {
+    /// A relative path counts from the present working directory.
     pub fn new(path: &Path) -> Folder {
         Folder { path: std::path::absolute(path).unwrap_or_else(|_| path.into()) }
     }
 
+    /// Absolute.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
+    /// Where the documents and the ledger are.
     pub fn data(&self) -> PathBuf {
         self.path.join("data")
     }
 
+    /// Whether it has settings or a key.
     pub fn holds_a_peer(&self) -> bool {
         [SETTINGS, KEY].iter().any(|file| self.path.join(file).exists())
     }
@@ -87,6 +97,23 @@ impl Folder {
         Ok(secret)
     }
 
+    /// Makes a new peer here, which joins the fleet that issued `ticket` when it is first run.
+    pub fn join(&self, ticket: Ticket, settings: &Settings) -> Result<()> {
+        self.create(settings)?;
+        self.save_contacts(&ticket.into())
+    }
+
+    /// Takes the lock, and mends the small files and their permissions.
+    pub fn prepare_to_run(&self) -> Result<Lock> {
+        let lock = self.lock()?;
+        self.withdraw_announcement();
+        self.ensure_token()?;
+        self.keep_secrets_private()?;
+        self.restore_from_spares()?;
+        Ok(lock)
+    }
+
+    /// Fails if a peer is running here.
     pub fn lock(&self) -> Result<Lock> {
         self.require_peer()?;
         let file = File::create(self.path.join(LOCK));
@@ -110,16 +137,19 @@ impl Folder {
         }
     }
 
+    /// Reads and checks `config.toml`.
     pub fn settings(&self) -> Result<Settings> {
         let text = self.read(SETTINGS)?;
         Settings::parse(&text).with_context(|| format!("there is a mistake in {}", self.path.join(SETTINGS).display()))
     }
 
+    /// They take effect at the next start.
     pub fn save_settings(&self, settings: &Settings) -> Result<()> {
         settings.check()?;
         self.write_with_spare(SETTINGS, &settings.commented())
     }
 
+    /// The peer's private key.
     pub fn secret(&self) -> Result<Secret> {
         let advice = "restore it from a backup, or take the text out with `driftline doctor --salvage` and join anew";
         ensure!(self.path.join(KEY).try_exists()?, "{} is missing; {advice}", self.path.join(KEY).display());
@@ -128,6 +158,7 @@ impl Folder {
         Ok(Secret(bytes.try_into().ok().with_context(damaged)?))
     }
 
+    /// What clients of the HTTP API must show.
     pub fn token(&self) -> Result<String> {
         let token = self.read(TOKEN)?.trim().to_owned();
         ensure!(token.len() >= 16, "{} is too short; delete it, and restart the peer", self.path.join(TOKEN).display());
@@ -135,12 +166,12 @@ impl Folder {
     }
 
     /// Deleting the token is the way to get a new one.
-    pub fn ensure_token(&self) -> Result<()> {
+    fn ensure_token(&self) -> Result<()> {
         if self.path.join(TOKEN).exists() { Ok(()) } else { self.write(TOKEN, &hex(&random::<24>())) }
     }
 
     /// Copying a folder tends to open its secrets to other users.
-    pub fn keep_secrets_private(&self) -> Result<()> {
+    fn keep_secrets_private(&self) -> Result<()> {
         let files = [KEY, TOKEN, CONTACTS].map(String::from).into_iter().chain(spares::spares());
         for (path, mode) in files.map(|file| (self.path.join(file), PRIVATE)).chain([(self.data(), PRIVATE_FOLDER)]) {
             if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
@@ -152,10 +183,12 @@ impl Folder {
         Ok(())
     }
 
+    /// Reads `contacts.json`.
     pub fn contacts(&self) -> Result<Contacts> {
         serde_json::from_str(&self.read(CONTACTS)?).with_context(|| format!("{CONTACTS} is damaged"))
     }
 
+    /// Durably, and all or nothing.
     pub fn save_contacts(&self, contacts: &Contacts) -> Result<()> {
         self.write_with_spare(CONTACTS, &serde_json::to_string_pretty(contacts)?)
     }
@@ -165,10 +198,12 @@ impl Folder {
         serde_json::from_str(&self.read(RUNNING).ok()?).ok()
     }
 
+    /// Tells the command line where to find the running peer.
     pub fn announce(&self, running: &Running) -> Result<()> {
         self.write(RUNNING, &serde_json::to_string(running)?)
     }
 
+    /// Undoes [`Folder::announce`].
     pub fn withdraw_announcement(&self) {
         let _ = fs::remove_file(self.path.join(RUNNING));
     }

@@ -13,19 +13,31 @@ use toml::Value;
 const NOWHERE: &str = "none";
 const MAX_NAME_BYTES: usize = 64;
 
+/// What an administrator chooses for one peer. It is read at each start.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// Unique in the fleet.
     pub name: String,
+    /// Peers at one site reach each other without the satellite, and share its link.
     pub site: String,
+    /// The address on which this peer talks to others.
     pub listen: SocketAddr,
+    /// What others dial, if that differs. `none` if this peer only dials out.
     pub advertise: Option<String>,
+    /// The address of the API and the page. A [`Node`](crate::Node) serves neither.
     pub http: SocketAddr,
+    /// The rate at which the site's link sends, in kbit/s.
     pub up_kbit: u32,
+    /// The rate at which it receives.
     pub down_kbit: u32,
+    /// What documents that nobody is using may take in memory before they are put away.
     pub memory_budget_mib: u32,
+    /// Host names by which the API may be reached, besides localhost and IP addresses.
     pub allowed_hosts: Vec<String>,
+    /// Other web pages that may call the API or frame the page.
     pub allowed_origins: Vec<String>,
+    /// Where to dial a member instead of what it advertises, by its name.
     pub addresses: BTreeMap<String, String>,
 }
 
@@ -48,15 +60,18 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// With the defaults for all else.
     pub fn new(name: impl Into<String>, site: impl Into<String>) -> Settings {
         Settings { name: name.into(), site: site.into(), ..Settings::default() }
     }
 
+    /// Reads and checks the text of a `config.toml`.
     pub fn parse(text: &str) -> Result<Settings> {
         let settings: Settings = toml::from_str(text)?;
         settings.check().map(|()| settings)
     }
 
+    /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<()> {
         for (what, name) in [("name", &self.name), ("site", &self.site)] {
             let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
@@ -70,6 +85,7 @@ impl Settings {
         Ok(())
     }
 
+    /// Whether the peer has to find out for itself what others should dial.
     pub fn guesses_address(&self) -> bool {
         self.advertise.is_none() && self.listen.ip().is_unspecified()
     }
@@ -85,6 +101,7 @@ impl Settings {
         Profile { key, name, site, address, up_kbit: self.up_kbit, down_kbit: self.down_kbit }
     }
 
+    /// The text of a `config.toml`.
     pub fn commented(&self) -> String {
         let quoted = |text: &dyn ToString| Value::from(text.to_string());
         let advertise = match &self.advertise {

@@ -23,12 +23,14 @@ struct Spare {
 
 /// A small file that is damaged, or a key that is missing.
 pub struct DamagedFile {
+    /// Inside the folder.
     pub name: &'static str,
     /// What it should say, if that is known.
     pub spare: Option<String>,
 }
 
 impl Folder {
+    /// Changes nothing.
     pub fn damaged_files(&self) -> Vec<DamagedFile> {
         let damaged = FILES.into_iter().filter(|name| self.is_damaged(name));
         damaged.map(|name| DamagedFile { name, spare: self.spare(name).map(|spare| spare.text) }).collect()

@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-page fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-page api-types fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -57,6 +57,11 @@ damage-short: toolchain
 test-page: toolchain page chromium
 	cargo build --workspace --locked
 	cd web && npm run --silent check && npm test --silent && npm run --silent test:browser -- --project random
+
+# Writes web/src/peer/schema.ts again, after a change to the API's JSON.
+api-types: toolchain page
+	cargo build --workspace --locked
+	cd web && npm run --silent test:browser -- openapi --update
 
 # The page's sync code against real peers, at random: see docs/page.md.
 fuzz-page: toolchain page

@@ -9,7 +9,7 @@ import { Some } from "../parts/some";
 import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
 import { secondsSince } from "../peer/status";
-import type { Listing } from "../peer/types";
+import type { Listed } from "../peer/types";
 import { docLink, followRoute, route } from "../route";
 import { SearchResults } from "./search-results";
 import "./documents.css";
@@ -22,7 +22,7 @@ export function focusSearch(): void {
 }
 
 export function DocumentsPage() {
-  const listings = usePolled<Listing[]>("/docs", 4000);
+  const listings = usePolled<Listed[]>("/docs", 4000);
   const [isCreating, setCreating] = useState(false);
   const words = route.value.query.get("q") ?? "";
   const folder = route.value.query.get("folder");
@@ -78,7 +78,7 @@ function stepThroughRows(event: KeyboardEvent) {
   stops[here + step]?.focus();
 }
 
-function Library({ listings, folder }: { listings: Listing[]; folder: string | null }) {
+function Library({ listings, folder }: { listings: Listed[]; folder: string | null }) {
   if (listings.length === 0) {
     return <Empty title="No documents yet">Make the first one. Every member of the fleet will get a copy.</Empty>;
   }

@@ -5,7 +5,7 @@ import { bytes, count, names, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
 import { ask, explain } from "../peer/api";
-import type { Removal } from "../peer/types";
+import type { Expelled } from "../peer/types";
 
 const WAITING = "Waiting for the council…";
 
@@ -77,7 +77,7 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   const { label, about } = WAYS_OUT[way];
   const [preview, setPreview] = useState("Working out what this would free…");
   useEffect(() => {
-    void ask<Removal>("POST", `/fleet/${way}`, { names: who, preview: true }).then(describe, explain).then(setPreview);
+    void ask<Expelled>("POST", `/fleet/${way}`, { names: who, preview: true }).then(describe, explain).then(setPreview);
   }, [way, who]);
   async function run(form: FormData) {
     await ask("POST", `/fleet/${way}`, { names: who, reason: form.get("reason") });
@@ -98,7 +98,7 @@ export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => vo
   );
 }
 
-function describe({ frees, still_blocking }: Removal): string {
+function describe({ frees, still_blocking }: Expelled): string {
   const gain =
     frees.markers === 0
       ? "This frees nothing for now."

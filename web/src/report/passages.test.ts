@@ -7,6 +7,8 @@ import { summarise } from "./passages";
 function typed(position: number, text: string, first: Report["outcome"], rest = first): Report[] {
   return [...text].map((text, index) => ({
     ids: `0:${position + index}:1`,
+    id: `${index}`,
+    author: null,
     doc: "log",
     outcome: index === 0 ? first : rest,
     text,

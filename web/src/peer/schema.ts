@@ -1,0 +1,418 @@
+// Generated from the peer's OpenAPI document by `make api-types`. Do not edit.
+
+export type Version = string;
+
+export type Code =
+  | "malformed"
+  | "bad-name"
+  | "bad-id"
+  | "unauthorized"
+  | "bad-host"
+  | "bad-origin"
+  | "revoked"
+  | "not-operator"
+  | "no-such-document"
+  | "no-such-edit"
+  | "no-such-member"
+  | "not-found"
+  | "method-not-allowed"
+  | "base-too-old"
+  | "denied"
+  | "too-large"
+  | "out-of-range"
+  | "joining"
+  | "damaged"
+  | "busy"
+  | "stopping"
+  | "disk-failed"
+  | "undecided"
+  | "disk-full";
+
+export type Patch = [number, number, string];
+
+export type FromPeer =
+  | {
+      confirmed: boolean;
+      doc: string;
+      lacks?: Ids[];
+      markers: number;
+      runs?: Ids[];
+      text: string;
+      type: "text";
+      version: Version;
+    }
+  | {
+      author: string | null;
+      doc: string;
+      id: string | null;
+      ids: Ids | null;
+      patches: Patch[];
+      runs?: Ids[];
+      type: "change";
+      version: Version;
+    }
+  | {
+      doc: string;
+      id: string;
+      ids: Ids;
+      type: "saved";
+      version: Version;
+    }
+  | {
+      confirmed: boolean;
+      doc: string;
+      fresh: boolean;
+      reach: ("this-peer" | "another-site" | "everyone") | null;
+      type: "state";
+    }
+  | {
+      at_micros: number;
+      tag: number;
+      type: "shown";
+    }
+  | {
+      code: Code;
+      detail: string;
+      doc: string | null;
+      id: string | null;
+      status: number;
+      type: "error";
+    };
+
+export type Ids = string;
+
+export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records";
+
+export interface Acknowledgement {
+  acked: number;
+  name: string;
+  site: string;
+}
+
+export interface Agreed {}
+
+export interface Append {
+  id: string;
+  text: string;
+}
+
+export interface Authors {
+  runs: [string, number][];
+  version: Version;
+}
+
+export interface Blocker {
+  acked: number;
+  name: string;
+  removal_at: number | null;
+  since: number;
+  site: string;
+  warned: boolean;
+}
+
+export interface CatchUp {
+  left: number;
+  seconds_left: number | null;
+  total: number;
+}
+
+export interface Cost {
+  bytes: number;
+  markers: number;
+}
+
+export interface Council {
+  leader: string | null;
+  named: string[];
+  voters: string[];
+  waiting_for: string[];
+}
+
+export interface Created {
+  name: string;
+}
+
+export interface Dismissal {
+  through: number;
+}
+
+export interface Document {
+  confirmed: boolean;
+  fresh: boolean;
+  markers: number;
+  text: string;
+  version: Version;
+}
+
+export interface DocumentMemory {
+  heap_bytes: number;
+  live_bytes: number;
+  name: string;
+}
+
+export interface Edit {
+  base: Version | null;
+  id: string;
+  patches: Patch[];
+}
+
+export interface Epoch {
+  at: number;
+  by: string | null;
+  epoch: number;
+  event: "founded" | "joined" | "returned" | "removed" | "retired" | "revoked" | "restored" | "lost";
+  names: string[];
+  reason: string;
+}
+
+export interface Expel {
+  names?: string[];
+  preview?: boolean;
+  reason?: string;
+  sites?: string[];
+}
+
+export interface Expelled {
+  epoch: number;
+  frees: Cost;
+  names: string[];
+  still_blocking: string[];
+}
+
+export interface Fleet {
+  blockers: Blocker[];
+  checkpoint: number;
+  cost: Cost;
+  council: Council;
+  epoch: number;
+  history: Epoch[];
+  id: string;
+  links: Link[];
+  members: Member[];
+  policy: Policy;
+  sites: Site[];
+  stable: number;
+  traffic: Traffic;
+}
+
+export interface Link {
+  alive: boolean;
+  local: boolean;
+  name: string;
+  queued_bytes: number;
+  rate_kbit: number;
+  received_bytes: number;
+  rtt_ms: number;
+  sent_bytes: number;
+  site: string;
+  upward: boolean;
+}
+
+export interface Member {
+  acked: number;
+  address: string | null;
+  down_kbit: number;
+  in_contact: boolean;
+  key: string;
+  last_contact: number | null;
+  name: string;
+  operator: boolean;
+  site: string;
+  standing: "member" | "removed" | "retired" | "revoked";
+  up_kbit: number;
+  voter: boolean;
+}
+
+export interface Policy {
+  remove_after_seconds: number | null;
+  warn_after_seconds: number;
+}
+
+export interface Site {
+  blockers: number;
+  in_contact: number;
+  last_contact: number | null;
+  members: number;
+  name: string;
+}
+
+export interface Traffic {
+  by_purpose: {
+    [k: string]: number;
+  };
+  received_bytes: number;
+  sent_bytes: number;
+}
+
+export interface Found {
+  hits: Hit[];
+  matches: number;
+  name: string;
+  named: boolean;
+}
+
+export interface Hit {
+  after: string;
+  before: string;
+  position: number;
+  text: string;
+}
+
+export interface Holdings {
+  ids: Ids[];
+  ledger: number;
+}
+
+export interface Invite {
+  expires_seconds?: number;
+  operator?: boolean;
+  uses?: number;
+}
+
+export interface Invited {
+  expires: number;
+  ticket: string;
+}
+
+export interface Listed {
+  changed: number;
+  live_bytes: number;
+  markers: number;
+  name: string;
+}
+
+export interface Loss {
+  at: number;
+  detail: string;
+  doc: string | null;
+  id: string | null;
+  kind: LossKind;
+  number: number;
+  text: string;
+}
+
+export interface Memory {
+  documents: DocumentMemory[];
+  heap_bytes: number;
+  peak_heap_bytes: number;
+}
+
+export interface Problem {
+  code: Code;
+  detail: string;
+  status: number;
+  title: string;
+  type: string;
+}
+
+export interface Progress {
+  reach: "this-peer" | "another-site" | "everyone";
+  shown: boolean;
+}
+
+export interface Removal {
+  at: number;
+  by: string | null;
+  reason: string;
+}
+
+export interface Report {
+  author: string | null;
+  doc: string;
+  id: string;
+  ids: Ids;
+  outcome: "exact" | "moved" | "already-gone" | "refused";
+  position: number | null;
+  stretches: [number, number][];
+  text: string;
+}
+
+export interface Restore {
+  reason: string;
+}
+
+export interface Sample {
+  at: number;
+  disk_bytes: number;
+  heap_bytes: number;
+  markers: number;
+  received_bytes: number;
+  sent_bytes: number;
+}
+
+export interface Saved {
+  ids: Ids;
+  version: Version;
+}
+
+export interface SignInCode {
+  code: string;
+}
+
+export interface Status {
+  blockers: string[];
+  catch_up: CatchUp | null;
+  checkpoint: number;
+  confirmed: boolean;
+  damaged: string[];
+  disk_bytes: number;
+  documents: number;
+  dropped: number;
+  epoch: number;
+  heap_bytes: number;
+  held: number;
+  in_contact: number;
+  key: string;
+  losses: number;
+  markers: number;
+  member_count: number;
+  members: Acknowledgement[];
+  name: string;
+  now: number;
+  operator: boolean;
+  problem: string | null;
+  reach: "this-peer" | "another-site" | "everyone";
+  refused: boolean;
+  removal: Removal | null;
+  reports: number;
+  site: string;
+  stable: number;
+  state: "joining" | "member" | "removed" | "rejoining" | "retired" | "revoked";
+  stranded: number;
+  uptime_seconds: number;
+  version: string;
+  waits: Wait[];
+}
+
+export interface Wait {
+  advice: string;
+  problem: boolean;
+  reason: string;
+  remedy:
+    | "patience"
+    | "connect"
+    | "connect-or-remove"
+    | "connect-or-restore"
+    | "connect-or-vouch"
+    | "connect-to-fleet"
+    | "connect-or-give-up"
+    | "ask-them"
+    | "restore-council"
+    | "restore-backup"
+    | "mend-disk"
+    | "join-again"
+    | "rename"
+    | "stop-one-copy"
+    | "abandon-one-side";
+  since: number;
+  what: ("delivery" | "cleanup" | "join" | "return" | "motion" | "profile" | "council")[];
+  whom: string[];
+}
+
+export interface Token {
+  token: string;
+}
+
+export interface Voters {
+  names: string[];
+}

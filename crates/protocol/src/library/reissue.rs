@@ -64,7 +64,13 @@ impl Library {
         for doc in self.stranded.keys().copied().collect::<Vec<_>>() {
             self.restore_old_copy(doc);
             if me.standing.is_final() {
-                self.report_refused(doc, &ledger.newest().cut);
+                if self.is_whole(doc) && !self.has_stranded_own(doc) && self.have.includes(&self.stranded[&doc].ids) {
+                    // It was mended just as the peer was shut out, and the old copy has nothing more to show.
+                    self.unstrand(doc);
+                    self.replace_view(doc, None);
+                } else {
+                    self.report_refused(doc, &ledger.newest().cut);
+                }
                 continue;
             }
             if !self.claiming.waiting.contains_key(&doc) {

@@ -122,18 +122,12 @@ impl Case<'_> {
         let first_return = first_return.filter(|&at| !self.history.was_reissued_by(original, record.returns[at].at));
         let unseen = first_return.map(|at| &deleted.unseen[at]);
         let is_as_made = !self.history.was_reissued(original);
+        let is_gone = self.fates.destroyed.covers(original.ids) || !self.fates.held.covers(original.ids);
         match report.outcome {
             _ if report.ids != original.ids || !is_named => Some("under the wrong id"),
             Outcome::Refused => None,
-            // It was true when it was made.
-            _ if self.fates.destroyed.covers(original.ids) && record.ever_spoilt.covers(original.ids) => None,
-            // Its last holder may be the one that is away. This is judged again once that is back.
-            _ if self.evidence.someone_is_away
-                && !self.fates.held.covers(original.ids)
-                && record.ever_spoilt.covers(original.ids) =>
-            {
-                None
-            }
+            // It was true when it was made. If some member's disk had the edit after all, it fails as a lost one.
+            _ if is_gone && record.ever_spoilt.covers(original.ids) => None,
             _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
             Outcome::Moved if is_as_made && !lost_an_anchor(edits, &deleted.by_others) => {
                 Some("though it was never issued again, and nobody else deleted its anchor")

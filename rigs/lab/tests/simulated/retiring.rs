@@ -5,6 +5,7 @@ use driftline_lab::fleet::{Crash, Fleet};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Place};
 use driftline_rules::Rule;
 use std::time::Duration;
@@ -161,5 +162,58 @@ fn a_thiefs_document_that_was_mended_on_a_ship_is_not_left_on_that_ship_alone() 
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.read(ship, "ransom").is_some(), fleet.read(base, "ransom").is_some());
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_report_stands_though_damage_takes_the_edit_and_only_a_revoked_shipmate_has_it() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Soundings taken.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.agree(base, Order::Revoke(vec![mate]));
+    fleet.append(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.run_to_the_moment(|fleet| {
+        fleet.inspect(base, |it| it.ledger().unwrap().claims_after(Index(0)).count()) > Some(1)
+    });
+    (0..3).for_each(|voter| fleet.cut(ship, voter));
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    // Each flush settles an eighth of the slots into blobs of their own.
+    for _ in 0..8 {
+        fleet.create(ship, &format!("notes {}", fleet.elapsed().as_millis()));
+        fleet.stop(ship);
+        fleet.start(ship);
+        fleet.run_for(Duration::from_secs(1));
+    }
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Journal.slot(0))]));
+    fleet.start(ship);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Fog.");
+    fleet.assert_promises_kept();
+}
+
+/// It is paused while the base is on its way, and so takes that and the news in one turn.
+#[test]
+fn a_laptop_that_is_revoked_as_it_is_mended_shows_the_mended_document() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    fleet.append(base, " Day 2.");
+    fleet.settle();
+    fleet.order(base, Order::Revoke(vec![ship]));
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Revoked));
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.network().parent()).flatten().is_some());
+    fleet.pause(ship);
+    fleet.run_to_the_moment(|fleet| fleet.standing(mate, ship) == Some(Standing::Revoked));
+    fleet.run_for(Duration::from_secs(1));
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.text(ship), "Day 1. Day 2.");
     fleet.assert_promises_kept();
 }

@@ -1,6 +1,6 @@
 //! What an editor must do to show another copy of its document.
 
-use crate::atlas::Atlas;
+use crate::span_map::SpanMap;
 use crate::{Document, Span, Splice, Version, utf8};
 
 /// Characters that are visible, and side by side, in both copies.
@@ -15,7 +15,7 @@ impl Document {
     /// The splices that turn this text into `newer`'s. Characters are matched by id, so nothing is guessed. Where
     /// some have changed places, the fewest stretches are deleted and inserted again.
     pub fn splices_to(&self, newer: &Document) -> Vec<Splice> {
-        let positions = Atlas::counting(self.live_spans().into_iter());
+        let positions = SpanMap::counting(self.live_spans().into_iter());
         let (mut shared, mut start) = (Vec::new(), 0);
         for span in newer.live_spans() {
             let new = |counter| start + (counter - span.start.counter);

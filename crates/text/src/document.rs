@@ -1,14 +1,21 @@
 //! A document, and the ways to read it.
 
 use crate::fingerprint::Fingerprint;
-use crate::sequence::{self, Sequence, run};
+use crate::sequence::run::{self, Run};
+use crate::sequence::{self, Sequence};
 use crate::{Error, Id, Span, StreamId};
 use std::fmt;
 use std::ops::Range;
 
+/// Stands in for the deletes that a thin document does not remember. No version has it, so it is never stable.
+pub const FORGOTTEN: Id = Id { stream: StreamId(u64::MAX), counter: 0 };
+
+/// The delete of a marker that stands for a whole gap. It lends its key to the scan, and otherwise counts as missing.
+pub const GAP: Id = Id { counter: 1, ..FORGOTTEN };
+
 /// A delete of characters that were deleted already. Few markers have one, so these are kept beside the sequence.
 #[derive(Clone, Copy, Debug)]
-pub struct Echo {
+pub struct ExtraDelete {
     pub target: Span,
     pub delete: Id,
 }
@@ -19,7 +26,7 @@ pub struct Echo {
 #[derive(Clone, Default)]
 pub struct Document {
     pub(crate) sequence: Sequence,
-    pub(crate) echoes: Vec<Echo>,
+    pub(crate) extra_deletes: Vec<ExtraDelete>,
     /// The highest key that the document has ever held.
     pub(crate) clock: u64,
     /// The highest key that a purge has forgotten. Whoever may still write has seen it.
@@ -67,7 +74,7 @@ impl Document {
 
     /// Everything that it has allocated, spare room included. Costs a few nanoseconds a leaf.
     pub fn heap_bytes(&self) -> usize {
-        self.sequence.heap_bytes() + self.echoes.capacity() * size_of::<Echo>()
+        self.sequence.heap_bytes() + self.extra_deletes.capacity() * size_of::<ExtraDelete>()
     }
 
     pub fn text(&self) -> String {
@@ -132,18 +139,31 @@ impl Document {
         stretches
     }
 
+    /// Whether it came from [`Document::thinned`].
+    pub fn is_thin(&self) -> bool {
+        self.thinned_at.is_some()
+    }
+
+    #[inline]
+    pub(crate) fn is_gap(&self, run: &Run) -> bool {
+        self.is_thin() && !run.is_live() && self.sequence.streams.id(run.deleted_by) == GAP
+    }
+
     /// Panics if the document contradicts itself. Slow: for tests.
     pub fn check_invariants(&self) {
         self.sequence.check_invariants();
         self.sequence.for_each_run(|run| assert!(run::key_at(run.key, run.len - 1) <= self.clock));
-        assert!(self.floor <= self.clock);
+        assert!(self.floor <= self.clock, "no purged key is above the clock");
+        for ExtraDelete { delete, .. } in &self.extra_deletes {
+            assert!(self.sequence.streams.has_passed(*delete), "an extra delete is of a stream that has got that far");
+        }
     }
 
     /// Checks what a document read from bytes has besides its sequence.
     pub(crate) fn checked(self) -> Result<Document, Error> {
         let sound = self.floor <= self.clock
             && self.clock < run::KEY_LIMIT
-            && self.echoes.iter().all(|echo| self.sequence.streams.has_passed(echo.delete));
+            && self.extra_deletes.iter().all(|extra| self.sequence.streams.has_passed(extra.delete));
         if sound { Ok(self) } else { Err(Error::Corrupt("the clock or a delete is out of bounds")) }
     }
 

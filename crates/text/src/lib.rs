@@ -17,7 +17,7 @@
 //! # Ok::<(), driftline_text::Error>(())
 //! ```
 
-mod atlas;
+mod best_effort;
 mod bytes;
 pub mod coding;
 mod compare;
@@ -29,7 +29,6 @@ mod fingerprint;
 mod id;
 mod local;
 mod outline;
-mod patchwork;
 mod pieces;
 mod purge;
 mod reanchor;
@@ -39,6 +38,7 @@ mod rivals;
 mod runs;
 mod sequence;
 mod snapshot;
+mod span_map;
 mod survivors;
 mod thin;
 mod utf8;

@@ -20,7 +20,7 @@ impl Document {
             place = self.sequence.marker_after(place).or(place);
         }
         let (anchor, gap) = (place.map(|place| self.sequence.rest(place)), place.map_or(Place::START, Place::after));
-        let clock = self.fresh_key(anchor.filter(|anchor| Some(run::slot(anchor.name)) == slot), gap);
+        let clock = fresh_key(self, anchor.filter(|anchor| Some(run::slot(anchor.name)) == slot), gap);
         if clock + len > KEY_LIMIT {
             return Err(Error::TooLarge);
         }
@@ -48,26 +48,26 @@ impl Document {
         }
         Ok(Edit::Delete { id, targets })
     }
+}
 
-    /// A key that puts an insert in `gap` on every replica: one above the true keys on both sides of it.
-    ///
-    /// Going past the clock always does that. Typing on from one's `own` character takes no more than it must, so that
-    /// a passage stays one run while others type elsewhere.
-    #[inline]
-    fn fresh_key(&mut self, own: Option<Run>, gap: Place) -> u64 {
-        if !Rule::SteadyClock.holds() {
-            let mut highest = LOWEST;
-            self.sequence.for_each_run(|run| highest = highest.max(run::key_at(run.key, run.len - 1)));
-            return highest + 1;
+/// A key that puts an insert in `gap` on every replica: one above the true keys on both sides of it.
+///
+/// Going past the clock always does that. Typing on from one's `own` character takes no more than it must, so that
+/// a passage stays one run while others type elsewhere.
+#[inline]
+fn fresh_key(document: &mut Document, own: Option<Run>, gap: Place) -> u64 {
+    if !Rule::SteadyClock.holds() {
+        let mut highest = LOWEST;
+        document.sequence.for_each_run(|run| highest = highest.max(run::key_at(run.key, run.len - 1)));
+        return highest + 1;
+    }
+    match own {
+        // If the key on the right has been lowered, its true value is at most the floor. It may also be missing.
+        Some(own) if document.last_local_key < document.clock && own.key != LOWEST => {
+            let unseen = document.floor.max(document.thinned_at.unwrap_or(LOWEST));
+            own.key.max(document.sequence.key_after(gap)).max(unseen).max(document.last_local_key) + 1
         }
-        match own {
-            // If the key on the right has been lowered, its true value is at most the floor. It may also be missing.
-            Some(own) if self.last_local_key < self.clock && own.key != LOWEST => {
-                let unseen = self.floor.max(self.thinned_at.unwrap_or(LOWEST));
-                own.key.max(self.sequence.key_after(gap)).max(unseen).max(self.last_local_key) + 1
-            }
-            _ => self.clock + 1,
-        }
+        _ => document.clock + 1,
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Whatever goes over a whole document at once works on this, and needs to know nothing of the layout.
 
-use crate::document::Echo;
+use crate::document::ExtraDelete;
 use crate::fingerprint::Fingerprint;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{LIVE, LOWEST, Run};
@@ -11,8 +11,8 @@ use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
 use std::ops::Range;
 
-/// The targets of echoes, sorted and cut so that none overlap, each with all of its echoes.
-type Echoed = Vec<(Span, SmallVec<[Id; 1]>)>;
+/// The targets of extra deletes, sorted and cut so that none overlap, each with all of its extra deletes.
+type ExtraTargets = Vec<(Span, SmallVec<[Id; 1]>)>;
 
 #[derive(Default)]
 pub struct Outline {
@@ -42,32 +42,40 @@ impl Outline {
     /// Checks everything, since an outline may come from bytes.
     pub fn into_document(self) -> Result<Document, Error> {
         let Outline { pieces, text, frontier, clock, floor, purged, thin } = self;
-        let (streams, mut echoes) = (Streams::up_to(&frontier)?, Vec::new());
+        let (streams, mut extra_deletes) = (Streams::up_to(&frontier)?, Vec::new());
         let runs = pieces.drain().map(|Piece { span, key, deletes }| {
-            echoes.extend(deletes.iter().skip(1).map(|&delete| Echo { target: span, delete }));
+            extra_deletes.extend(deletes.iter().skip(1).map(|&delete| ExtraDelete { target: span, delete }));
             let deleted_by = deletes.first().map_or(Some(LIVE), |&delete| streams.name(delete))?;
             Some(Run { name: streams.name(span.start)?, len: span.len, key, deleted_by })
         });
         let sequence = Sequence::build(streams.clone(), runs, &text, clock)?;
-        echoes.shrink_to_fit();
-        Document { sequence, echoes, clock, floor, purged, last_local_key: LOWEST, thinned_at: thin.then_some(clock) }
-            .checked()
+        extra_deletes.shrink_to_fit();
+        Document {
+            sequence,
+            extra_deletes,
+            clock,
+            floor,
+            purged,
+            last_local_key: LOWEST,
+            thinned_at: thin.then_some(clock),
+        }
+        .checked()
     }
 }
 
 impl Document {
     /// Its pieces are as long as they can be, and their deletes are sorted.
     pub(crate) fn outline(&self) -> Outline {
-        let (echoed, mut pieces) = (self.echoed(), Pieces::default());
-        self.sequence.for_each_run(|run| self.for_each_piece_of(run, &echoed, |piece| pieces.push(piece)));
+        let (extra_targets, mut pieces) = (self.extra_targets(), Pieces::default());
+        self.sequence.for_each_run(|run| self.for_each_piece_of(run, &extra_targets, |piece| pieces.push(piece)));
         self.outline_of(pieces)
     }
 
     /// The same, without ever holding both in full.
     pub(crate) fn into_outline(mut self) -> Outline {
-        let (echoed, mut outline) = (self.echoed(), self.outline_of(Pieces::default()));
+        let (extra_targets, mut outline) = (self.extra_targets(), self.outline_of(Pieces::default()));
         for run in self.sequence.drain_runs() {
-            self.for_each_piece_of(&run, &echoed, |piece| outline.pieces.push(piece));
+            self.for_each_piece_of(&run, &extra_targets, |piece| outline.pieces.push(piece));
         }
         outline
     }
@@ -81,14 +89,14 @@ impl Document {
 
     /// Cuts a run where its deletes differ. Some pieces may be empty.
     #[inline]
-    pub(crate) fn for_each_piece_of(&self, run: &Run, echoed: &Echoed, mut visit: impl FnMut(Piece)) {
+    pub(crate) fn for_each_piece_of(&self, run: &Run, extra_targets: &ExtraTargets, mut visit: impl FnMut(Piece)) {
         let streams = &self.sequence.streams;
         let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
         let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
         if !run.is_live() {
-            let first = echoed.partition_point(|(span, _)| span.end() <= rest.span.start);
+            let first = extra_targets.partition_point(|(span, _)| span.end() <= rest.span.start);
             let end = rest.span.end();
-            for (span, more) in echoed[first..].iter().take_while(|(span, _)| span.start < end) {
+            for (span, more) in extra_targets[first..].iter().take_while(|(span, _)| span.start < end) {
                 visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
                 let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
                 piece.deletes.extend_from_slice(more);
@@ -100,8 +108,8 @@ impl Document {
         visit(rest);
     }
 
-    pub(crate) fn echoed(&self) -> Echoed {
-        echoed(&self.echoes)
+    pub(crate) fn extra_targets(&self) -> ExtraTargets {
+        extra_targets(&self.extra_deletes)
     }
 
     /// The ids of the visible text, from left to right.
@@ -114,25 +122,25 @@ impl Document {
     }
 }
 
-fn echoed(echoes: &[Echo]) -> Echoed {
+fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {
     // Three days leave hundreds of thousands, so only the numbers of their starts and ends are sorted.
     let edge = |number: u32| {
-        let (Echo { target, delete }, stops) = (echoes[number as usize / 2], number % 2 == 1);
+        let (ExtraDelete { target, delete }, stops) = (extra_deletes[number as usize / 2], number % 2 == 1);
         (if stops { target.end() } else { target.start }, stops, delete)
     };
-    let mut edges: Vec<u32> = (0..2 * echoes.len() as u32).collect();
+    let mut edges: Vec<u32> = (0..2 * extra_deletes.len() as u32).collect();
     edges.sort_unstable_by_key(|&number| edge(number));
-    let (mut spans, mut sounding) = (Vec::new(), SmallVec::<[Id; 1]>::new());
+    let (mut spans, mut open) = (Vec::new(), SmallVec::<[Id; 1]>::new());
     for [(start, stops, delete), (end, ..)] in edges.array_windows().map(|pair| pair.map(edge)) {
-        match sounding.iter().position(|&other| other == delete) {
-            Some(at) if stops => drop(sounding.swap_remove(at)),
-            _ => sounding.push(delete),
+        match open.iter().position(|&other| other == delete) {
+            Some(at) if stops => drop(open.swap_remove(at)),
+            _ => open.push(delete),
         }
-        if start < end && !sounding.is_empty() {
+        if start < end && !open.is_empty() {
             if spans.len() == spans.capacity() {
-                spans.reserve_exact(1 + echoes.len() / 8);
+                spans.reserve_exact(1 + extra_deletes.len() / 8);
             }
-            spans.push((Span::new(start.stream, start.counter..end.counter), sounding.clone()));
+            spans.push((Span::new(start.stream, start.counter..end.counter), open.clone()));
         }
     }
     spans

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 /// How far a purge has got. Use a fresh one for each document.
 #[derive(Clone, Debug, Default)]
 pub struct PurgeCursor {
-    /// How many of the echoes have been looked at and kept.
-    echoes: usize,
+    /// How many of the extra deletes have been looked at and kept.
+    extra_deletes: usize,
     /// The last leaf swept, and the numbering in which it has that number.
     leaf: Option<(usize, u64)>,
 }
@@ -26,19 +26,19 @@ impl Document {
     /// Does about `budget` runs' worth of a purge, and says whether that finished it. Edits may come between calls.
     pub fn purge_some(&mut self, stable: &Version, cursor: &mut PurgeCursor, budget: usize) -> bool {
         let mut spent = 0;
-        while let Some(&echo) = self.echoes.get(cursor.echoes) {
+        while let Some(&extra) = self.extra_deletes.get(cursor.extra_deletes) {
             if spent > budget {
                 return false;
             }
             spent += 1;
-            if !stable.contains(echo.delete) {
-                cursor.echoes += 1;
+            if !stable.contains(extra.delete) {
+                cursor.extra_deletes += 1;
                 continue;
             }
             // The sweep looks at one delete a marker, so this one takes that place.
-            self.echoes.swap_remove(cursor.echoes);
-            let delete = self.sequence.streams.name(echo.delete);
-            self.for_each_present(echo.target, |document, place, run| {
+            self.extra_deletes.swap_remove(cursor.extra_deletes);
+            let delete = self.sequence.streams.name(extra.delete);
+            self.for_each_present(extra.target, |document, place, run| {
                 delete.into_iter().for_each(|delete| document.sequence.mark(place, run.len, delete));
                 spent += 1;
             });
@@ -60,26 +60,26 @@ impl Document {
                 return false;
             }
         }
-        self.finish_purge(stable);
+        finish_purge(self, stable);
         *cursor = PurgeCursor::default();
         true
     }
+}
 
-    fn finish_purge(&mut self, stable: &Version) {
-        if self.markers() == 0 {
-            self.echoes.clear();
-        }
-        self.echoes.shrink_to_fit();
-        self.sequence.shrink();
-        let echoing: BTreeSet<StreamId> = self.echoes.iter().map(|echo| echo.delete.stream).collect();
-        self.sequence.streams.forget(|stream| {
-            stable.contains(Id { stream: stream.id, counter: stream.next - 1 }) && !echoing.contains(&stream.id)
-        });
-        // Slots are part of every name, so closing them up means building afresh.
-        let vacant = self.sequence.streams.vacant_bytes();
-        if vacant > 1024 && vacant * 8 > self.heap_bytes() {
-            *self = self.outline().into_document().expect("a document's own outline is sound");
-        }
+fn finish_purge(document: &mut Document, stable: &Version) {
+    if document.markers() == 0 {
+        document.extra_deletes.clear();
+    }
+    document.extra_deletes.shrink_to_fit();
+    document.sequence.shrink();
+    let still_named: BTreeSet<StreamId> = document.extra_deletes.iter().map(|extra| extra.delete.stream).collect();
+    document.sequence.streams.forget(|stream| {
+        stable.contains(Id { stream: stream.id, counter: stream.next - 1 }) && !still_named.contains(&stream.id)
+    });
+    // Slots are part of every name, so closing them up means building afresh.
+    let vacant = document.sequence.streams.vacant_bytes();
+    if vacant > 1024 && vacant * 8 > document.heap_bytes() {
+        *document = document.outline().into_document().expect("a document's own outline is sound");
     }
 }
 

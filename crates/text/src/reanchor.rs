@@ -1,7 +1,7 @@
 //! Issuing stranded edits again, on a newer copy, under their own ids.
 
-use crate::atlas::Atlas;
 use crate::local::push_span;
+use crate::span_map::SpanMap;
 use crate::survivors::Survivors;
 use crate::{Document, Edit, Error, Id, Span, Version};
 use serde::{Deserialize, Serialize};
@@ -60,11 +60,12 @@ impl Document {
         Carrying { settled, carried, arrivals, seen, neighbours, is_private }: &mut Carrying,
     ) -> Result<Vec<(Edit, Outcome)>, Error> {
         let pieces = self.outline().pieces;
-        let moot = pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
-        let moot = Version::from(moot.map(|piece| piece.span).collect::<Vec<_>>());
-        let ranks = Atlas::counting(old.outline().pieces.iter().map(|piece| piece.span));
+        let deleted_for_good =
+            pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
+        let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
+        let ranks = SpanMap::counting(old.outline().pieces.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
-        let arrivals = Atlas::counting(arrivals.iter().copied());
+        let arrivals = SpanMap::counting(arrivals.iter().copied());
         let arrival = |id: Id| arrivals.parts(id.into()).next().map(|(_, number)| number);
 
         let mut new = self.clone();
@@ -88,12 +89,16 @@ impl Document {
                         new.position_of(right) < new.position_of(*id) && !new.stretches_of(right.into()).is_empty()
                     };
                     let exact = (has_anchor || follows == had) && (*is_private || !right.is_some_and(has_passed));
-                    survivors.add(edit.span(), follows.is_some());
+                    match follows {
+                        Some(_) => survivors.add_displaced(edit.span()),
+                        None => survivors.add_in_order(edit.span()),
+                    }
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }
                 Edit::Delete { id, targets } => {
-                    let targets = new.still_needed(targets, &moot);
-                    targets.iter().for_each(|&target| survivors.remove(target, *is_private));
+                    let targets = new.still_needed(targets, &deleted_for_good);
+                    let remove = if *is_private { Survivors::vacate } else { Survivors::remove };
+                    targets.iter().for_each(|&target| remove(&mut survivors, target));
                     let (edit, len) = (Edit::Delete { id: *id, targets }, new.len());
                     new.apply(&edit)?;
                     Ok((edit, if new.len() < len { Outcome::Exact } else { Outcome::AlreadyGone }))
@@ -110,7 +115,7 @@ impl Document {
         let live = |document: &Document| {
             document.outline().pieces.drain().filter(|piece| piece.is_live()).map(|piece| piece.span)
         };
-        let ranks = Atlas::counting(live(old));
+        let ranks = SpanMap::counting(live(old));
         let parts: Vec<_> = live(self).flat_map(|span| ranks.parts(span)).collect();
         let (mut reordered, mut highest, mut lowest) = (Vec::new(), 0, u64::MAX);
         for (&(early, early_rank), &(late, late_rank)) in parts.iter().zip(parts.iter().rev()) {
@@ -142,10 +147,10 @@ impl Document {
         Version::from(leaning)
     }
 
-    fn still_needed(&mut self, targets: &[Span], moot: &Version) -> SmallVec<[Span; 1]> {
+    fn still_needed(&mut self, targets: &[Span], deleted_for_good: &Version) -> SmallVec<[Span; 1]> {
         let mut needed = SmallVec::new();
         for &target in targets {
-            for wanted in Version::from_iter([target]).without(moot).spans() {
+            for wanted in Version::from_iter([target]).without(deleted_for_good).spans() {
                 self.for_each_present(wanted, |document, _, run| {
                     push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
                 });

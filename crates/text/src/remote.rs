@@ -1,6 +1,6 @@
 //! Edits made elsewhere, by id.
 
-use crate::document::Echo;
+use crate::document::ExtraDelete;
 use crate::sequence::Place;
 use crate::sequence::run::{self, COUNTER_LIMIT, KEY_LIMIT, LIVE, Name, Run};
 use crate::{Document, Edit, Error, Id, Span, Splice, utf8};
@@ -12,99 +12,12 @@ impl Document {
     /// empty delete) once a purge has left nothing of that stream.
     #[inline]
     pub fn apply(&mut self, edit: &Edit) -> Result<(), Error> {
-        self.integrate(edit, None)
+        integrate(self, edit, None)
     }
 
     /// Like [`Document::apply`], and appends to `splices` what that did to the visible text.
     pub fn apply_reporting(&mut self, edit: &Edit, splices: &mut Vec<Splice>) -> Result<(), Error> {
-        self.integrate(edit, Some(splices))
-    }
-
-    fn integrate(&mut self, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
-        let result = match edit {
-            Edit::Insert { id, anchor, clock, text } => self.integrate_insert(*id, *anchor, *clock, text, splices),
-            Edit::Delete { id, targets } => self.integrate_delete(*id, targets, splices),
-        };
-        let streams = &self.sequence.streams;
-        let had = |span: Span| streams.slot(span.start.stream).is_some_and(|at| span.end().counter <= streams[at].next);
-        if matches!(result, Err(Error::IdInUse(_))) && had(edit.span()) { Ok(()) } else { result }
-    }
-
-    #[inline]
-    fn integrate_insert(
-        &mut self,
-        id: Id,
-        anchor: Option<Id>,
-        clock: u64,
-        text: &str,
-        splices: Option<&mut Vec<Splice>>,
-    ) -> Result<(), Error> {
-        let len = utf8::count(text) as u64;
-        let slot = self.check_room(id, len, text.len())?;
-        if clock.saturating_add(len) > KEY_LIMIT {
-            return Err(Error::TooLarge);
-        }
-        if len == 0 || clock == run::LOWEST {
-            return Err(Error::InvalidInsert);
-        }
-        if slot.is_none() && clock <= self.floor {
-            return Err(Error::Stale(id));
-        }
-        let mut gap = Place::START;
-        if let Some(anchor) = anchor {
-            let place = self.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
-            if self.is_thin() && self.position_of(anchor).is_none() {
-                return Err(Error::UnknownAnchor(anchor));
-            }
-            gap = place.after();
-        }
-        if clock <= self.clock {
-            gap = self.sequence.pass_greater(gap, clock, id.stream);
-        }
-        if let Some(splices) = splices {
-            splices.push(Splice { position: self.sequence.position(gap), deleted: 0, inserted: text.into() });
-        }
-        let slot = self.sequence.streams.advance(slot, id.stream, id.counter + len);
-        self.sequence.insert(gap, Run { name: run::name(slot, id.counter), len, key: clock, deleted_by: LIVE }, text);
-        self.clock = self.clock.max(clock + len - 1);
-        Ok(())
-    }
-
-    fn integrate_delete(
-        &mut self,
-        id: Id,
-        targets: &[Span],
-        mut splices: Option<&mut Vec<Splice>>,
-    ) -> Result<(), Error> {
-        let slot = self.check_room(id, 1, 0)?;
-        if !self.is_thin() {
-            targets.iter().try_for_each(|&target| self.check_target(target))?;
-        }
-        let delete = run::name(self.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
-        let first_splice = splices.as_ref().map_or(0, |splices| splices.len());
-        for &target in targets {
-            self.for_each_present(target, |document, place, run| {
-                if run.is_live() {
-                    if let Some(splices) = splices.as_deref_mut() {
-                        let position = document.sequence.position(place);
-                        match splices[first_splice..].last_mut() {
-                            Some(last) if last.position == position => last.deleted += run.live(),
-                            _ => splices.push(Splice { position, deleted: run.live(), inserted: "".into() }),
-                        }
-                    }
-                    document.sequence.mark(place, run.len, delete);
-                } else if run.deleted_by != delete && !document.is_gap(&run) {
-                    let target = Span { start: document.sequence.streams.id(run.name), len: run.len };
-                    match document.echoes.last_mut() {
-                        Some(last) if last.delete == id && last.target.end() == target.start => {
-                            last.target.len += run.len
-                        }
-                        _ => document.echoes.push(Echo { target, delete: id }),
-                    }
-                }
-            });
-        }
-        Ok(())
+        integrate(self, edit, Some(splices))
     }
 
     #[inline]
@@ -136,4 +49,89 @@ impl Document {
             visit(self, place, run);
         }
     }
+}
+
+fn integrate(document: &mut Document, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
+    let result = match edit {
+        Edit::Insert { id, anchor, clock, text } => integrate_insert(document, *id, *anchor, *clock, text, splices),
+        Edit::Delete { id, targets } => integrate_delete(document, *id, targets, splices),
+    };
+    let streams = &document.sequence.streams;
+    let had = |span: Span| streams.slot(span.start.stream).is_some_and(|at| span.end().counter <= streams[at].next);
+    if matches!(result, Err(Error::IdInUse(_))) && had(edit.span()) { Ok(()) } else { result }
+}
+
+#[inline]
+fn integrate_insert(
+    document: &mut Document,
+    id: Id,
+    anchor: Option<Id>,
+    clock: u64,
+    text: &str,
+    splices: Option<&mut Vec<Splice>>,
+) -> Result<(), Error> {
+    let len = utf8::count(text) as u64;
+    let slot = document.check_room(id, len, text.len())?;
+    if clock.saturating_add(len) > KEY_LIMIT {
+        return Err(Error::TooLarge);
+    }
+    if len == 0 || clock == run::LOWEST {
+        return Err(Error::InvalidInsert);
+    }
+    if slot.is_none() && clock <= document.floor {
+        return Err(Error::Stale(id));
+    }
+    let mut gap = Place::START;
+    if let Some(anchor) = anchor {
+        let place = document.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
+        if document.is_thin() && document.position_of(anchor).is_none() {
+            return Err(Error::UnknownAnchor(anchor));
+        }
+        gap = place.after();
+    }
+    if clock <= document.clock {
+        gap = document.sequence.pass_greater(gap, clock, id.stream);
+    }
+    if let Some(splices) = splices {
+        splices.push(Splice { position: document.sequence.position(gap), deleted: 0, inserted: text.into() });
+    }
+    let slot = document.sequence.streams.advance(slot, id.stream, id.counter + len);
+    document.sequence.insert(gap, Run { name: run::name(slot, id.counter), len, key: clock, deleted_by: LIVE }, text);
+    document.clock = document.clock.max(clock + len - 1);
+    Ok(())
+}
+
+fn integrate_delete(
+    document: &mut Document,
+    id: Id,
+    targets: &[Span],
+    mut splices: Option<&mut Vec<Splice>>,
+) -> Result<(), Error> {
+    let slot = document.check_room(id, 1, 0)?;
+    if !document.is_thin() {
+        targets.iter().try_for_each(|&target| document.check_target(target))?;
+    }
+    let delete = run::name(document.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
+    let first_splice = splices.as_ref().map_or(0, |splices| splices.len());
+    for &target in targets {
+        document.for_each_present(target, |document, place, run| {
+            if run.is_live() {
+                if let Some(splices) = splices.as_deref_mut() {
+                    let position = document.sequence.position(place);
+                    match splices[first_splice..].last_mut() {
+                        Some(last) if last.position == position => last.deleted += run.live(),
+                        _ => splices.push(Splice { position, deleted: run.live(), inserted: "".into() }),
+                    }
+                }
+                document.sequence.mark(place, run.len, delete);
+            } else if run.deleted_by != delete && !document.is_gap(&run) {
+                let target = Span { start: document.sequence.streams.id(run.name), len: run.len };
+                match document.extra_deletes.last_mut() {
+                    Some(last) if last.delete == id && last.target.end() == target.start => last.target.len += run.len,
+                    _ => document.extra_deletes.push(ExtraDelete { target, delete: id }),
+                }
+            }
+        });
+    }
+    Ok(())
 }

@@ -6,24 +6,24 @@ use std::ops::Range;
 impl Document {
     /// The ids of the whole text, from left to right, in as few spans as can be.
     pub fn runs(&self) -> Vec<Span> {
-        self.runs_in(std::iter::once(0..self.len()))
+        runs_in(self, std::iter::once(0..self.len()))
     }
 
     /// The ids of the characters that `splices`, which led to this text, have added to it, from left to right.
     pub fn runs_added_by(&self, splices: &[Splice]) -> Vec<Span> {
-        self.runs_in(added_by(splices).into_iter())
+        runs_in(self, added_by(splices).into_iter())
     }
+}
 
-    fn runs_in(&self, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {
-        let mut runs = Vec::<Span>::new();
-        for span in ranges.flat_map(|range| self.sequence.ids(range)) {
-            match runs.last_mut() {
-                Some(last) if last.end() == span.start => last.len += span.len,
-                _ => runs.push(span),
-            }
+fn runs_in(document: &Document, ranges: impl Iterator<Item = Range<usize>>) -> Vec<Span> {
+    let mut runs = Vec::<Span>::new();
+    for span in ranges.flat_map(|range| document.sequence.ids(range)) {
+        match runs.last_mut() {
+            Some(last) if last.end() == span.start => last.len += span.len,
+            _ => runs.push(span),
         }
-        runs
     }
+    runs
 }
 
 /// Where the text that `splices` inserted stands once all of them are applied, in order.

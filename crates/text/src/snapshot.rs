@@ -1,7 +1,7 @@
 //! A document as bytes: a format number, a body and a checksum.
 
 use crate::bytes::{Reader, Spool, TRUNCATED, put_varint};
-use crate::document::Echo;
+use crate::document::ExtraDelete;
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
@@ -27,31 +27,16 @@ impl Document {
 
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
     pub fn snapshot_fast(&self) -> Vec<u8> {
-        let mut bytes = self.image_head(self.heap_bytes());
+        let mut bytes = image_head(self, self.heap_bytes());
         self.sequence.write_image(&mut bytes);
         seal(bytes)
     }
 
     /// Like [`Document::snapshot_fast`], and never takes much more memory than the document did.
     pub fn into_snapshot_fast(self) -> Vec<u8> {
-        let mut bytes = self.image_head(0);
+        let mut bytes = image_head(&self, 0);
         self.sequence.drain_image(&mut bytes);
         seal(bytes)
-    }
-
-    /// All of an image but its sequence.
-    fn image_head(&self, capacity: usize) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(capacity);
-        bytes.extend([IMAGE, self.is_thin().into()]);
-        [self.clock, self.floor, self.purged.0.into(), self.echoes.len() as u64]
-            .into_iter()
-            .for_each(|number| put_varint(&mut bytes, number));
-        for Echo { target, delete } in &self.echoes {
-            put_id(&mut bytes, target.start);
-            put_varint(&mut bytes, target.len);
-            put_id(&mut bytes, *delete);
-        }
-        bytes
     }
 
     /// Such a snapshot takes about as much memory as it has bytes. The other kind may take hundreds of times more.
@@ -89,6 +74,21 @@ impl Document {
     }
 }
 
+/// All of an image but its sequence.
+fn image_head(document: &Document, capacity: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    bytes.extend([IMAGE, document.is_thin().into()]);
+    [document.clock, document.floor, document.purged.0.into(), document.extra_deletes.len() as u64]
+        .into_iter()
+        .for_each(|number| put_varint(&mut bytes, number));
+    for ExtraDelete { target, delete } in &document.extra_deletes {
+        put_id(&mut bytes, target.start);
+        put_varint(&mut bytes, target.len);
+        put_id(&mut bytes, *delete);
+    }
+    bytes
+}
+
 fn seal(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.reserve_exact(4);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -108,12 +108,12 @@ fn read_head(reader: &mut Reader) -> Result<Document, Error> {
     let (thin, clock, floor) = (reader.byte()? != 0, reader.varint()?, reader.varint()?);
     let purged = Fingerprint(reader.varint()? as u32);
     let count = reader.count(usize::MAX)?;
-    let mut echoes = Vec::with_capacity(count);
+    let mut extra_deletes = Vec::with_capacity(count);
     for _ in 0..count {
         let target = Span { start: read_id(reader)?, len: reader.varint()? };
-        echoes.push(Echo { target, delete: read_id(reader)? });
+        extra_deletes.push(ExtraDelete { target, delete: read_id(reader)? });
     }
-    Ok(Document { echoes, clock, floor, purged, thinned_at: thin.then_some(clock), ..Document::new() })
+    Ok(Document { extra_deletes, clock, floor, purged, thinned_at: thin.then_some(clock), ..Document::new() })
 }
 
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {

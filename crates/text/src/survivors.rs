@@ -1,14 +1,14 @@
 //! What a re-issued insert can hold on to: the characters of the old copy that are live in the new one.
 
-use crate::atlas::Atlas;
 use crate::pieces::Pieces;
+use crate::span_map::SpanMap;
 use crate::{Id, Span, Version};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
 pub struct Survivors {
     /// Where each character stands in the old copy, markers counted.
-    ranks: Atlas,
+    ranks: SpanMap,
     in_order: Ranked,
     /// Another carrier has put these elsewhere than they stood.
     displaced: Ranked,
@@ -17,19 +17,19 @@ pub struct Survivors {
     /// The stranded characters that others have seen.
     seen: Ranked,
     /// The last of each stretch of live characters that the old copy lacks, by the rank that it stands before.
-    strangers: BTreeMap<u64, Id>,
+    additions: BTreeMap<u64, Id>,
 }
 
 impl Survivors {
-    pub fn find(ranks: Atlas, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
-        let (in_order, displaced, vacated, strangers) = Default::default();
+    pub fn find(ranks: SpanMap, new: Pieces, carried: &Version, seen: &Version) -> Survivors {
+        let (in_order, displaced, vacated, additions) = Default::default();
         let seen = Ranked(seen.spans().flat_map(|span| ranks.parts(span)).map(|(part, rank)| (rank, part)).collect());
-        let mut survivors = Survivors { ranks, in_order, displaced, vacated, seen, strangers };
+        let mut survivors = Survivors { ranks, in_order, displaced, vacated, seen, additions };
         let spans = || new.iter().filter(|piece| piece.is_live()).map(|piece| piece.span);
         survivors.sort(spans(), carried);
         // Only an insert that others have seen passes them, and an ordinary return has none.
         if !survivors.seen.0.is_empty() {
-            survivors.add_strangers(spans());
+            survivors.add_additions(spans());
         }
         survivors
     }
@@ -55,28 +55,39 @@ impl Survivors {
         }
     }
 
-    fn add_strangers(&mut self, live: impl Iterator<Item = Span>) {
+    fn add_additions(&mut self, live: impl Iterator<Item = Span>) {
         let mut before = 0;
         for span in live {
             let last = self.ranks.parts(span).filter(|&(_, rank)| !self.displaced.contains(rank)).last();
             before = last.map_or(before, |(part, rank)| rank + part.len);
             if self.rank(span.start.plus(span.len - 1)).is_none() {
-                self.strangers.insert(before, span.start.plus(span.len - 1));
+                self.additions.insert(before, span.start.plus(span.len - 1));
             }
         }
     }
 
-    pub fn add(&mut self, span: Span, is_displaced: bool) {
-        let set = if is_displaced { &mut self.displaced } else { &mut self.in_order };
-        set.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
+    /// A re-issued insert that stands where it stood in the old copy.
+    pub fn add_in_order(&mut self, span: Span) {
+        self.in_order.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }
 
-    /// The targets of a delete that `may_be_dropped` stay as anchors.
-    pub fn remove(&mut self, span: Span, may_be_dropped: bool) {
+    /// One that has followed its anchor somewhere else.
+    pub fn add_displaced(&mut self, span: Span) {
+        self.displaced.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
+    }
+
+    pub fn remove(&mut self, span: Span) {
         for (part, start) in self.ranks.parts(span) {
-            let vacated = self.in_order.remove(start, start + part.len);
+            self.in_order.remove(start, start + part.len);
             self.displaced.remove(start, start + part.len);
-            self.vacated.0.extend(vacated.into_iter().filter(|_| may_be_dropped));
+        }
+    }
+
+    /// Like `remove`, for a delete that may never be issued. Its targets can still be anchors.
+    pub fn vacate(&mut self, span: Span) {
+        for (part, start) in self.ranks.parts(span) {
+            self.vacated.0.extend(self.in_order.remove(start, start + part.len));
+            self.displaced.remove(start, start + part.len);
         }
     }
 
@@ -95,14 +106,15 @@ impl Survivors {
         self.displaced.below(end).filter(|_| nearest(&self.displaced) > nearest(&self.in_order))
     }
 
-    /// Where an insert of that rank belongs. It passes the strangers in its gap if others have seen it, or text on its left there.
+    /// Where an insert of that rank belongs. It passes the text that others have added in its gap if they
+    /// have seen it, or have seen stranded text on its left there.
     pub fn left_of(&self, rank: u64) -> Option<Id> {
         let left = [&self.in_order, &self.vacated].into_iter().filter_map(|set| set.below(rank));
         let left = left.max_by_key(|&left| self.rank(left));
         let after_left = left.and_then(|left| self.rank(left)).map_or(0, |rank| rank + 1);
-        let past_strangers = self.seen.below(rank + 1).and_then(|seen| self.rank(seen)) >= Some(after_left);
-        let stranger = self.strangers.range(after_left..=rank).next_back().filter(|_| past_strangers);
-        stranger.map(|(_, &last)| last).or(left)
+        let past_additions = self.seen.below(rank + 1).and_then(|seen| self.rank(seen)) >= Some(after_left);
+        let addition = self.additions.range(after_left..=rank).next_back().filter(|_| past_additions);
+        addition.map(|(_, &last)| last).or(left)
     }
 
     /// The nearest on the right of an insert of that rank, in the old copy, if it `counts`.

@@ -1,15 +1,10 @@
 //! A copy without most of its markers, for showing the text before the rest has arrived.
 
+use crate::document::{FORGOTTEN, GAP};
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
-use crate::sequence::run::Run;
-use crate::{Document, Edit, Id, Span, StreamId, Version};
+use crate::{Document, Edit, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
-
-/// Stands in for the deletes that a thin document does not remember. No version has it, so it is never stable.
-pub const NOBODY: Id = Id { stream: StreamId(u64::MAX), counter: 0 };
-/// The delete of a marker that stands for a whole gap. It lends its key to the scan, and otherwise counts as missing.
-pub const GAP: Id = Id { counter: 1, ..NOBODY };
 
 impl Document {
     /// A thin copy, whose delta from `since` costs little more than the new visible text.
@@ -22,9 +17,9 @@ impl Document {
     /// It can be read, edited and saved, and stays thin. It forgets which edits after `since` deleted its markers, so
     /// it never purges those, and cannot stand in for a base.
     pub fn thinned(&self, since: &Version, recent: &Version) -> Document {
-        let (streams, echoed) = (&self.sequence.streams, self.echoed());
+        let (streams, extra_targets) = (&self.sequence.streams, self.extra_targets());
         let rank = |piece: &Piece| (piece.key, piece.span.start.stream);
-        let is_past = |delete: Id| delete.stream == NOBODY.stream || recent.contains(delete);
+        let is_past = |delete: Id| delete.stream == FORGOTTEN.stream || recent.contains(delete);
         let (mut pieces, mut lowest) = (Pieces::default(), None::<Piece>);
         let mut place = |mut piece: Piece, dropped: bool| {
             if !dropped {
@@ -40,13 +35,13 @@ impl Document {
             if !run.is_live() && is_past(streams.id(run.deleted_by)) && !since.touches(span) {
                 return place(Piece { span, key: run.key, deletes: SmallVec::new() }, true);
             }
-            self.for_each_piece_of(run, &echoed, |mut rest| {
+            self.for_each_piece_of(run, &extra_targets, |mut rest| {
                 while rest.span.len > 0 {
                     let (mut piece, old) = rest.take_alike(since);
                     let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.deletes.contains(&GAP);
                     piece.deletes.retain(|delete| since.contains(*delete));
                     if piece.is_live() && !rest.is_live() {
-                        piece.deletes = smallvec![NOBODY];
+                        piece.deletes = smallvec![FORGOTTEN];
                     }
                     place(piece, dropped);
                 }
@@ -88,17 +83,7 @@ impl Document {
     /// A thin copy as an ordinary document, for when the whole one is lost. The markers whose deletes it forgot go, as
     /// in a purge, so no later edit may name them.
     pub fn into_whole(mut self) -> Document {
-        self.purge(&Version::from_iter([NOBODY.into(), GAP.into()]));
+        self.purge(&Version::from_iter([FORGOTTEN.into(), GAP.into()]));
         Outline { thin: false, ..self.outline() }.into_document().expect("a document's own outline is sound")
-    }
-
-    /// Whether it came from [`Document::thinned`].
-    pub fn is_thin(&self) -> bool {
-        self.thinned_at.is_some()
-    }
-
-    #[inline]
-    pub(crate) fn is_gap(&self, run: &Run) -> bool {
-        self.is_thin() && !run.is_live() && self.sequence.streams.id(run.deleted_by) == GAP
     }
 }

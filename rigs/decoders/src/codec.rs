@@ -35,7 +35,7 @@ fn read_batches(input: &[u8]) -> bool {
     parts::split(input).all(|batch| {
         let is_accepted = decoder.decode(batch, doc_of, &mut changes).is_ok();
         // It may go on by any other link.
-        let mut encoder = ChangeEncoder::new(true);
+        let mut encoder = ChangeEncoder::new(Coding::Entropy);
         changes.iter().for_each(|(doc, change)| encoder.push(*doc, &"n".repeat(doc.0 as usize), change));
         let mut again = Vec::new();
         assert_eq!(ChangeDecoder::new(u64::MAX).decode(&encoder.finish(), doc_of, &mut again), Ok(()));
@@ -57,8 +57,8 @@ fn batches() -> Vec<Vec<u8>> {
             encoder.finish()
         }))
     };
-    let plain = series[..3].iter().map(|changes| link(changes, ChangeEncoder::new(false)));
-    plain.chain(series.iter().map(|changes| link(changes, ChangeEncoder::new(true)))).collect()
+    let plain = series[..3].iter().map(|changes| link(changes, ChangeEncoder::new(Coding::Plain)));
+    plain.chain(series.iter().map(|changes| link(changes, ChangeEncoder::new(Coding::Entropy)))).collect()
 }
 
 fn read_journal(input: &[u8]) -> bool {

@@ -4,7 +4,7 @@
 //! any context would cost more time than the bytes it saves. Between sites, changes are `coded`.
 
 use super::bytes::{take_byte, take_number, take_slice, text_of};
-use super::coded::{Context, Known, Reader, Writer};
+use super::coded::{CodingContext, Known, Reader, Writer};
 use super::record::read_change_within;
 use super::{Allowance, Malformed, write_change};
 use crate::change::{Change, DocId};
@@ -18,8 +18,18 @@ const CODED: u8 = 1;
 const ALLOWANCE: u64 = 4 << 20;
 const EXPANSION: u64 = 128;
 
+/// How one link writes its changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coding {
+    /// Each by itself, which takes the least time.
+    Plain,
+    /// Each predicted from those before it, which takes the fewest bytes.
+    Entropy,
+}
+
+/// The sending end of one link's changes.
 pub struct ChangeEncoder {
-    form: Form,
+    form: BatchWriter,
     has_begun: bool,
     is_empty: bool,
     /// What this batch's changes take in memory.
@@ -29,14 +39,17 @@ pub struct ChangeEncoder {
     mentioned: u32,
 }
 
-enum Form {
+enum BatchWriter {
     Plain(Vec<u8>),
-    Coded(Writer, Box<Context>),
+    Coded(Writer, Box<CodingContext>),
 }
 
 impl ChangeEncoder {
-    pub fn new(compress: bool) -> ChangeEncoder {
-        let form = if compress { Form::Coded(Writer::default(), Box::default()) } else { Form::Plain(Vec::new()) };
+    pub fn new(coding: Coding) -> ChangeEncoder {
+        let form = match coding {
+            Coding::Plain => BatchWriter::Plain(Vec::new()),
+            Coding::Entropy => BatchWriter::Coded(Writer::default(), Box::default()),
+        };
         ChangeEncoder { form, has_begun: false, is_empty: true, unpacked_bytes: 0, numbers: Vec::new(), mentioned: 0 }
     }
 
@@ -44,7 +57,7 @@ impl ChangeEncoder {
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
         let doc = self.mention(doc);
         match &mut self.form {
-            Form::Plain(out) => {
+            BatchWriter::Plain(out) => {
                 put_varint(out, doc.into());
                 if doc == 0 {
                     out.push(name.len().try_into().expect("a name fits MAX_NAME_BYTES"));
@@ -52,7 +65,7 @@ impl ChangeEncoder {
                 }
                 write_change(out, change);
             }
-            Form::Coded(writer, context) => {
+            BatchWriter::Coded(writer, context) => {
                 if self.is_empty {
                     context.allowance = Allowance::UNLIMITED;
                 }
@@ -72,8 +85,8 @@ impl ChangeEncoder {
     pub fn len(&self) -> usize {
         match &self.form {
             _ if self.is_empty => 0,
-            Form::Plain(out) => out.len(),
-            Form::Coded(writer, _) => writer.size_bytes(),
+            BatchWriter::Plain(out) => out.len(),
+            BatchWriter::Coded(writer, _) => writer.size_bytes(),
         }
     }
 
@@ -88,8 +101,8 @@ impl ChangeEncoder {
         }
         self.unpacked_bytes = 0;
         let (form, mut bytes) = match &mut self.form {
-            Form::Plain(out) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
-            Form::Coded(writer, context) => {
+            BatchWriter::Plain(out) => (PLAIN, std::mem::replace(out, Vec::with_capacity(out.len().min(8192)))),
+            BatchWriter::Coded(writer, context) => {
                 context.code(writer, None).expect("an end is always sound");
                 let mut bytes = std::mem::take(writer).finish();
                 let shortest = (u64::MAX - context.allowance.0).saturating_sub(ALLOWANCE).div_ceil(EXPANSION);
@@ -123,7 +136,7 @@ pub struct ChangeDecoder {
     has_begun: bool,
     has_failed: bool,
     /// Only if the link is coded.
-    context: Option<Box<Context>>,
+    context: Option<Box<CodingContext>>,
     docs: Vec<DocId>,
 }
 

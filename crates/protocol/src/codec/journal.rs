@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! entry = 0 record               it stands alone
-//!       | 1 record               it takes its stream's seat
-//!       | 0x80+seat low edit+    the seat's stream and basis, and the next counter with that low byte
+//!       | 1 record               it becomes its stream's tip
+//!       | 0x80+slot low edit+    the stream and basis of that slot's tip, and the next counter with that low byte
 //! ```
 //!
-//! A keystroke takes about 7 bytes, where a record takes 17. A writer may forget its seats at any time, and what it writes
-//! from then on leans on nothing before. It does so every few kilobytes, so that a hole in a journal spoils little after it.
+//! A keystroke takes about 7 bytes, where a record takes 17. A writer may forget its tips at any time, and what it writes
+//! from then on refers to nothing before. It does so every few kilobytes, so that a hole in a journal spoils little after it.
 
 use super::Malformed;
 use super::bytes::take_byte;
@@ -16,20 +16,20 @@ use crate::change::Index;
 use driftline_text::{Id, StreamId};
 
 const ALONE: u8 = 0;
-const SEATED: u8 = 1;
-const SEATS: u8 = 0x80;
+const NEW_TIP: u8 = 1;
+const SLOTS: u8 = 0x80;
 const FORGET_AFTER_BYTES: usize = 4 << 10;
 
 /// Where a stream's last change ended.
 #[derive(Clone, Copy)]
-struct Seat {
+struct Tip {
     next: Id,
     basis: Index,
 }
 
-impl Seat {
-    fn after(record: &Record) -> Seat {
-        Seat { next: record.span.end(), basis: record.basis }
+impl Tip {
+    fn after(record: &Record) -> Tip {
+        Tip { next: record.span.end(), basis: record.basis }
     }
 
     /// Its author may have typed in other documents meanwhile.
@@ -39,14 +39,14 @@ impl Seat {
     }
 }
 
-/// Streams are random, and two that share a seat only cost each other a few bytes.
-fn seat_of(stream: StreamId) -> u8 {
-    stream.0 as u8 % SEATS
+/// Streams are random, and two that share a slot only cost each other a few bytes.
+fn slot_of(stream: StreamId) -> u8 {
+    stream.0 as u8 % SLOTS
 }
 
 #[derive(Default)]
 pub struct JournalWriter {
-    seats: Vec<Seat>,
+    tips: Vec<Tip>,
     written_bytes: usize,
 }
 
@@ -56,18 +56,17 @@ impl JournalWriter {
             *self = JournalWriter::default();
         }
         let before = out.len();
-        let (start, number) = (record.span.start, seat_of(record.span.start.stream));
-        let at = self.seats.iter().position(|seat| seat_of(seat.next.stream) == number);
-        let earlier = at.map(|at| self.seats.swap_remove(at));
-        if earlier.is_some_and(|seat| seat.basis == record.basis && seat.next_with(start.counter as u8) == Some(start))
-        {
-            out.extend([SEATS + number, start.counter as u8]);
+        let (start, number) = (record.span.start, slot_of(record.span.start.stream));
+        let at = self.tips.iter().position(|tip| slot_of(tip.next.stream) == number);
+        let earlier = at.map(|at| self.tips.swap_remove(at));
+        if earlier.is_some_and(|tip| tip.basis == record.basis && tip.next_with(start.counter as u8) == Some(start)) {
+            out.extend([SLOTS + number, start.counter as u8]);
             out.extend_from_slice(record.edits);
         } else {
-            out.push(SEATED);
+            out.push(NEW_TIP);
             record.write(out);
         }
-        self.seats.push(Seat::after(record));
+        self.tips.push(Tip::after(record));
         self.written_bytes += out.len() - before;
     }
 
@@ -78,31 +77,31 @@ impl JournalWriter {
     }
 }
 
-pub struct JournalReader([Option<Seat>; SEATS as usize]);
+pub struct JournalReader([Option<Tip>; SLOTS as usize]);
 
 impl Default for JournalReader {
     fn default() -> JournalReader {
-        JournalReader([None; SEATS as usize])
+        JournalReader([None; SLOTS as usize])
     }
 }
 
 impl JournalReader {
-    /// Takes one entry off the front. None if it leans on one that was lost. After an error it can be given more bytes.
+    /// Takes one entry off the front. None if it refers to one that was lost. After an error it can be given more bytes.
     #[inline]
     pub fn take<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Option<Record<'a>>, Malformed> {
         let record = match take_byte(bytes)? {
             ALONE => return Record::skim(bytes).map(Some),
-            SEATED => Record::skim(bytes)?,
-            number @ SEATS.. => {
+            NEW_TIP => Record::skim(bytes)?,
+            number @ SLOTS.. => {
                 let low = take_byte(bytes)?;
-                let Some(seat) = self.0[usize::from(number - SEATS)] else {
+                let Some(tip) = self.0[usize::from(number - SLOTS)] else {
                     return Record::skim_edits(bytes, Id { stream: StreamId(0), counter: 0 }, Index(0)).map(|_| None);
                 };
-                Record::skim_edits(bytes, seat.next_with(low).ok_or(Malformed)?, seat.basis)?
+                Record::skim_edits(bytes, tip.next_with(low).ok_or(Malformed)?, tip.basis)?
             }
             _ => return Err(Malformed),
         };
-        self.0[usize::from(seat_of(record.span.start.stream))] = Some(Seat::after(&record));
+        self.0[usize::from(slot_of(record.span.start.stream))] = Some(Tip::after(&record));
         Ok(Some(record))
     }
 }

@@ -15,7 +15,7 @@ mod version;
 #[cfg(test)]
 mod tests;
 
-pub use batch::{ChangeDecoder, ChangeEncoder};
+pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
 pub use journal::{JournalReader, JournalWriter};
 pub use record::{Record, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};

@@ -1,5 +1,6 @@
 //! Whatever is written comes back the same, and no damage to the bytes panics a decoder or yields a broken change.
 
+use super::Coding::{Entropy, Plain};
 use super::*;
 use crate::change::{Change, DocId, Index};
 use driftline_text::{Edit, Id, Span, StreamId, Version};
@@ -182,9 +183,9 @@ fn a_damaged_record_is_refused_or_sound() {
 #[test]
 fn batches_come_back_the_same() {
     // The largest crowd is more than a link's context can remember.
-    for (compress, crowd) in [(false, 9), (true, 1), (true, 9), (true, 300), (true, 6000)] {
+    for (coding, crowd) in [(Plain, 9), (Entropy, 1), (Entropy, 9), (Entropy, 300), (Entropy, 6000)] {
         let (mut authors, mut encoder, mut decoder) =
-            (Authors::new(3, crowd), ChangeEncoder::new(compress), ChangeDecoder::new(u64::MAX));
+            (Authors::new(3, crowd), ChangeEncoder::new(coding), ChangeDecoder::new(u64::MAX));
         for _ in 0..2000 {
             let (changes, bytes) = authors.batch(&mut encoder);
             let mut decoded = Vec::new();
@@ -197,8 +198,11 @@ fn batches_come_back_the_same() {
 #[test]
 fn a_damaged_batch_is_refused_or_sound() {
     for seed in 0..3000 {
-        let (mut authors, mut encoder, mut decoder) =
-            (Authors::new(seed, 4), ChangeEncoder::new(seed % 3 != 0), ChangeDecoder::new(u64::MAX));
+        let (mut authors, mut encoder, mut decoder) = (
+            Authors::new(seed, 4),
+            ChangeEncoder::new(if seed % 3 == 0 { Plain } else { Entropy }),
+            ChangeDecoder::new(u64::MAX),
+        );
         for round in 0..4 {
             let (_, mut bytes) = authors.batch(&mut encoder);
             if round >= seed % 4 {
@@ -224,7 +228,7 @@ fn typing(authors: u32, text: impl Iterator<Item = char>) -> Vec<(DocId, Change)
 }
 
 fn coded(changes: &[(DocId, Change)]) -> Vec<u8> {
-    let (mut encoder, mut decoded) = (ChangeEncoder::new(true), Vec::new());
+    let (mut encoder, mut decoded) = (ChangeEncoder::new(Entropy), Vec::new());
     changes.iter().for_each(|(doc, change)| encoder.push(*doc, &doc.0.to_string(), change));
     let bytes = encoder.finish();
     ChangeDecoder::new(u64::MAX).decode(&bytes, doc_of, &mut decoded).unwrap();
@@ -255,8 +259,8 @@ fn a_few_bytes_cannot_unpack_to_much_memory() {
 #[test]
 fn both_forms_take_a_batch_up_to_the_same_limit() {
     for seed in 0..200 {
-        for compress in [false, true] {
-            let (changes, bytes) = Authors::new(seed, 4).batch(&mut ChangeEncoder::new(compress));
+        for coding in [Plain, Entropy] {
+            let (changes, bytes) = Authors::new(seed, 4).batch(&mut ChangeEncoder::new(coding));
             let unpacked: u64 = changes.iter().map(|(_, change)| change.unpacked_bytes()).sum();
             let takes = |limit| ChangeDecoder::new(limit).decode(&bytes, doc_of, &mut Vec::new()).is_ok();
             assert!(takes(unpacked) && (changes.is_empty() || !takes(unpacked - 1)));

@@ -26,7 +26,7 @@ pub fn decode_version(bytes: &[u8], against: &Version) -> Result<Version, Malfor
 
 /// Sends versions along one link, each against the closest of the last few. A repeat costs one byte.
 #[derive(Default)]
-pub struct VersionEncoder(Recent);
+pub struct VersionEncoder(RecentVersions);
 
 impl VersionEncoder {
     pub fn new() -> VersionEncoder {
@@ -51,7 +51,7 @@ impl VersionEncoder {
 }
 
 #[derive(Default)]
-pub struct VersionDecoder(Recent);
+pub struct VersionDecoder(RecentVersions);
 
 impl VersionDecoder {
     pub fn new() -> VersionDecoder {
@@ -73,19 +73,19 @@ impl VersionDecoder {
 }
 
 /// What both ends of a link remember, oldest first.
-struct Recent {
+struct RecentVersions {
     versions: VecDeque<Arc<Version>>,
     /// The last to be repeated is never forgotten: the stable cut is sent again and again while a member is silent.
     repeated: usize,
 }
 
-impl Default for Recent {
-    fn default() -> Recent {
-        Recent { versions: [Arc::default()].into(), repeated: 0 }
+impl Default for RecentVersions {
+    fn default() -> RecentVersions {
+        RecentVersions { versions: [Arc::default()].into(), repeated: 0 }
     }
 }
 
-impl Recent {
+impl RecentVersions {
     const KEPT: usize = 6;
 
     fn remember(&mut self, version: Arc<Version>) {
@@ -103,6 +103,12 @@ struct Difference<'a> {
     added: Vec<(StreamId, Ranges<'a>)>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Forward,
+    Back,
+}
+
 struct Changed<'a> {
     /// The unchanged streams before it.
     gap: u64,
@@ -112,10 +118,10 @@ struct Changed<'a> {
 
 impl Changed<'_> {
     /// How far its end moved in the given direction, or 0 if that is not all that happened.
-    fn step(&self, backwards: bool) -> u64 {
+    fn step(&self, direction: Direction) -> u64 {
         match (self.old.split_last(), self.new.split_last()) {
             (Some((old, old_rest)), Some((new, new_rest))) if old.start == new.start && old_rest == new_rest => {
-                if backwards {
+                if direction == Direction::Back {
                     old.end.saturating_sub(new.end)
                 } else {
                     new.end.saturating_sub(old.end)
@@ -145,9 +151,11 @@ impl<'a> Difference<'a> {
     }
 
     fn rough_bits(&self) -> u64 {
-        let changed = self.changed.iter().map(|changed| match changed.step(false).max(changed.step(true)) {
-            0 => ranges::rough_bits(changed.old, changed.new),
-            step => 4 + u64::from(step.ilog2()),
+        let changed = self.changed.iter().map(|changed| {
+            match changed.step(Direction::Forward).max(changed.step(Direction::Back)) {
+                0 => ranges::rough_bits(changed.old, changed.new),
+                step => 4 + u64::from(step.ilog2()),
+            }
         });
         changed.chain(self.added.iter().map(|(_, ranges)| 64 + 24 * ranges.len() as u64)).sum()
     }
@@ -155,9 +163,10 @@ impl<'a> Difference<'a> {
     fn write(&self, out: &mut BitWriter) {
         out.put_number(self.changed.len() as u64, 0);
         if !self.changed.is_empty() {
-            let backwards =
-                2 * self.changed.iter().filter(|changed| changed.step(true) > 0).count() > self.changed.len();
-            let steps: Vec<u64> = self.changed.iter().map(|changed| changed.step(backwards)).collect();
+            let backwards = 2 * self.changed.iter().filter(|changed| changed.step(Direction::Back) > 0).count()
+                > self.changed.len();
+            let direction = if backwards { Direction::Back } else { Direction::Forward };
+            let steps: Vec<u64> = self.changed.iter().map(|changed| changed.step(direction)).collect();
             let order = best_order(&steps);
             out.put_bits(backwards.into(), 1);
             out.put_bits(order.into(), ORDER_BITS);

@@ -7,7 +7,7 @@ use super::message::{CHANGES, Mention, Message};
 use super::repeat::LastSent;
 use super::siding::Siding;
 use crate::change::{Change, DocId, Index};
-use crate::codec::{ChangeEncoder, VersionEncoder};
+use crate::codec::{ChangeEncoder, Coding, VersionEncoder};
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
 use crate::network::{LinkId, MAX_PACKET_BYTES, Network};
@@ -61,7 +61,8 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(now: Time, link: LinkId, local: bool, rate_kbit: u32, thresholds: Thresholds) -> Outbox {
-        let (changes, cuts) = (ChangeEncoder::new(!local), VersionEncoder::new());
+        let (changes, cuts) =
+            (ChangeEncoder::new(if local { Coding::Plain } else { Coding::Entropy }), VersionEncoder::new());
         let thin = !local && rate_kbit < FAST_LINK_KBIT;
         Outbox {
             link,

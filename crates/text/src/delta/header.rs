@@ -2,7 +2,7 @@
 
 use super::coder::{Coder, NumberOdds};
 use super::ids::Ids;
-use super::model::Model;
+use super::model::{Model, Shape};
 use super::script::{self, Action, Common, Texts};
 use crate::Version;
 use crate::outline::Outline;
@@ -22,7 +22,7 @@ pub struct Header {
     /// The lowest key, other than a barrier's, that is added.
     first_key: u64,
     pub steps: u64,
-    echoes: u64,
+    extra_deletes: u64,
     /// How long a typical skip is.
     skip_bits: u64,
     pub added_bytes: u64,
@@ -35,7 +35,7 @@ impl Header {
         let (mut header, mut skips) = (Header { thin, clock, floor, first_key: clock, ..Header::default() }, 0);
         let texts = script::write(common, new, |step| {
             header.steps += 1;
-            header.echoes += step.action.deletes().len().saturating_sub(1) as u64;
+            header.extra_deletes += step.action.deletes().len().saturating_sub(1) as u64;
             if let Some(bits) = step.skip.checked_ilog2() {
                 (header.skip_bits, skips) = (header.skip_bits + u64::from(bits), skips + 1);
             }
@@ -55,12 +55,13 @@ impl Header {
         let clock = number(15, self.clock);
         let first_key = clock.saturating_sub(number(8, self.clock - self.first_key));
         let floor = clock.saturating_sub(number(9, self.clock - self.floor));
-        let (steps, echoes, added_bytes) = (number(6, self.steps), number(0, self.echoes), number(8, self.added_bytes));
-        Header { thin, clock, floor, first_key, steps, echoes, skip_bits, added_bytes }
+        let (steps, extra_deletes, added_bytes) =
+            (number(6, self.steps), number(0, self.extra_deletes), number(8, self.added_bytes));
+        Header { thin, clock, floor, first_key, steps, extra_deletes, skip_bits, added_bytes }
     }
 
     pub fn unpacked_bytes(&self) -> u64 {
-        self.steps.saturating_add(self.echoes).saturating_mul(STEP_BYTES).saturating_add(self.added_bytes)
+        self.steps.saturating_add(self.extra_deletes).saturating_mul(STEP_BYTES).saturating_add(self.added_bytes)
     }
 
     /// The shortest body that may claim to hold this much.
@@ -69,6 +70,9 @@ impl Header {
     }
 
     pub fn model(&self, since: &Version, cut: &Version) -> Model {
-        Model::new(Ids::new(since, cut, self.first_key..self.clock), self.thin, self.skip_bits as u32, self.echoes)
+        Model::new(
+            Ids::new(since, cut, self.first_key..self.clock),
+            Shape { thin: self.thin, skip_bits: self.skip_bits as u32, allowance: self.extra_deletes },
+        )
     }
 }

@@ -8,9 +8,9 @@ use super::coder::{Coder, NumberOdds, Odds};
 use super::ids::Ids;
 use super::script::{Action, Step};
 use crate::bytes::zigzag;
+use crate::document::{FORGOTTEN, GAP};
 use crate::pieces::Piece;
 use crate::sequence::run::LOWEST;
-use crate::thin::{GAP, NOBODY};
 use crate::{Error, Id, Span};
 use smallvec::SmallVec;
 
@@ -50,6 +50,14 @@ enum Start {
     FillsHole,
 }
 
+/// What a delta's header says about its steps.
+pub struct Shape {
+    pub thin: bool,
+    pub skip_bits: u32,
+    /// How many deletes it may have beyond one for each marker.
+    pub allowance: u64,
+}
+
 pub struct Model {
     ids: Ids,
     ends: Vec<End>,
@@ -87,19 +95,19 @@ pub struct Model {
     recency: [NumberOdds; 2],
     nearby: [Odds; 3],
     distance: [NumberOdds; 3],
-    echoes: [Odds; 2],
-    echoed: bool,
+    extra_deletes: [Odds; 2],
+    extra_targets: bool,
 }
 
 impl Model {
-    pub fn new(ids: Ids, thin: bool, skip_bits: u32, allowance: u64) -> Model {
+    pub fn new(ids: Ids, Shape { thin, skip_bits, allowance }: Shape) -> Model {
         let [rare, unlikely, even, likely, sure] = [2, 20, 50, 80, 96].map(Odds::percent);
         let about = NumberOdds::about;
         Model {
             ids,
             ends: Vec::new(),
-            recent_deletes: vec![NOBODY],
-            unrelated: NOBODY,
+            recent_deletes: vec![FORGOTTEN],
+            unrelated: FORGOTTEN,
             left_key: LOWEST,
             last: Last::Deleted,
             thin,
@@ -128,8 +136,8 @@ impl Model {
             recency: [about(0); 2],
             nearby: [even; 3],
             distance: [about(2); 3],
-            echoes: [rare, even],
-            echoed: false,
+            extra_deletes: [rare, even],
+            extra_targets: false,
         }
     }
 
@@ -140,27 +148,28 @@ impl Model {
         if skips {
             self.ends.iter_mut().rev().take(REACH).for_each(|end| end.hole_end = 0);
         }
-        let nothing = Piece { span: NOBODY.into(), key: LOWEST, deletes: SmallVec::new() };
+        let nothing = Piece { span: FORGOTTEN.into(), key: LOWEST, deletes: SmallVec::new() };
         let (piece, len, deletes, barrier) = match &step.action {
             Action::Add(piece) => (Some(piece), 1, &[][..], None),
             Action::Delete { len, deletes } => (None, *len, &deletes[..], None),
             Action::Restate { barrier } => (None, 1, &[][..], Some(*barrier)),
         };
         let action = if coder.flag(&mut self.adds[last][usize::from(skips)], piece.is_some()) {
-            Action::Add(self.piece(coder, piece.unwrap_or(&nothing), skips)?)
+            Action::Add(self.piece(coder, piece.unwrap_or(&nothing), skip)?)
         } else if coder.flag(&mut self.restates, barrier.is_some()) {
             Action::Restate { barrier: coder.uniform(2, barrier.unwrap_or(false).into()) == 1 }
         } else {
             let len = positive(coder, &mut self.delete_len[usize::from(skips)], len);
-            let first = self.stray_delete(coder, None, usize::from(skips), deletes.first().copied().unwrap_or(NOBODY));
+            let first =
+                self.stray_delete(coder, None, usize::from(skips), deletes.first().copied().unwrap_or(FORGOTTEN));
             self.last = Last::Deleted;
             Action::Delete { len, deletes: self.more_deletes(coder, first, deletes)? }
         };
         Ok(Step { skip, action })
     }
 
-    fn piece(&mut self, coder: &mut impl Coder, piece: &Piece, skipped: bool) -> Result<Piece, Error> {
-        let (id, start, from) = self.start(coder, piece.span.start, skipped);
+    fn piece(&mut self, coder: &mut impl Coder, piece: &Piece, skip: u64) -> Result<Piece, Error> {
+        let (id, start, from) = self.start(coder, piece.span.start, skip);
         let key = self.key(coder, id, start, from, piece.key);
         let mut hole_end = from.map_or(0, |from| from.hole_end);
         let hole = hole_end.saturating_sub(id.counter);
@@ -189,7 +198,7 @@ impl Model {
             } else {
                 self.last = Last::Cleared;
                 let context = if cleared { 2 } else { 1 };
-                self.stray_delete(coder, Some(end), context, piece.deletes.first().copied().unwrap_or(NOBODY))
+                self.stray_delete(coder, Some(end), context, piece.deletes.first().copied().unwrap_or(FORGOTTEN))
             };
             deletes = self.more_deletes(coder, first, &piece.deletes)?;
         }
@@ -205,9 +214,9 @@ impl Model {
     }
 
     /// A piece's first id, and the end that it starts from.
-    fn start<C: Coder>(&mut self, coder: &mut C, id: Id, skipped: bool) -> (Id, Start, Option<End>) {
+    fn start<C: Coder>(&mut self, coder: &mut C, id: Id, skip: u64) -> (Id, Start, Option<End>) {
         let (last, depth) = (self.last as usize, if C::READS { None } else { self.cheapest_end(id) });
-        if self.ends.is_empty() || !coder.flag(&mut self.related[last][usize::from(skipped)], depth.is_some()) {
+        if self.ends.is_empty() || !coder.flag(&mut self.related[last][usize::from(skip > 0)], depth.is_some()) {
             self.unrelated = self.ids.id(coder, id);
             return (self.unrelated, Start::Unrelated, None);
         }
@@ -268,8 +277,8 @@ impl Model {
     /// A delete that is not a backspace over the piece just typed: a recent one, one near a known id, or any.
     fn stray_delete(&mut self, coder: &mut impl Coder, end: Option<Id>, context: usize, delete: Id) -> Id {
         let is_piece = usize::from(end.is_some());
-        if self.thin && coder.flag(&mut self.forgotten, delete == NOBODY || delete == GAP) {
-            return if coder.flag(&mut self.gap[is_piece], delete == GAP) { GAP } else { NOBODY };
+        if self.thin && coder.flag(&mut self.forgotten, delete == FORGOTTEN || delete == GAP) {
+            return if coder.flag(&mut self.gap[is_piece], delete == GAP) { GAP } else { FORGOTTEN };
         }
         let recency = self.recent_deletes.iter().position(|&recent| recent == delete);
         let delete = if coder.flag(&mut self.recent[context][self.last as usize], recency.is_some()) {
@@ -285,7 +294,7 @@ impl Model {
 
     fn new_delete(&mut self, coder: &mut impl Coder, landmarks: [Option<Id>; 3], delete: Id) -> Id {
         for (kind, landmark) in landmarks.into_iter().enumerate() {
-            let Some(landmark) = landmark.filter(|&landmark| landmark != NOBODY) else { continue };
+            let Some(landmark) = landmark.filter(|&landmark| landmark != FORGOTTEN) else { continue };
             let near = landmark.stream == delete.stream && landmark.counter.abs_diff(delete.counter) < 100;
             if coder.flag(&mut self.nearby[kind], near) {
                 return Id {
@@ -302,13 +311,15 @@ impl Model {
         let (mut deletes, mut others) = (SmallVec::from_buf([first]), all.iter().filter(|&&delete| delete != first));
         loop {
             let other = others.next();
-            if !coder.flag(&mut self.echoes[usize::from(self.echoed && deletes.len() == 1)], other.is_some()) {
-                self.echoed = deletes.len() > 1;
+            if !coder
+                .flag(&mut self.extra_deletes[usize::from(self.extra_targets && deletes.len() == 1)], other.is_some())
+            {
+                self.extra_targets = deletes.len() > 1;
                 deletes.sort_unstable();
                 return Ok(deletes);
             }
             self.allowance = self.allowance.checked_sub(1).ok_or(super::BLOATED)?;
-            deletes.push(self.stray_delete(coder, None, 2, other.copied().unwrap_or(NOBODY)));
+            deletes.push(self.stray_delete(coder, None, 2, other.copied().unwrap_or(FORGOTTEN)));
         }
     }
 }

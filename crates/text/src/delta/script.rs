@@ -59,14 +59,14 @@ pub struct Texts {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Age {
+enum Origin {
     Shared,
     OldMarker,
     New,
 }
 
-/// The pieces of a document with their text, cut so that each has one age.
-fn by_age<'a>(outline: &'a Outline, common: Common<'a>) -> impl Iterator<Item = (Piece, &'a str, Age)> {
+/// The pieces of a document with their text, cut so that each has one origin.
+fn by_origin<'a>(outline: &'a Outline, common: Common<'a>) -> impl Iterator<Item = (Piece, &'a str, Origin)> {
     let Common { since, stable } = common;
     let (mut pieces, mut text) = (outline.pieces.iter(), outline.text.as_str());
     let mut rest: Option<Piece> = None;
@@ -74,40 +74,45 @@ fn by_age<'a>(outline: &'a Outline, common: Common<'a>) -> impl Iterator<Item = 
         let mut whole = rest.take().or_else(|| pieces.next())?;
         let (piece, old) = whole.take_alike(since);
         rest = (whole.span.len > 0).then_some(whole);
-        let age = match old {
-            false => Age::New,
-            true if piece.deletes.iter().any(|&delete| stable.contains(delete)) => Age::OldMarker,
-            true => Age::Shared,
+        let origin = match old {
+            false => Origin::New,
+            true if piece.deletes.iter().any(|&delete| stable.contains(delete)) => Origin::OldMarker,
+            true => Origin::Shared,
         };
         let text = utf8::take(&mut text, piece.live());
-        Some((piece, text, age))
+        Some((piece, text, origin))
     })
 }
 
 /// Hands `emit` the steps that lead from `since` to `new`, one at a time: there may be millions.
 pub fn write(common: Common, new: &Outline, emit: impl FnMut(Step)) -> Texts {
-    let mut writer = Writer { emit, skip: 0, last: None, held_back: Vec::new(), restating: false };
+    let mut writer = StepWriter { emit, skip: 0, last: None, held_back: Vec::new(), restating: false };
     let mut texts = Texts::default();
-    for (piece, text, age) in by_age(new, common) {
-        let is_unchanged = piece.deletes.iter().all(|&delete| common.since.contains(delete));
-        if age == Age::Shared { &mut texts.kept } else { &mut texts.added }.push_str(text);
-        match age {
-            Age::Shared => writer.shared(piece, is_unchanged),
-            Age::OldMarker if !writer.restating && is_unchanged => writer.held_back.push(piece),
+    for (piece, text, origin) in by_origin(new, common) {
+        if origin == Origin::Shared { &mut texts.kept } else { &mut texts.added }.push_str(text);
+        match origin {
+            Origin::Shared => writer.shared(piece, common.since),
+            Origin::OldMarker if !writer.restating && is_unchanged(&piece, common.since) => {
+                writer.held_back.push(piece)
+            }
             _ => {
-                writer.restating |= age == Age::OldMarker || !writer.held_back.is_empty();
+                writer.restating |= origin == Origin::OldMarker || !writer.held_back.is_empty();
                 for piece in mem::take(&mut writer.held_back).into_iter().chain([piece]) {
                     writer.push(Action::Add(piece));
                 }
             }
         }
     }
-    writer.end_gap(false);
+    writer.end_gap(None);
     writer.last.into_iter().for_each(writer.emit);
     texts
 }
 
-struct Writer<F> {
+fn is_unchanged(piece: &Piece, since: &Version) -> bool {
+    piece.deletes.iter().all(|&delete| since.contains(delete))
+}
+
+struct StepWriter<F> {
     emit: F,
     skip: u64,
     /// It may still grow.
@@ -117,11 +122,11 @@ struct Writer<F> {
     restating: bool,
 }
 
-impl<F: FnMut(Step)> Writer<F> {
-    fn shared(&mut self, piece: Piece, is_unchanged: bool) {
-        self.end_gap(piece.key == LOWEST);
+impl<F: FnMut(Step)> StepWriter<F> {
+    fn shared(&mut self, piece: Piece, since: &Version) {
+        self.end_gap(Some(&piece));
         match self.last.as_mut().map(|step| &mut step.action) {
-            _ if is_unchanged => self.skip += piece.span.len,
+            _ if is_unchanged(&piece, since) => self.skip += piece.span.len,
             Some(Action::Delete { len, deletes }) if self.skip == 0 && *deletes == piece.deletes => {
                 *len += piece.span.len
             }
@@ -129,10 +134,11 @@ impl<F: FnMut(Step)> Writer<F> {
         }
     }
 
-    fn end_gap(&mut self, barrier: bool) {
+    /// `next` is the shared piece after it, unless the document ends here.
+    fn end_gap(&mut self, next: Option<&Piece>) {
         self.held_back.clear();
         if mem::take(&mut self.restating) {
-            self.push(Action::Restate { barrier });
+            self.push(Action::Restate { barrier: next.is_some_and(|next| next.key == LOWEST) });
         }
     }
 
@@ -160,7 +166,7 @@ impl Played {
 /// Plays steps on the receiver's outline, leaving out whatever that has beyond `since`.
 pub fn play(old: &Outline, common: Common, steps: impl Iterator<Item = Result<Step, Error>>) -> Result<Played, Error> {
     let mut player =
-        Player { since: common.since, old: by_age(old, common), rest: None, restated: None, new: Played::default() };
+        Player { since: common.since, old: by_origin(old, common), rest: None, restated: None, new: Played::default() };
     for step in steps {
         let Step { skip, action } = step?;
         player.pass(skip, &[])?;
@@ -181,12 +187,12 @@ struct Player<'a, I> {
     since: &'a Version,
     old: I,
     /// What is left of a shared piece.
-    rest: Option<(Piece, &'a str, Age)>,
+    rest: Option<(Piece, &'a str, Origin)>,
     restated: Option<bool>,
     new: Played,
 }
 
-impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
+impl<'a, I: Iterator<Item = (Piece, &'a str, Origin)>> Player<'a, I> {
     fn pass(&mut self, mut len: u64, deletes: &[Id]) -> Result<(), Error> {
         while len > 0 {
             len -= Some(self.pass_some(len, deletes)?).filter(|&passed| passed > 0).ok_or(Error::Mismatch)?;
@@ -197,10 +203,10 @@ impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
     /// Passes the rest of this gap, and then up to `len` shared characters. Returns how many.
     fn pass_some(&mut self, len: u64, deletes: &[Id]) -> Result<u64, Error> {
         let Played { pieces, kept, stretches } = &mut self.new;
-        while let Some((mut rest, mut text, age)) = self.rest.take().or_else(|| self.old.next()) {
-            if age == Age::OldMarker && self.restated.is_none() {
+        while let Some((mut rest, mut text, origin)) = self.rest.take().or_else(|| self.old.next()) {
+            if origin == Origin::OldMarker && self.restated.is_none() {
                 pieces.push(rest);
-            } else if age == Age::Shared {
+            } else if origin == Origin::Shared {
                 let mut piece = rest.take(len.min(rest.span.len));
                 let (passed, part) = (piece.span.len, utf8::take(&mut text, piece.live()));
                 if !deletes.is_empty() {
@@ -218,7 +224,7 @@ impl<'a, I: Iterator<Item = (Piece, &'a str, Age)>> Player<'a, I> {
                 } else {
                     pieces.push(piece)
                 }
-                self.rest = (rest.span.len > 0).then_some((rest, text, age));
+                self.rest = (rest.span.len > 0).then_some((rest, text, origin));
                 return Ok(passed);
             }
         }

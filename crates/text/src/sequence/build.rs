@@ -1,13 +1,12 @@
 //! Making a sequence out of runs that nobody vouches for, and checking one.
 
-use super::chunk::Entry;
-use super::index::Index;
+use super::chunk::IndexEntry;
+use super::index::LeafIndex;
 use super::leaf::{self, FULL_BYTES, FULL_RUNS, Leaf};
 use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, LOWEST, Run};
-use super::tree::{Summary, Tree};
-use super::{MAX_BYTES, Place, Sequence, Streams};
+use super::tree::Summary;
+use super::{MAX_BYTES, Sequence, Streams};
 use crate::{Error, utf8};
-use std::collections::VecDeque;
 
 const RUNS_PER_PASS: usize = 1 << 20;
 
@@ -45,20 +44,6 @@ impl Sequence {
         let (text, runs) = (self.text(), self.drain_runs());
         self.streams.slots_mut().iter_mut().for_each(|stream| stream.markers = 0);
         Sequence::build(self.streams, runs.map(Some), &text, clock)
-    }
-
-    pub(super) fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {
-        Sequence {
-            live_bytes: leaves.iter().map(|leaf| leaf.text.len()).sum(),
-            markers: streams.slots().iter().map(|stream| stream.markers).fold(0, u64::wrapping_add),
-            streams,
-            leaves,
-            tree: Tree::new(order),
-            opened: VecDeque::new(),
-            finger: Place::START,
-            finger_start: None,
-            generation: 0,
-        }
     }
 
     /// Works out again everything that is cached, and panics if any of it differs.
@@ -131,8 +116,9 @@ fn index(streams: &mut Streams, leaves: &[Leaf]) -> Result<(), Error> {
         }
         homes.dedup_by_key(|&mut (name, home)| (run::slot(name), home >> COUNTER_BITS));
         for homes in homes.chunk_by(|a, b| run::slot(a.0) == run::slot(b.0)) {
-            let entry = |&(name, home)| Entry { counter: run::counter(name), leaf: (home >> COUNTER_BITS) as usize };
-            streams[run::slot(homes[0].0)].index = Index::new(homes.iter().map(entry));
+            let entry =
+                |&(name, home)| IndexEntry { counter: run::counter(name), leaf: (home >> COUNTER_BITS) as usize };
+            streams[run::slot(homes[0].0)].index = LeafIndex::new(homes.iter().map(entry));
         }
     }
     streams.forget(|_| false);

@@ -49,14 +49,14 @@ impl Sequence {
                 runs.insert(finger.run, new);
             }
         }
-        let crowded = runs.len() > MAX_RUNS;
+        let run_count = runs.len();
         let at = self.bytes(gap.leaf, position..position).start;
         self.leaves[gap.leaf].text.insert_str(at, text);
         let astral = if text.len() as u64 == new.len { 0 } else { utf8::count_astral(text) as u32 };
         self.tree.add(gap.leaf, Summary { live: new.len as u32, astral, lowest: new.key });
         self.streams[run::slot(new.name)].index.append(run::counter(new.name), gap.leaf);
         self.live_bytes += text.len();
-        self.finish_change(finger, crowded);
+        self.finish_change(finger, run_count);
     }
 
     /// Records `delete` for the `len` characters from `place` on, which are in one run. Their text goes at once.
@@ -73,7 +73,7 @@ impl Sequence {
             let rest = runs[index].split_off(len);
             runs.insert(index + 1, rest);
         }
-        let (earlier, crowded) = (std::mem::replace(&mut runs[index].deleted_by, delete), runs.len() > MAX_RUNS);
+        let (earlier, run_count) = (std::mem::replace(&mut runs[index].deleted_by, delete), runs.len());
         self.streams[run::slot(delete)].markers += len;
         if earlier == run::LIVE {
             let position = place.before + place.offset as usize;
@@ -88,7 +88,7 @@ impl Sequence {
         } else {
             self.streams[run::slot(earlier)].markers -= len;
         }
-        self.finish_change(place, crowded);
+        self.finish_change(place, run_count);
     }
 
     /// Where some characters are in their leaf's text.
@@ -103,12 +103,12 @@ impl Sequence {
     }
 
     #[inline]
-    fn finish_change(&mut self, place: Place, crowded: bool) {
+    fn finish_change(&mut self, place: Place, run_count: usize) {
         if place.leaf != self.finger.leaf {
             self.finger_start = None;
         }
         self.finger = place;
-        if crowded || self.leaves[place.leaf].text.len() > MAX_BYTES {
+        if run_count > MAX_RUNS || self.leaves[place.leaf].text.len() > MAX_BYTES {
             self.split(place.leaf);
         }
     }

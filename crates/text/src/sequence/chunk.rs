@@ -10,26 +10,26 @@ const MAX_LEAF_BITS: u32 = 64 - COUNTER_BITS;
 const HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entry {
+pub struct IndexEntry {
     pub counter: u64,
     pub leaf: usize,
 }
 
 /// An entry is its counter less `base`, and below that its leaf in `leaf_bits`, together `stride` bytes long.
 #[derive(Clone, Copy)]
-struct Header {
+struct ChunkHeader {
     base: u64,
     len: usize,
     leaf_bits: u32,
     stride: usize,
 }
 
-impl Header {
+impl ChunkHeader {
     #[inline]
-    fn from_bytes(bytes: [u8; HEADER_BYTES]) -> Header {
+    fn from_bytes(bytes: [u8; HEADER_BYTES]) -> ChunkHeader {
         let word = u64::from_le_bytes(bytes);
         let (len, leaf_bits, stride) = ((word >> 8) as u16, (word as u8 >> 3).into(), word as usize % 8 + 1);
-        Header { base: word >> 24, len: len.into(), leaf_bits, stride }
+        ChunkHeader { base: word >> 24, len: len.into(), leaf_bits, stride }
     }
 
     fn to_bytes(self) -> [u8; HEADER_BYTES] {
@@ -38,7 +38,7 @@ impl Header {
     }
 
     #[inline]
-    fn encode(self, entry: Entry) -> Option<u64> {
+    fn encode(self, entry: IndexEntry) -> Option<u64> {
         let word = entry.counter.checked_sub(self.base)? << self.leaf_bits | entry.leaf as u64;
         (entry.leaf >> self.leaf_bits == 0 && word <= u64::MAX >> (64 - 8 * self.stride)).then_some(word)
     }
@@ -56,14 +56,14 @@ pub struct Chunk(SmallVec<[u8; 16]>);
 
 impl Chunk {
     /// There must be at least one entry.
-    pub fn new(entries: &[Entry]) -> Chunk {
+    pub fn new(entries: &[IndexEntry]) -> Chunk {
         let bits = |number: u64| 64 - number.leading_zeros();
         let (base, len) = (entries[0].counter, entries.len());
         let leaf_bits = bits(entries.iter().fold(0, |all, entry| all | entry.leaf as u64));
         let used = leaf_bits + bits(entries[len - 1].counter - base);
         let stride = used.div_ceil(8).max(2);
         let leaf_bits = (leaf_bits + (stride * 8 - used) / 3).min(MAX_LEAF_BITS);
-        let header = Header { base, len, leaf_bits, stride: stride as usize };
+        let header = ChunkHeader { base, len, leaf_bits, stride: stride as usize };
         let mut bytes = SmallVec::with_capacity(header.offset(len));
         bytes.extend_from_slice(&header.to_bytes());
         for &entry in entries {
@@ -73,7 +73,7 @@ impl Chunk {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Chunk, Error> {
-        let header = Header::from_bytes(Reader(reader.0).array()?);
+        let header = ChunkHeader::from_bytes(Reader(reader.0).array()?);
         Ok(Chunk(SmallVec::from_slice(reader.take(header.offset(header.len) as u64)?)))
     }
 
@@ -87,16 +87,16 @@ impl Chunk {
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Entry {
+    pub fn get(&self, index: usize) -> IndexEntry {
         decode(&self.0, self.header(), index)
     }
 
     #[inline]
-    pub fn last(&self) -> Entry {
+    pub fn last(&self) -> IndexEntry {
         self.get(self.len() - 1)
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = Entry> + '_ {
+    pub fn entries(&self) -> impl Iterator<Item = IndexEntry> + '_ {
         let (bytes, header) = (self.bytes(), self.header());
         (0..header.len).map(move |index| decode(bytes, header, index))
     }
@@ -115,10 +115,10 @@ impl Chunk {
     }
 
     /// Puts `entries` in the place of those in `range`.
-    pub fn splice(&mut self, range: Range<usize>, entries: &[Entry]) {
+    pub fn splice(&mut self, range: Range<usize>, entries: &[IndexEntry]) {
         let header = self.header();
         if entries.iter().any(|&entry| header.encode(entry).is_none()) {
-            let mut all: Vec<Entry> = self.entries().collect();
+            let mut all: Vec<IndexEntry> = self.entries().collect();
             all.splice(range, entries.iter().copied());
             return *self = Chunk::new(&all);
         }
@@ -130,7 +130,7 @@ impl Chunk {
         for (slot, word) in slots.zip(entries.iter().filter_map(|&entry| header.encode(entry))) {
             slot.copy_from_slice(&word.to_le_bytes()[..header.stride]);
         }
-        self.0[..HEADER_BYTES].copy_from_slice(&Header { len, ..header }.to_bytes());
+        self.0[..HEADER_BYTES].copy_from_slice(&ChunkHeader { len, ..header }.to_bytes());
     }
 
     pub fn shrink(&mut self) {
@@ -144,16 +144,16 @@ impl Chunk {
     }
 
     #[inline]
-    fn header(&self) -> Header {
-        Header::from_bytes(*self.0.first_chunk().expect("a chunk starts with its header"))
+    fn header(&self) -> ChunkHeader {
+        ChunkHeader::from_bytes(*self.0.first_chunk().expect("a chunk starts with its header"))
     }
 }
 
 /// Loads the word that ends with the entry. The header makes sure that there is one.
 #[inline]
-fn decode(bytes: &[u8], header: Header, index: usize) -> Entry {
+fn decode(bytes: &[u8], header: ChunkHeader, index: usize) -> IndexEntry {
     let word = u64::from_le_bytes(*bytes[..header.offset(index + 1)].last_chunk().expect("the header comes first"));
     let word = word >> (64 - 8 * header.stride);
     let counter = header.base + (word >> header.leaf_bits);
-    Entry { counter, leaf: (word & ((1 << header.leaf_bits) - 1)) as usize }
+    IndexEntry { counter, leaf: (word & ((1 << header.leaf_bits) - 1)) as usize }
 }

@@ -4,7 +4,7 @@
 //! burst of typing mostly stays in one leaf, so it needs one entry however many runs it breaks into. Every entry
 //! covers at least one character, and neighbouring entries name different leaves.
 
-use super::chunk::{Chunk, Entry};
+use super::chunk::{Chunk, IndexEntry};
 use super::run::{self, COUNTER_LIMIT, Name};
 use crate::Error;
 use crate::bytes::{Reader, put_varint};
@@ -36,16 +36,16 @@ impl Move {
 
 /// Sorted entries, in chunks that are never empty.
 #[derive(Clone, Default)]
-pub struct Index(SmallVec<[Chunk; 1]>);
+pub struct LeafIndex(SmallVec<[Chunk; 1]>);
 
-impl Index {
+impl LeafIndex {
     /// The entries must be in order, and no two neighbours may have the same leaf.
-    pub fn new(mut entries: impl Iterator<Item = Entry>) -> Index {
+    pub fn new(mut entries: impl Iterator<Item = IndexEntry>) -> LeafIndex {
         let next_chunk = || {
-            let part: SmallVec<[Entry; MAX_CHUNK]> = entries.by_ref().take(MAX_CHUNK * 7 / 8).collect();
+            let part: SmallVec<[IndexEntry; MAX_CHUNK]> = entries.by_ref().take(MAX_CHUNK * 7 / 8).collect();
             (!part.is_empty()).then(|| Chunk::new(&part))
         };
-        Index(std::iter::from_fn(next_chunk).collect())
+        LeafIndex(std::iter::from_fn(next_chunk).collect())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,7 +76,7 @@ impl Index {
     /// Records a character that is newer than all the others.
     #[inline]
     pub fn append(&mut self, counter: u64, leaf: usize) {
-        let entry = Entry { counter, leaf };
+        let entry = IndexEntry { counter, leaf };
         match self.0.last_mut() {
             Some(chunk) if chunk.last().leaf == leaf => {}
             Some(chunk) if chunk.len() < MAX_CHUNK => chunk.splice(chunk.len()..chunk.len(), &[entry]),
@@ -95,10 +95,10 @@ impl Index {
             let end = next.map_or(COUNTER_LIMIT, |next| next.counter);
             let covered;
             (covered, moves) = moves.split_at(moves.iter().take_while(|moved| moved.counter() < end).count());
-            let (mut current, mut entries) = (previous.map(|entry| entry.leaf), SmallVec::<[Entry; 4]>::new());
+            let (mut current, mut entries) = (previous.map(|entry| entry.leaf), SmallVec::<[IndexEntry; 4]>::new());
             for moved in covered.iter().filter(|moved| moved.counter() >= old.counter) {
                 if let Some(leaf) = moved.to().filter(|&leaf| Some(leaf) != current) {
-                    entries.push(Entry { counter: moved.counter(), leaf });
+                    entries.push(IndexEntry { counter: moved.counter(), leaf });
                     current = Some(leaf);
                 }
             }
@@ -111,9 +111,9 @@ impl Index {
     }
 
     /// The same index, with each leaf given a new number.
-    pub fn renumbered(&self, numbers: &[u32]) -> Index {
+    pub fn renumbered(&self, numbers: &[u32]) -> LeafIndex {
         let entries = self.0.iter().flat_map(Chunk::entries);
-        Index::new(entries.map(|entry| Entry { leaf: numbers[entry.leaf] as usize, ..entry }))
+        LeafIndex::new(entries.map(|entry| IndexEntry { leaf: numbers[entry.leaf] as usize, ..entry }))
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -121,13 +121,13 @@ impl Index {
         self.0.iter().for_each(|chunk| out.extend_from_slice(chunk.bytes()));
     }
 
-    pub fn read(reader: &mut Reader) -> Result<Index, Error> {
+    pub fn read(reader: &mut Reader) -> Result<LeafIndex, Error> {
         let count = reader.count(usize::MAX)?;
         let mut chunks = SmallVec::with_capacity(count);
         for _ in 0..count {
             chunks.push(Chunk::read(reader)?);
         }
-        Ok(Index(chunks))
+        Ok(LeafIndex(chunks))
     }
 
     /// Joins small chunks and gives back spare room.
@@ -158,18 +158,18 @@ impl Index {
     }
 
     /// An entry of a chunk, or the first of the next.
-    fn entry(&self, chunk: usize, index: usize) -> Option<Entry> {
+    fn entry(&self, chunk: usize, index: usize) -> Option<IndexEntry> {
         let within = self.0.get(chunk).filter(|chunk| index < chunk.len()).map(|chunk| chunk.get(index));
         within.or_else(|| Some(self.0.get(chunk + 1)?.get(0)))
     }
 
     /// Puts any number of entries in the place of one.
-    fn replace(&mut self, number: usize, index: usize, entries: &[Entry]) {
+    fn replace(&mut self, number: usize, index: usize, entries: &[IndexEntry]) {
         let chunk = &mut self.0[number];
         if (1..=MAX_CHUNK).contains(&(chunk.len() - 1 + entries.len())) {
             return chunk.splice(index..index + 1, entries);
         }
-        let mut all: Vec<Entry> = self.0.remove(number).entries().collect();
+        let mut all: Vec<IndexEntry> = self.0.remove(number).entries().collect();
         all.splice(index..=index, entries.iter().copied());
         self.0.insert_many(number, all.chunks(MAX_CHUNK * 5 / 8).map(Chunk::new));
     }

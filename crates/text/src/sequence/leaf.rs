@@ -1,6 +1,6 @@
 //! A few dozen runs, and the text of the live ones.
 
-use super::packed::{self, Packed};
+use super::packed::{self, PackedRuns};
 use super::run::Run;
 use crate::bytes::{Reader, put_text};
 use crate::{Error, utf8};
@@ -16,57 +16,57 @@ pub const FULL_BYTES: usize = 1536;
 #[derive(Clone)]
 pub struct Leaf {
     pub text: String,
-    runs: Runs,
+    runs: LeafRuns,
 }
 
 #[derive(Clone)]
-enum Runs {
+enum LeafRuns {
     Open(Vec<Run>),
-    Packed(Packed),
+    Packed(PackedRuns),
 }
 
 impl Default for Leaf {
     /// Allocates nothing, since a purge leaves many of these behind.
     fn default() -> Leaf {
-        Leaf { text: String::new(), runs: Runs::Packed(Packed::default()) }
+        Leaf { text: String::new(), runs: LeafRuns::Packed(PackedRuns::default()) }
     }
 }
 
 impl Leaf {
     pub fn new(runs: &[Run], text: &str) -> Leaf {
-        Leaf { text: text.into(), runs: Runs::Packed(Packed::new(runs)) }
+        Leaf { text: text.into(), runs: LeafRuns::Packed(PackedRuns::new(runs)) }
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         put_text(out, &self.text);
         match &self.runs {
-            Runs::Open(runs) => packed::pack(runs, out),
-            Runs::Packed(packed) => out.extend_from_slice(packed.bytes()),
+            LeafRuns::Open(runs) => packed::pack(runs, out),
+            LeafRuns::Packed(packed) => out.extend_from_slice(packed.bytes()),
         }
     }
 
     pub fn read(reader: &mut Reader) -> Result<Leaf, Error> {
-        Ok(Leaf { text: reader.text()?.into(), runs: Runs::Packed(Packed::read(reader)?) })
+        Ok(Leaf { text: reader.text()?.into(), runs: LeafRuns::Packed(PackedRuns::read(reader)?) })
     }
 
     pub fn runs(&self) -> Cow<'_, [Run]> {
         match &self.runs {
-            Runs::Open(runs) => runs.into(),
-            Runs::Packed(packed) => Cow::Owned(packed.runs().collect()),
+            LeafRuns::Open(runs) => runs.into(),
+            LeafRuns::Packed(packed) => Cow::Owned(packed.runs().collect()),
         }
     }
 
     pub fn first(&self) -> Option<Run> {
         match &self.runs {
-            Runs::Open(runs) => runs.first().copied(),
-            Runs::Packed(packed) => packed.runs().next(),
+            LeafRuns::Open(runs) => runs.first().copied(),
+            LeafRuns::Packed(packed) => packed.runs().next(),
         }
     }
 
     pub fn run_count(&self) -> usize {
         match &self.runs {
-            Runs::Open(runs) => runs.len(),
-            Runs::Packed(packed) => packed.len(),
+            LeafRuns::Open(runs) => runs.len(),
+            LeafRuns::Packed(packed) => packed.len(),
         }
     }
 
@@ -74,50 +74,50 @@ impl Leaf {
     #[inline]
     pub fn any_unsettled(&self, mut wanted: impl FnMut(&Run) -> bool) -> bool {
         match &self.runs {
-            Runs::Open(runs) => runs.iter().any(wanted),
-            Runs::Packed(packed) => !packed.is_settled() && packed.runs().any(|run| wanted(&run)),
+            LeafRuns::Open(runs) => runs.iter().any(wanted),
+            LeafRuns::Packed(packed) => !packed.is_settled() && packed.runs().any(|run| wanted(&run)),
         }
     }
 
     #[inline]
     pub fn is_open(&self) -> bool {
-        matches!(self.runs, Runs::Open(_))
+        matches!(self.runs, LeafRuns::Open(_))
     }
 
     /// One of its runs, if they are unpacked.
     #[inline]
     pub fn open_run(&self, index: usize) -> Option<&Run> {
-        if let Runs::Open(runs) = &self.runs { runs.get(index) } else { None }
+        if let LeafRuns::Open(runs) = &self.runs { runs.get(index) } else { None }
     }
 
     #[inline]
     pub fn open_runs(&mut self) -> &mut Vec<Run> {
-        let Runs::Open(runs) = &mut self.runs else { unreachable!("a leaf is opened before it is changed") };
+        let LeafRuns::Open(runs) = &mut self.runs else { unreachable!("a leaf is opened before it is changed") };
         runs
     }
 
     /// Unpacks its runs into `buffer`.
     pub fn open(&mut self, mut buffer: Vec<Run>) {
-        if let Runs::Packed(packed) = &self.runs {
+        if let LeafRuns::Packed(packed) = &self.runs {
             buffer.clear();
             buffer.extend(packed.runs());
-            self.runs = Runs::Open(buffer);
+            self.runs = LeafRuns::Open(buffer);
         }
     }
 
     /// Gives back the room that editing needs, and returns the buffer that its runs were in.
     pub fn close(&mut self) -> Option<Vec<Run>> {
-        let Runs::Open(runs) = &mut self.runs else { return None };
+        let LeafRuns::Open(runs) = &mut self.runs else { return None };
         let buffer = std::mem::take(runs);
-        self.runs = Runs::Packed(Packed::new(&buffer));
+        self.runs = LeafRuns::Packed(PackedRuns::new(&buffer));
         self.text.shrink_to_fit();
         Some(buffer)
     }
 
     pub fn heap_bytes(&self) -> usize {
         let runs = match &self.runs {
-            Runs::Open(runs) => runs.capacity() * size_of::<Run>(),
-            Runs::Packed(packed) => packed.heap_bytes(),
+            LeafRuns::Open(runs) => runs.capacity() * size_of::<Run>(),
+            LeafRuns::Packed(packed) => packed.heap_bytes(),
         };
         runs + self.text.capacity()
     }

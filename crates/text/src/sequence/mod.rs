@@ -8,12 +8,13 @@ mod image;
 mod index;
 mod leaf;
 mod packed;
+mod place;
 pub mod run;
 mod streams;
 mod sweep;
 mod tree;
 
-pub use find::Place;
+pub use place::Place;
 pub use streams::Streams;
 
 use crate::utf8;
@@ -49,6 +50,20 @@ impl Default for Sequence {
 }
 
 impl Sequence {
+    fn assemble(streams: Streams, leaves: Vec<Leaf>, order: Vec<(u32, Summary)>) -> Sequence {
+        Sequence {
+            live_bytes: leaves.iter().map(|leaf| leaf.text.len()).sum(),
+            markers: streams.slots().iter().map(|stream| stream.markers).fold(0, u64::wrapping_add),
+            streams,
+            leaves,
+            tree: Tree::new(order),
+            opened: VecDeque::new(),
+            finger: Place::START,
+            finger_start: None,
+            generation: 0,
+        }
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         self.tree.total().live as usize

@@ -15,10 +15,10 @@ const DELETE_SLOT: usize = 4;
 const MAX_WIDTH: u8 = 56;
 
 /// Slot, counter, length, key, and the delete's slot and counter. The last three are zero where there is none.
-type Row = [u64; COLUMNS];
+type Fields = [u64; COLUMNS];
 
 #[inline]
-fn row(run: &Run) -> Row {
+fn row(run: &Run) -> Fields {
     let delete = select_unpredictable(run.is_live(), 0, run.deleted_by.wrapping_add(run::name(1, 1)));
     let [slot, delete_slot] = [run.name, delete].map(|name| run::slot(name) as u64);
     [slot, run::counter(run.name), run.len, run.key, delete_slot, run::counter(delete)]
@@ -42,8 +42,8 @@ fn pack_columns<const USED: usize>(runs: &[Run], out: &mut Vec<u8>) {
             highest[column] = highest[column].max(row[column]);
         }
     }
-    let bases: Row = std::array::from_fn(|column| bases[column].min(highest[column]));
-    let widths: Row = std::array::from_fn(|column| (64 - (highest[column] - bases[column]).leading_zeros()).into());
+    let bases: Fields = std::array::from_fn(|column| bases[column].min(highest[column]));
+    let widths: Fields = std::array::from_fn(|column| (64 - (highest[column] - bases[column]).leading_zeros()).into());
     out.push(runs.len() as u8);
     out.extend(widths.map(|width| width as u8));
     bases.iter().for_each(|&base| put_varint(out, base));
@@ -67,24 +67,24 @@ fn pack_columns<const USED: usize>(runs: &[Run], out: &mut Vec<u8>) {
 
 /// Packed runs whose header has been checked. With no runs, it may have no bytes.
 #[derive(Clone, Default)]
-pub struct Packed(Box<[u8]>);
+pub struct PackedRuns(Box<[u8]>);
 
-impl Packed {
-    pub fn new(runs: &[Run]) -> Packed {
+impl PackedRuns {
+    pub fn new(runs: &[Run]) -> PackedRuns {
         let mut bytes = Vec::with_capacity(1000);
         pack(runs, &mut bytes);
-        Packed(bytes[..].into())
+        PackedRuns(bytes[..].into())
     }
 
     /// Whatever bytes this accepts can be unpacked, but the runs may be nonsense.
-    pub fn read(reader: &mut Reader) -> Result<Packed, Error> {
+    pub fn read(reader: &mut Reader) -> Result<PackedRuns, Error> {
         let bytes = reader.0;
         let (rows, widths, _) = read_header(reader)?;
         if widths.iter().any(|&width| width > MAX_WIDTH) {
             return Err(Error::Corrupt("a column is too wide"));
         }
         reader.take((widths.map(u64::from).iter().sum::<u64>() * u64::from(rows)).div_ceil(8))?;
-        Ok(Packed(bytes[..bytes.len() - reader.0.len()].into()))
+        Ok(PackedRuns(bytes[..bytes.len() - reader.0.len()].into()))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -135,7 +135,7 @@ impl Packed {
 }
 
 #[inline]
-fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Row), Error> {
+fn read_header(reader: &mut Reader) -> Result<(u8, [u8; COLUMNS], Fields), Error> {
     let (rows, widths, mut bases) = (reader.byte()?, reader.array()?, [0; COLUMNS]);
     for base in &mut bases {
         *base = reader.varint()?;

@@ -1,6 +1,6 @@
 //! The streams that have left something in one document, each in a numbered slot.
 
-use super::index::Index;
+use super::index::LeafIndex;
 use super::run::{self, COUNTER_BITS, COUNTER_LIMIT, Name};
 use crate::bytes::{Reader, put_varint};
 use crate::{Error, Id, StreamId};
@@ -18,7 +18,7 @@ pub struct Stream {
     pub next: u64,
     /// How many markers name one of its deletes.
     pub markers: u64,
-    pub index: Index,
+    pub index: LeafIndex,
 }
 
 #[derive(Clone, Default)]
@@ -54,7 +54,7 @@ impl Streams {
             if slot == self.slots.capacity() {
                 self.slots.reserve_exact(slot / 4 + 2);
             }
-            self.slots.push(Stream { id, next: 0, markers: 0, index: Index::default() });
+            self.slots.push(Stream { id, next: 0, markers: 0, index: LeafIndex::default() });
         }
         self.slots[slot].id = id;
         let (Ok(at) | Err(at)) = self.search(id);
@@ -124,7 +124,7 @@ impl Streams {
         for slot in 0..count {
             let (id, next, markers) =
                 (StreamId(u64::from_le_bytes(reader.array()?)), reader.varint()?, reader.varint()?);
-            streams.slots.push(Stream { id, next, markers, index: Index::read(reader)? });
+            streams.slots.push(Stream { id, next, markers, index: LeafIndex::read(reader)? });
             streams.vacant.extend((next == 0).then_some(slot as u32));
         }
         streams.sorted.reserve_exact(count - streams.vacant.len());
@@ -143,7 +143,8 @@ impl Streams {
         let sound = frontier.is_sorted_by(|a, b| a.stream < b.stream)
             && frontier.iter().all(|next| (1..COUNTER_LIMIT).contains(&next.counter))
             && frontier.len() <= MAX_STREAMS;
-        let stream = |next: &Id| Stream { id: next.stream, next: next.counter, markers: 0, index: Index::default() };
+        let stream =
+            |next: &Id| Stream { id: next.stream, next: next.counter, markers: 0, index: LeafIndex::default() };
         let (slots, sorted) = (frontier.iter().map(stream).collect(), (0..frontier.len() as u32).collect());
         sound.then_some(Streams { slots, sorted, ..Streams::default() }).ok_or(BAD_STREAM)
     }

@@ -52,11 +52,17 @@ struct Home {
     index: u32,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Children {
+    Leaves,
+    Nodes,
+}
+
 #[derive(Clone)]
 struct Node {
     home: Home,
     len: u8,
-    holds_leaves: bool,
+    holds: Children,
     children: [u32; FANOUT],
     summaries: [Summary; FANOUT],
 }
@@ -83,9 +89,9 @@ impl Tree {
         let nodes = Vec::with_capacity(level.len().div_ceil(FANOUT - 1));
         let mut tree = Tree { nodes, homes, root: 0, total: Summary::EMPTY };
         loop {
-            let holds_leaves = tree.nodes.is_empty();
+            let holds = if tree.nodes.is_empty() { Children::Leaves } else { Children::Nodes };
             let add = |row: &[(u32, Summary)]| {
-                tree.root = tree.add_node(holds_leaves);
+                tree.root = tree.add_node(holds);
                 tree.fill(tree.root, row);
                 (tree.root as u32, tree.nodes[tree.root].sum(row.len()))
             };
@@ -148,7 +154,7 @@ impl Tree {
                 before = before.plus(&node.summaries[index]);
                 index += 1;
             }
-            if node.holds_leaves {
+            if node.holds == Children::Leaves {
                 return (node.children[index] as usize, before);
             }
             node = &self.nodes[node.children[index] as usize];
@@ -171,7 +177,7 @@ impl Tree {
         let (mut node, mut from) = (&self.nodes[home.node as usize], home.index as usize + 1);
         loop {
             (node, from) = match (from..node.len.into()).find(|&index| wanted(&node.summaries[index])) {
-                Some(index) if node.holds_leaves => return Some(node.children[index] as usize),
+                Some(index) if node.holds == Children::Leaves => return Some(node.children[index] as usize),
                 Some(index) => (&self.nodes[node.children[index] as usize], 0),
                 None => (self.nodes.get(node.home.node as usize)?, node.home.index as usize + 1),
             };
@@ -205,9 +211,9 @@ impl Tree {
         }
     }
 
-    fn add_node(&mut self, holds_leaves: bool) -> usize {
+    fn add_node(&mut self, holds: Children) -> usize {
         let (home, summaries) = (Home { node: NO_PARENT, index: 0 }, [Summary::EMPTY; FANOUT]);
-        self.nodes.push(Node { home, len: 0, holds_leaves, children: [0; FANOUT], summaries });
+        self.nodes.push(Node { home, len: 0, holds, children: [0; FANOUT], summaries });
         self.nodes.len() - 1
     }
 
@@ -223,10 +229,10 @@ impl Tree {
         if kept == row.len() {
             return;
         }
-        let sibling = self.add_node(self.nodes[number].holds_leaves);
+        let sibling = self.add_node(self.nodes[number].holds);
         self.fill(sibling, &row[kept..]);
         if number == self.root {
-            self.root = self.add_node(false);
+            self.root = self.add_node(Children::Nodes);
             self.fill(self.root, &[(number as u32, Summary::EMPTY)]);
         }
         let home = self.nodes[number].home;
@@ -239,7 +245,7 @@ impl Tree {
         for (index, &(child, summary)) in row.iter().enumerate() {
             let (home, parent) = (Home { node: node as u32, index: index as u32 }, &mut self.nodes[node]);
             (parent.children[index], parent.summaries[index]) = (child, summary);
-            if parent.holds_leaves {
+            if parent.holds == Children::Leaves {
                 self.homes[child as usize] = home;
             } else {
                 self.nodes[child as usize].home = home;

@@ -8,7 +8,7 @@ use crate::scenario::Scenario;
 use crate::trace::Trace;
 use anyhow::{Result, ensure};
 use driftline_protocol::change::DocId;
-use driftline_protocol::codec::{ChangeDecoder, ChangeEncoder};
+use driftline_protocol::codec::{ChangeDecoder, ChangeEncoder, Coding};
 use serde::Serialize;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -34,17 +34,17 @@ pub fn measure(file: &Path) -> Result<Vec<Cost>> {
     ensure!(!live.is_empty(), "it has no edits");
     let mut costs = Vec::new();
     for (traffic, batches) in [("live", &live), ("backlog", &traffic::backlog(&live))] {
-        costs.extend([cost(traffic, batches, false)?, cost(traffic, batches, true)?]);
+        costs.extend([cost(traffic, batches, Coding::Plain)?, cost(traffic, batches, Coding::Entropy)?]);
     }
     Ok(costs)
 }
 
-fn cost(traffic: &'static str, batches: &[Batch], compress: bool) -> Result<Cost> {
+fn cost(traffic: &'static str, batches: &[Batch], coding: Coding) -> Result<Cost> {
     let docs = batches.iter().flatten().map(|(doc, _)| doc.0 as usize + 1).max().unwrap_or(0);
     let names: Vec<String> = (0..docs).map(document_name).collect();
     let doc_of = |name: &str| DocId(names.iter().position(|known| known == name).unwrap_or(docs) as u32);
     let (mut state, mut decoded) = (Account::default(), Vec::new());
-    let (mut encoder, mut decoder) = (state.charge(|| ChangeEncoder::new(compress)), ChangeDecoder::new(u64::MAX));
+    let (mut encoder, mut decoder) = (state.charge(|| ChangeEncoder::new(coding)), ChangeDecoder::new(u64::MAX));
     let (mut bytes, mut changes, mut encoding, mut decoding) = (0, 0, Duration::ZERO, Duration::ZERO);
     for batch in batches {
         let start = Instant::now();
@@ -61,7 +61,7 @@ fn cost(traffic: &'static str, batches: &[Batch], compress: bool) -> Result<Cost
     }
     Ok(Cost {
         traffic,
-        form: if compress { "coded" } else { "plain" },
+        form: if coding == Coding::Entropy { "coded" } else { "plain" },
         changes,
         bytes_per_change: bytes as f64 / changes as f64,
         encode_ns: encoding.as_nanos() as u64 / changes as u64,

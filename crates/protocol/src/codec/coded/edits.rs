@@ -1,10 +1,11 @@
 //! One edit: what kind of move it is, and then whatever that leaves open. A backspace leaves nothing.
 
-use super::Context;
+use super::authors::Author;
+use super::caret::NOWHERE;
+use super::context::CodingContext;
 use super::letters::{self, LONG_TEXT_BYTES, Typed};
-use super::places::{Bearings, Landmark, NOWHERE, Purpose};
-use super::range::{Coder, Magnitudes, Odds, Offsets, Table};
-use super::seats::Seat;
+use super::places::{Landmark, Origins, PlaceKind};
+use super::range::Coder;
 use crate::change::TARGET_BYTES;
 use crate::codec::bytes::text_of;
 use crate::codec::{Malformed, require};
@@ -20,34 +21,22 @@ const RANGE: u8 = 3;
 const PASSAGE: u8 = 4;
 const ERASE_ELSEWHERE: u8 = 5;
 const LONG_TEXT: u8 = 6;
-/// Not an edit: the author has only just taken a seat.
+/// Not an edit: the author is new in this document.
 pub const ARRIVED: u8 = 7;
 
-#[derive(Default)]
-pub struct EditOdds {
-    moves: [[Table<6>; 8]; 8],
-    anchored: Odds,
-    targets: Magnitudes,
-    clock: [[Table<3>; 8]; 3],
-    clock_from_own: Magnitudes,
-    clock_from_doc: [Offsets; 2],
-    text_len: Magnitudes,
-    sizes: Magnitudes,
-}
-
-impl Context {
+impl CodingContext {
     #[inline]
     pub(super) fn edit(
         &mut self,
         coder: &mut impl Coder,
-        author: &mut Seat,
+        author: &mut Author,
         known: Option<&Edit>,
     ) -> Result<Edit, Malformed> {
         let id = author.next;
-        let cursor = author.cursor.at(id.stream);
+        let caret = author.caret.at(id.stream);
         let [last, before_last] = author.moves;
         let odds = &mut self.edit_odds.moves[usize::from(last)][usize::from(before_last)];
-        let kind = coder.choice(odds, known.map_or(0, |edit| kind_of(edit, cursor)).into()) as u8;
+        let kind = coder.choice(odds, known.map_or(0, |edit| kind_of(edit, caret)).into()) as u8;
         let (edit, ids) = if matches!(kind, BACKSPACE | ERASE_ELSEWHERE | RANGE) {
             let known = if let Some(Edit::Delete { targets, .. }) = known { &targets[..] } else { &[] };
             (Edit::Delete { id, targets: self.delete(coder, author, kind, known)? }, 1)
@@ -63,7 +52,7 @@ impl Context {
     fn delete(
         &mut self,
         coder: &mut impl Coder,
-        author: &mut Seat,
+        author: &mut Author,
         kind: u8,
         known: &[Span],
     ) -> Result<SmallVec<[Span; 1]>, Malformed> {
@@ -71,12 +60,14 @@ impl Context {
         let count = if kind == RANGE { coder.number(&mut self.edit_odds.targets, known.len() as u64) } else { 1 };
         self.allowance.spend(count, TARGET_BYTES)?;
         let landmarks = &mut self.docs[author.doc as usize - 1].landmarks;
-        let (mood, bearings) = (mood(author), &mut Bearings { author, landmarks, streams: &mut self.streams });
+        let (situation, origins) = (situation(author), &mut Origins { author, landmarks, streams: &mut self.streams });
         let targets: SmallVec<_> = match kind {
-            BACKSPACE => SmallVec::from_buf([author.cursor.at(id.stream).into()]),
-            RANGE => self.places.targets(coder, bearings, mood, count, known)?,
+            BACKSPACE => SmallVec::from_buf([author.caret.at(id.stream).into()]),
+            RANGE => self.places.targets(coder, origins, situation, count, known)?,
             _ => smallvec![
-                self.places.place(coder, bearings, (Purpose::Erase, mood), known.first().map(|t| t.start))?.into()
+                self.places
+                    .place(coder, origins, (PlaceKind::Erase, situation), known.first().map(|t| t.start))?
+                    .into()
             ],
         };
         if let Some(first) = targets.first() {
@@ -84,9 +75,9 @@ impl Context {
             if kind == BACKSPACE {
                 author.typed.backspace();
             } else {
-                author.cursor.jump(id.stream, first.start);
+                author.caret.jump(id.stream, first.start);
             }
-            author.cursor.backspace();
+            author.caret.backspace();
         }
         Ok(targets)
     }
@@ -96,7 +87,7 @@ impl Context {
     fn insert(
         &mut self,
         coder: &mut impl Coder,
-        author: &mut Seat,
+        author: &mut Author,
         kind: u8,
         known: Option<&Edit>,
     ) -> Result<(Edit, u64), Malformed> {
@@ -105,14 +96,14 @@ impl Context {
             Some(Edit::Insert { anchor, clock, text, .. }) => (*anchor, *clock, text.as_str()),
             _ => (None, 0, ""),
         };
-        let (doc, cursor) = (author.doc as usize - 1, author.cursor.at(id.stream));
+        let (doc, caret) = (author.doc as usize - 1, author.caret.at(id.stream));
         let anchor = if kind == TYPE {
-            Some(cursor)
+            Some(caret)
         } else if coder.flag(&mut self.edit_odds.anchored, anchor.is_some()) {
-            let purpose = (if kind == TYPE_ELSEWHERE { Purpose::Keystroke } else { Purpose::Passage }, mood(author));
-            let bearings =
-                &mut Bearings { author, landmarks: &mut self.docs[doc].landmarks, streams: &mut self.streams };
-            Some(self.places.place(coder, bearings, purpose, anchor)?)
+            let purpose =
+                (if kind == TYPE_ELSEWHERE { PlaceKind::Keystroke } else { PlaceKind::Passage }, situation(author));
+            let origins = &mut Origins { author, landmarks: &mut self.docs[doc].landmarks, streams: &mut self.streams };
+            Some(self.places.place(coder, origins, purpose, anchor)?)
         } else {
             None
         };
@@ -128,19 +119,19 @@ impl Context {
         author.clock = clock.checked_add(count).filter(|_| count > 0).ok_or(Malformed)?;
         let doc = &mut self.docs[doc];
         doc.clock = doc.clock.max(author.clock);
-        if anchor != Some(cursor) {
-            author.cursor.jump(id.stream, anchor.unwrap_or(NOWHERE));
+        if anchor != Some(caret) {
+            author.caret.jump(id.stream, anchor.unwrap_or(NOWHERE));
             if count > 1 {
                 doc.landmarks.passage = Landmark::new(author.stream_slot, id.plus(count - 1).counter);
             }
         }
-        author.cursor.type_on(Span { start: id, len: count });
+        author.caret.type_on(Span { start: id, len: count });
         Ok((Edit::Insert { id, anchor, clock, text }, count))
     }
 
     /// An author's clock goes on from their last insert, unless they have since seen a later one of someone else's.
     #[inline]
-    fn clock(&mut self, coder: &mut impl Coder, author: &Seat, known: u64) -> u64 {
+    fn clock(&mut self, coder: &mut impl Coder, author: &Author, known: u64) -> u64 {
         let (own, doc) = (author.clock, self.docs[author.doc as usize - 1].clock);
         let lag = doc.checked_sub(own).map_or(7, |lag| (u64::BITS - lag.leading_zeros()).min(6) as usize);
         let how = match known {
@@ -186,14 +177,14 @@ impl Context {
     }
 }
 
-fn kind_of(edit: &Edit, cursor: Id) -> u8 {
+fn kind_of(edit: &Edit, caret: Id) -> u8 {
     match edit {
         Edit::Insert { text, .. } if text.len() > LONG_TEXT_BYTES => LONG_TEXT,
         Edit::Insert { text, .. } if text.len() > 1 && text.chars().nth(1).is_some() => PASSAGE,
-        Edit::Insert { anchor, .. } if *anchor == Some(cursor) => TYPE,
+        Edit::Insert { anchor, .. } if *anchor == Some(caret) => TYPE,
         Edit::Insert { .. } => TYPE_ELSEWHERE,
         Edit::Delete { targets, .. } => match targets[..] {
-            [Span { start, len: 1 }] if start == cursor => BACKSPACE,
+            [Span { start, len: 1 }] if start == caret => BACKSPACE,
             [Span { len: 1, .. }] => ERASE_ELSEWHERE,
             _ => RANGE,
         },
@@ -201,7 +192,7 @@ fn kind_of(edit: &Edit, cursor: Id) -> u8 {
 }
 
 /// What the author's last edit says about where the next one will be.
-fn mood(author: &Seat) -> usize {
+fn situation(author: &Author) -> usize {
     match author.moves[0] {
         ARRIVED => 0,
         PASSAGE => 1,

@@ -1,71 +1,14 @@
-//! Where an edit is: at its author's cursor if we can guess that, else near something that both ends know.
+//! Where an edit is: at its author's caret if we can guess that, else near something that both ends know.
 
+use super::authors::Author;
 use super::range::{Coder, Magnitudes, Offsets, Table};
-use super::seats::Seat;
-use super::streams::Streams;
+use super::streams::StreamTable;
 use crate::codec::Malformed;
-use driftline_text::{Id, Span, StreamId};
+use driftline_text::{Id, Span};
 use smallvec::SmallVec;
-
-pub const NOWHERE: Id = Id { stream: StreamId(0), counter: 0 };
 
 /// Naming a place this far from its stream's last edit is dear, so its document remembers it.
 const DISTANT: u64 = 1 << 16;
-
-/// A guess at the character left of an author's cursor, made without the document.
-#[derive(Clone, Copy)]
-pub struct Cursor {
-    /// Which of the author's 64 counters below `end` were typed here and not taken back, the newest lowest.
-    trail: u64,
-    end: u64,
-    /// What is left of the trail.
-    origin: Id,
-    /// Where it was before it last jumped.
-    earlier: Id,
-}
-
-impl Default for Cursor {
-    fn default() -> Cursor {
-        Cursor { trail: 0, end: 0, origin: NOWHERE, earlier: NOWHERE }
-    }
-}
-
-impl Cursor {
-    #[inline]
-    pub fn at(&self, stream: StreamId) -> Id {
-        match self.trail {
-            0 => self.origin,
-            trail => back(Id { stream, counter: self.end }, 1 + u64::from(trail.trailing_zeros())),
-        }
-    }
-
-    pub fn jump(&mut self, stream: StreamId, to: Id) {
-        *self = Cursor { trail: 0, end: 0, origin: to, earlier: self.at(stream) };
-    }
-
-    #[inline]
-    pub fn backspace(&mut self) {
-        match self.trail {
-            0 => self.origin = back(self.origin, 1),
-            _ => self.trail &= self.trail - 1,
-        }
-    }
-
-    #[inline]
-    pub fn type_on(&mut self, typed: Span) {
-        let shift = typed.end().counter.wrapping_sub(self.end).min(64) as u32;
-        let lost = self.trail & !u64::MAX.unbounded_shr(shift);
-        if lost != 0 {
-            self.origin = Cursor { trail: lost, ..*self }.at(typed.start.stream);
-        }
-        self.trail = self.trail.unbounded_shl(shift) | !u64::MAX.unbounded_shl(typed.len.min(64) as u32);
-        self.end = typed.end().counter;
-    }
-}
-
-fn back(id: Id, by: u64) -> Id {
-    Id { counter: id.counter.wrapping_sub(by), ..id }
-}
 
 /// A stream's slot and 48 bits of a counter. If either is out of date, it is merely a bad guess.
 #[derive(Clone, Copy, Default)]
@@ -76,7 +19,7 @@ impl Landmark {
         Landmark(counter << 16 | u64::from(stream_slot))
     }
 
-    fn id(self, streams: &Streams) -> Id {
+    fn id(self, streams: &StreamTable) -> Id {
         Id { stream: streams.slots[usize::from(self.0 as u16)].id, counter: self.0 >> 16 }
     }
 }
@@ -84,7 +27,7 @@ impl Landmark {
 /// The places that one document remembers.
 #[derive(Clone, Copy, Default)]
 pub struct Landmarks {
-    /// The end of the last passage put in away from a cursor. In a log, the next one follows it.
+    /// The end of the last passage put in away from a caret. In a log, the next one follows it.
     pub passage: Landmark,
     /// Somewhere in its old text, such as the file that it was imported from.
     old: Landmark,
@@ -92,7 +35,7 @@ pub struct Landmarks {
 
 /// Why a place is named. Each has its own odds.
 #[derive(Clone, Copy)]
-pub enum Purpose {
+pub enum PlaceKind {
     Keystroke,
     Passage,
     Erase,
@@ -103,7 +46,7 @@ pub enum Purpose {
 #[derive(Default)]
 pub struct Places {
     how: [[Table<6>; 4]; 5],
-    near_cursor: [Offsets; 2],
+    near_caret: [Offsets; 2],
     near_old: Offsets,
     near_own: Offsets,
     near_other: Offsets,
@@ -113,49 +56,49 @@ pub struct Places {
     length: [Magnitudes; 4],
 }
 
-const CURSOR: usize = 0;
+const CARET: usize = 0;
 const OTHER: usize = 1;
 const NEAR_OLD: usize = 2;
 const EARLIER: usize = 3;
 const PASSAGE: usize = 4;
-const NEAR_CURSOR: usize = 5;
+const NEAR_CARET: usize = 5;
 const OWN: usize = 6;
 
 /// All that a place may be given relative to.
-pub struct Bearings<'a> {
-    pub author: &'a Seat,
+pub struct Origins<'a> {
+    pub author: &'a Author,
     pub landmarks: &'a mut Landmarks,
-    pub streams: &'a mut Streams,
+    pub streams: &'a mut StreamTable,
 }
 
 impl Places {
-    /// `mood` is below 4, and says what the author has just done.
+    /// `situation` is below 4, and says what the author has just done.
     pub fn place(
         &mut self,
         coder: &mut impl Coder,
-        Bearings { author, landmarks, streams }: &mut Bearings,
-        (purpose, mood): (Purpose, usize),
+        Origins { author, landmarks, streams }: &mut Origins,
+        (purpose, situation): (PlaceKind, usize),
         known: Option<Id>,
     ) -> Result<Id, Malformed> {
-        let (own, cursor) = (author.next, author.cursor.at(author.next.stream));
+        let (own, caret) = (author.next, author.caret.at(author.next.stream));
         let (passage, old) = (landmarks.passage.id(streams), landmarks.old.id(streams));
         let how = known.map_or(0, |id| match id {
-            _ if id == cursor => CURSOR,
-            _ if id == author.cursor.earlier => EARLIER,
+            _ if id == caret => CARET,
+            _ if id == author.caret.earlier => EARLIER,
             _ if id == passage => PASSAGE,
             _ => {
                 let other = streams.get(id.stream).map_or(u64::MAX, |other| other.next.abs_diff(id.counter));
-                let ways = [(NEAR_CURSOR, cursor), (OWN, own), (NEAR_OLD, old)];
+                let ways = [(NEAR_CARET, caret), (OWN, own), (NEAR_OLD, old)];
                 let ways = ways.map(|(how, origin)| (distance(id, origin), how));
                 // Naming another stream costs about as much as a distance 256 times as great.
                 ways.into_iter().chain([(other.saturating_mul(256).min(u64::MAX - 1), OTHER)]).min().expect("four").1
             }
         });
-        let (origin, odds) = match coder.choice(&mut self.how[purpose as usize][mood], how) {
-            CURSOR => return Ok(cursor),
-            EARLIER => return Ok(author.cursor.earlier),
+        let (origin, odds) = match coder.choice(&mut self.how[purpose as usize][situation], how) {
+            CARET => return Ok(caret),
+            EARLIER => return Ok(author.caret.earlier),
             PASSAGE => return Ok(passage),
-            NEAR_CURSOR => (cursor, &mut self.near_cursor[usize::from(matches!(purpose, Purpose::Erase))]),
+            NEAR_CARET => (caret, &mut self.near_caret[usize::from(matches!(purpose, PlaceKind::Erase))]),
             NEAR_OLD => (old, &mut self.near_old),
             OWN => (own, &mut self.near_own),
             _ => {
@@ -180,8 +123,8 @@ impl Places {
     pub fn targets(
         &mut self,
         coder: &mut impl Coder,
-        bearings: &mut Bearings,
-        mood: usize,
+        origins: &mut Origins,
+        situation: usize,
         count: u64,
         known: &[Span],
     ) -> Result<SmallVec<[Span; 1]>, Malformed> {
@@ -203,8 +146,8 @@ impl Places {
                 };
                 (Id { counter, ..end }, is_last)
             } else {
-                let purpose = if at == 0 { (Purpose::Range, mood) } else { (Purpose::RestOfRange, 0) };
-                (self.place(coder, bearings, purpose, start)?, 2)
+                let purpose = if at == 0 { (PlaceKind::Range, situation) } else { (PlaceKind::RestOfRange, 0) };
+                (self.place(coder, origins, purpose, start)?, 2)
             };
             let odds = &mut self.length[if count == 1 { 3 } else { kind }];
             let target = Span { start, len: coder.number(odds, known.get(at).map_or(0, |target| target.len)) };

@@ -1,21 +1,22 @@
 //! Who is at work in which document, and whose turn comes next.
 //!
-//! People who type at the same time take turns, in much the same order round after round. So seats are kept in the
+//! People who type at the same time take turns, in much the same order round after round. So authors are kept in the
 //! order of their last change, and the next is usually found at the depth where the last one was.
 
+use super::caret::Caret;
 use super::letters::Typed;
-use super::places::Cursor;
 use super::range::{Coder, Offsets, Table};
+use super::streams::push_sparingly;
 use crate::codec::Malformed;
 use driftline_text::{Id, StreamId};
 use rustc_hash::FxHashMap;
 
-/// A seat may be given away once this many changes have passed it by, so there are never more seats than that.
+/// An author may be forgotten once this many changes have come from others, so no more than that are ever kept.
 const PATIENCE: u16 = 4096;
 
 /// What one stream did last in one document.
 #[derive(Clone, Copy)]
-pub struct Seat {
+pub struct Author {
     /// The id after its last edit.
     pub next: Id,
     /// The link's number for the document.
@@ -24,7 +25,7 @@ pub struct Seat {
     pub basis: u64,
     /// The clock after its last insert.
     pub clock: u64,
-    pub cursor: Cursor,
+    pub caret: Caret,
     pub typed: Typed,
     /// Its last two moves, the later first.
     pub moves: [u8; 2],
@@ -33,13 +34,13 @@ pub struct Seat {
 }
 
 #[derive(Default)]
-pub struct Seats {
+pub struct Authors {
     /// Each with the number of changes that there had been at its last.
-    seats: Vec<(Seat, u32)>,
-    /// Only the writer has to look seats up.
+    authors: Vec<(Author, u32)>,
+    /// Only the writer has to look authors up.
     number_of: FxHashMap<(StreamId, u32), u16>,
     changes: u32,
-    /// Seats by their last change, the newest last. Depths count from that end.
+    /// Authors by their last change, the newest last. Depths count from that end.
     order: Vec<u16>,
     depth: usize,
     last_how: usize,
@@ -53,16 +54,16 @@ const ELSEWHERE: usize = 2;
 const NEWCOMER: usize = 3;
 const END: usize = 4;
 
-pub enum Turn {
-    Seated { depth: usize, seat: Seat },
+pub enum NextAuthor {
+    Known { depth: usize, author: Author },
     Newcomer,
     EndOfBatch,
 }
 
-impl Seats {
+impl Authors {
     /// `known` is a stream and a document, or else the end of the batch.
     #[inline]
-    pub fn turn(&mut self, coder: &mut impl Coder, known: Option<(StreamId, u32)>) -> Result<Turn, Malformed> {
+    pub fn next(&mut self, coder: &mut impl Coder, known: Option<(StreamId, u32)>) -> Result<NextAuthor, Malformed> {
         let depth = known.and_then(|key| self.depth_of(key));
         let how = match depth {
             None if known.is_none() => END,
@@ -77,49 +78,59 @@ impl Seats {
             IN_TURN => self.depth,
             AGAIN => 0,
             ELSEWHERE => coder.offset(odds, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
-            NEWCOMER => return Ok(Turn::Newcomer),
-            _ => return Ok(Turn::EndOfBatch),
+            NEWCOMER => return Ok(NextAuthor::Newcomer),
+            _ => return Ok(NextAuthor::EndOfBatch),
         };
-        Ok(Turn::Seated { depth, seat: *self.at(depth).ok_or(Malformed)? })
+        Ok(NextAuthor::Known { depth, author: *self.at(depth).ok_or(Malformed)? })
     }
 
-    /// Puts a seat back on top. `went_on` says that it was in the middle of something, and so is part of the round.
+    /// Moves an author to the top who has gone on with what they were doing, and so is part of the round.
     #[inline]
-    pub fn put_back(&mut self, depth: usize, seat: Seat, went_on: bool) {
+    pub fn put_back_in_round(&mut self, depth: usize, author: Author) {
+        self.put_on_top(depth, author);
+        if depth > 0 {
+            self.depth = depth;
+        }
+    }
+
+    /// Moves an author to the top, and leaves the round as long as it was.
+    #[inline]
+    pub fn put_on_top(&mut self, depth: usize, author: Author) {
         let number = self.order.remove(self.order.len() - 1 - depth);
         self.order.push(number);
         self.changes = self.changes.wrapping_add(1);
-        self.seats[usize::from(number)] = (seat, self.changes);
-        if went_on && depth > 0 {
-            self.depth = depth;
-        } else if depth > self.depth {
+        self.authors[usize::from(number)] = (author, self.changes);
+        if depth > self.depth {
             self.depth += 1;
         }
     }
 
-    pub fn add(&mut self, seat: Seat, is_writer: bool) {
-        let deepest = self.order.first().map(|&number| &self.seats[usize::from(number)]);
+    /// For the writer, which has to look authors up.
+    pub fn add_and_index(&mut self, author: Author) {
+        self.add(author);
+        self.number_of.insert((author.next.stream, author.doc), self.order[self.order.len() - 1]);
+    }
+
+    pub fn add(&mut self, author: Author) {
+        let deepest = self.order.first().map(|&number| &self.authors[usize::from(number)]);
         match deepest.filter(|(_, since)| self.changes.wrapping_sub(*since) >= PATIENCE.into()) {
             Some((idle, _)) => drop(self.number_of.remove(&(idle.next.stream, idle.doc))),
             None => {
-                self.order.insert(0, self.seats.len() as u16);
-                super::push_sparingly(&mut self.seats, (seat, 0));
+                self.order.insert(0, self.authors.len() as u16);
+                push_sparingly(&mut self.authors, (author, 0));
             }
         }
-        if is_writer {
-            self.number_of.insert((seat.next.stream, seat.doc), self.order[0]);
-        }
-        self.put_back(self.order.len() - 1, seat, false);
+        self.put_on_top(self.order.len() - 1, author);
     }
 
     #[inline]
-    fn at(&self, depth: usize) -> Option<&Seat> {
-        self.order.iter().nth_back(depth).map(|&number| &self.seats[usize::from(number)].0)
+    fn at(&self, depth: usize) -> Option<&Author> {
+        self.order.iter().nth_back(depth).map(|&number| &self.authors[usize::from(number)].0)
     }
 
     #[inline]
     fn depth_of(&self, key: (StreamId, u32)) -> Option<usize> {
-        if self.at(self.depth).is_some_and(|seat| (seat.next.stream, seat.doc) == key) {
+        if self.at(self.depth).is_some_and(|author| (author.next.stream, author.doc) == key) {
             return Some(self.depth);
         }
         let number = *self.number_of.get(&key)?;

@@ -3,17 +3,17 @@
 use crate::Span;
 
 /// Spans that do not overlap, each with a number for its first id. The number rises with the id.
-pub struct Atlas(Vec<(Span, u64)>);
+pub struct SpanMap(Vec<(Span, u64)>);
 
-impl Atlas {
-    pub fn new(mut entries: Vec<(Span, u64)>) -> Atlas {
+impl SpanMap {
+    pub fn new(mut entries: Vec<(Span, u64)>) -> SpanMap {
         entries.sort_unstable_by_key(|(span, _)| span.start);
-        Atlas(entries)
+        SpanMap(entries)
     }
 
     /// Numbers the ids of `spans` consecutively from zero.
-    pub fn counting(spans: impl Iterator<Item = Span>) -> Atlas {
-        Atlas::new(spans.scan(0, |next, span| Some((span, std::mem::replace(next, *next + span.len)))).collect())
+    pub fn counting(spans: impl Iterator<Item = Span>) -> SpanMap {
+        SpanMap::new(spans.scan(0, |next, span| Some((span, std::mem::replace(next, *next + span.len)))).collect())
     }
 
     /// The parts of `wanted` that it has, in order of id, each with its number.

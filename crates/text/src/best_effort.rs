@@ -1,6 +1,6 @@
 //! Making a copy out of edits that a damaged disk has left without all that they name.
 
-use crate::atlas::Atlas;
+use crate::span_map::SpanMap;
 use crate::{Document, Edit, Id, Span, Version};
 
 /// How far back in its stream an anchor that is lost may be stood in for: about a line of typing.
@@ -23,13 +23,13 @@ impl Document {
             let placed = match edit {
                 Edit::Insert { id, anchor, text, .. } => {
                     let anchor = match *anchor {
-                        Some(anchor) if self.position_of(anchor).is_none() => self.stand_in_for(anchor, *id, &guide),
-                        anchor => self.last_between(anchor, *id, &guide).or(anchor),
+                        Some(anchor) if self.position_of(anchor).is_none() => stand_in_for(self, anchor, *id, &guide),
+                        anchor => last_between(self, anchor, *id, &guide).or(anchor),
                     };
                     Edit::Insert { id: *id, anchor, clock: self.clock + 1, text: text.clone() }
                 }
                 Edit::Delete { id, targets } => {
-                    Edit::Delete { id: *id, targets: targets.iter().flat_map(|&span| self.present(span)).collect() }
+                    Edit::Delete { id: *id, targets: targets.iter().flat_map(|&span| present(self, span)).collect() }
                 }
             };
             if self.apply(&placed).is_err() {
@@ -38,50 +38,50 @@ impl Document {
         }
         left_out
     }
+}
 
-    /// The parts of `span` that it has, live or as markers.
-    fn present(&mut self, span: Span) -> Vec<Span> {
-        let mut parts = Vec::new();
-        self.for_each_present(span, |document, _, run| {
-            let part = Span { start: document.sequence.streams.id(run.name), len: run.len };
-            parts.extend((!document.is_gap(&run)).then_some(part));
-        });
-        parts
-    }
+/// The parts of `span` that it has, live or as markers.
+fn present(document: &mut Document, span: Span) -> Vec<Span> {
+    let mut parts = Vec::new();
+    document.for_each_present(span, |document, _, run| {
+        let part = Span { start: document.sequence.streams.id(run.name), len: run.len };
+        parts.extend((!document.is_gap(&run)).then_some(part));
+    });
+    parts
+}
 
-    /// What had come between an insert and its anchor stays there, unless it now stands somewhere else altogether.
-    fn last_between(&mut self, anchor: Option<Id>, insert: Id, guide: &Guide) -> Option<Id> {
-        let (anchor_at, first_rank) = match anchor {
-            Some(anchor) => (self.position_of(anchor)?, guide.rank(anchor)? + 1),
-            None => (0, 0),
-        };
-        let room = guide.rank(insert)?.checked_sub(first_rank).filter(|&room| room > 0)? as usize;
-        let left = guide.left_of(insert)?.find_map(|span| self.last_present(span))?;
-        let is_near = (anchor_at..=anchor_at + room).contains(&self.position_of(left)?);
-        (is_near && guide.rank(left)? >= first_rank).then_some(left)
-    }
+/// What had come between an insert and its anchor stays there, unless it now stands somewhere else altogether.
+fn last_between(document: &mut Document, anchor: Option<Id>, insert: Id, guide: &Guide) -> Option<Id> {
+    let (anchor_at, first_rank) = match anchor {
+        Some(anchor) => (document.position_of(anchor)?, guide.rank(anchor)? + 1),
+        None => (0, 0),
+    };
+    let room = guide.rank(insert)?.checked_sub(first_rank).filter(|&room| room > 0)? as usize;
+    let left = guide.left_of(insert)?.find_map(|span| last_present(document, span))?;
+    let is_near = (anchor_at..=anchor_at + room).contains(&document.position_of(left)?);
+    (is_near && guide.rank(left)? >= first_rank).then_some(left)
+}
 
-    /// For an anchor that is missing. None is the start of the document.
-    fn stand_in_for(&mut self, anchor: Id, insert: Id, guide: &Guide) -> Option<Id> {
-        if let Some(mut left) = guide.left_of(insert) {
-            return left.find_map(|span| self.last_present(span));
-        }
-        let typed_before = Span::new(anchor.stream, anchor.counter.saturating_sub(NEAR_IDS)..anchor.counter);
-        self.last_present(typed_before).or_else(|| {
-            let last = self.sequence.seek(self.len().checked_sub(1)?);
-            let run = self.sequence.rest(last);
-            Some(self.sequence.streams.id(run.name))
-        })
+/// For an anchor that is missing. None is the start of the document.
+fn stand_in_for(document: &mut Document, anchor: Id, insert: Id, guide: &Guide) -> Option<Id> {
+    if let Some(mut left) = guide.left_of(insert) {
+        return left.find_map(|span| last_present(document, span));
     }
+    let typed_before = Span::new(anchor.stream, anchor.counter.saturating_sub(NEAR_IDS)..anchor.counter);
+    last_present(document, typed_before).or_else(|| {
+        let last = document.sequence.seek(document.len().checked_sub(1)?);
+        let run = document.sequence.rest(last);
+        Some(document.sequence.streams.id(run.name))
+    })
+}
 
-    fn last_present(&mut self, span: Span) -> Option<Id> {
-        self.present(span).last().map(|part| part.start.plus(part.len - 1))
-    }
+fn last_present(document: &mut Document, span: Span) -> Option<Id> {
+    present(document, span).last().map(|part| part.start.plus(part.len - 1))
 }
 
 /// The order of an earlier copy's characters, markers included.
 struct Guide {
-    ranks: Atlas,
+    ranks: SpanMap,
     /// From left to right, each with the rank of its first character.
     spans: Vec<(u64, Span)>,
 }
@@ -93,7 +93,7 @@ impl Guide {
             spans.push((rank, piece.span));
             rank += piece.span.len;
         }
-        Guide { ranks: Atlas::counting(spans.iter().map(|&(_, span)| span)), spans }
+        Guide { ranks: SpanMap::counting(spans.iter().map(|&(_, span)| span)), spans }
     }
 
     fn rank(&self, id: Id) -> Option<u64> {

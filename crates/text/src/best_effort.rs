@@ -1,4 +1,4 @@
-//! Making a copy out of edits that a damaged disk has left without all that they name.
+//! Making a readable copy out of edits that a damaged disk has left without all that they name.
 
 use crate::span_map::SpanMap;
 use crate::{Document, Edit, Id, Span, Version};

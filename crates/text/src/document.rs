@@ -1,4 +1,8 @@
-//! A document, and the ways to read it.
+//! A document, and the ways to read it. The other files of this crate each add one operation to it.
+//!
+//! A document is a sequence of characters, of which the deleted ones stay as markers. Each has an id, which names it,
+//! and a **key**: the clock of its insert, with its stream to break ties. An insert goes right after its anchor, and
+//! then past every character with a greater key. That walk is called the **scan**.
 
 use crate::fingerprint::Fingerprint;
 use crate::sequence::run::{self, Run};
@@ -10,10 +14,12 @@ use std::ops::Range;
 /// Stands in for the deletes that a thin document does not remember. No version has it, so it is never stable.
 pub const FORGOTTEN: Id = Id { stream: StreamId(u64::MAX), counter: 0 };
 
-/// The delete of a marker that stands for a whole gap. It lends its key to the scan, and otherwise counts as missing.
+/// Marks a marker that stands for a whole stretch of those that a thin document has dropped. A scan sees its key, and
+/// to everything else it is missing.
 pub const GAP: Id = Id { counter: 1, ..FORGOTTEN };
 
-/// A delete of characters that were deleted already. Few markers have one, so these are kept beside the sequence.
+/// A delete of characters that another had deleted already. A run has room for only one delete, and few markers have
+/// more, so these are kept beside the sequence.
 #[derive(Clone, Copy, Debug)]
 pub struct ExtraDelete {
     pub target: Span,
@@ -29,30 +35,34 @@ pub struct Document {
     pub(crate) extra_deletes: Vec<ExtraDelete>,
     /// The highest key that the document has ever held.
     pub(crate) clock: u64,
-    /// The highest key that a purge has forgotten. Whoever may still write has seen it.
+    /// The highest key that a purge has lowered or dropped. Whoever may still write has seen it.
     pub(crate) floor: u64,
     /// The characters that it has purged, so that a delta can tell those from characters that it never had.
     pub(crate) purged: Fingerprint,
     /// The last key given to a local insert.
     pub(crate) last_local_key: u64,
-    /// If it lacks markers that are not stable yet: a key that none of those is above.
+    /// Only in a thin document: no marker that it lacks has a key above this.
     pub(crate) thinned_at: Option<u64>,
 }
 
 impl Document {
+    /// An empty document.
     pub fn new() -> Document {
         Document::default()
     }
 
+    /// The length of the text in code points.
     #[inline]
     pub fn len(&self) -> usize {
         self.sequence.len()
     }
 
+    /// Whether there is no text. There may still be markers.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
+    /// The length of the text as a browser counts it.
     pub fn len_utf16(&self) -> usize {
         self.sequence.len_utf16()
     }
@@ -77,10 +87,12 @@ impl Document {
         self.sequence.heap_bytes() + self.extra_deletes.capacity() * size_of::<ExtraDelete>()
     }
 
+    /// A copy of the whole text.
     pub fn text(&self) -> String {
         self.sequence.text()
     }
 
+    /// A copy of the text between two positions.
     pub fn slice(&self, range: Range<usize>) -> Result<String, Error> {
         self.check_position(range.start.max(range.end))?;
         Ok(self.sequence.slice(range.start, range.len()))

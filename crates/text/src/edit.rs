@@ -10,12 +10,27 @@ use smallvec::SmallVec;
 pub enum Edit {
     /// Character `n` of `text` gets the id `id.plus(n)` and the key `(clock + n, id.stream)`. The first goes right of
     /// `anchor` (the start, if none), past every item with a greater key.
-    Insert { id: Id, anchor: Option<Id>, clock: u64, text: CompactString },
+    Insert {
+        /// Of its first character.
+        id: Id,
+        /// The character that it was typed after.
+        anchor: Option<Id>,
+        /// A Lamport clock, which orders inserts that have the same anchor.
+        clock: u64,
+        /// Never empty.
+        text: CompactString,
+    },
     /// Takes one id, however much it deletes. `targets` may be empty.
-    Delete { id: Id, targets: SmallVec<[Span; 1]> },
+    Delete {
+        /// Its own.
+        id: Id,
+        /// The characters that it removes.
+        targets: SmallVec<[Span; 1]>,
+    },
 }
 
 impl Edit {
+    /// Its first id.
     pub fn id(&self) -> Id {
         match self {
             Edit::Insert { id, .. } | Edit::Delete { id, .. } => *id,
@@ -43,7 +58,10 @@ impl Edit {
 /// A change to the visible text, in code points. In a list, each refers to the text that the one before it left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Splice {
+    /// Where the change begins.
     pub position: usize,
+    /// How many characters go from there.
     pub deleted: usize,
+    /// What takes their place.
     pub inserted: CompactString,
 }

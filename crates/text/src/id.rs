@@ -10,7 +10,9 @@ pub struct StreamId(pub u64);
 /// One inserted character, or one delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Id {
+    /// Who wrote it, and in which run of their program.
     pub stream: StreamId,
+    /// Rises along the stream: by one for each character, and for each delete.
     pub counter: u64,
 }
 
@@ -24,11 +26,14 @@ impl Id {
 /// Consecutive ids of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Span {
+    /// The first id.
     pub start: Id,
+    /// How many there are.
     pub len: u64,
 }
 
 impl Span {
+    /// The ids of `stream` that have these counters.
     pub fn new(stream: StreamId, counters: Range<u64>) -> Span {
         Span { start: Id { stream, counter: counters.start }, len: counters.end - counters.start }
     }
@@ -38,6 +43,7 @@ impl Span {
         self.start.plus(self.len)
     }
 
+    /// Its ids, without their stream.
     pub fn counters(self) -> Range<u64> {
         self.start.counter..self.end().counter
     }

@@ -1,21 +1,53 @@
-//! A sequence CRDT that gives its memory back. `docs/text.md` explains how.
+//! A text that many replicas edit at once, and that gives back the memory of what was deleted.
+//!
+//! It is a sequence CRDT: replicas that have applied the same edits show the same text, in whatever order concurrent
+//! edits arrived. The caller gives each edit its ids, and delivers it after those that it names.
 //!
 //! ```
 //! use driftline_text::{Document, Id, StreamId, Version};
 //!
-//! let id = |counter| Id { stream: StreamId(7), counter };
+//! // Each writer numbers its edits in a stream of its own: one id for each character, and one for each delete.
+//! let id = |stream, counter| Id { stream: StreamId(stream), counter };
 //! let (mut base, mut vessel) = (Document::new(), Document::new());
-//! let edits = [base.insert(id(0), 0, "wind 40 kn")?, base.delete(id(10), 4, 3)?];
-//! for edit in &edits {
-//!     vessel.apply(edit)?;
-//! }
-//! assert_eq!((vessel.text().as_str(), vessel.markers()), ("wind kn", 3));
+//! let first = base.insert(id(1, 0), 0, "wind 40 kn")?;
+//! vessel.apply(&first)?;
 //!
-//! // Once everyone has both edits, nothing can name the deleted characters any more.
-//! vessel.purge(&edits.iter().map(|edit| edit.span()).collect::<Version>());
+//! // Out of contact, both edit. Afterwards each applies the other's edit.
+//! let ashore = base.delete(id(1, 10), 4, 3)?;
+//! let afloat = vessel.insert(id(2, 0), 10, ", rising")?;
+//! base.apply(&afloat)?;
+//! vessel.apply(&ashore)?;
+//! assert_eq!(base.text(), "wind kn, rising");
+//! assert_eq!(vessel.text(), base.text());
+//!
+//! // Each deleted character leaves a marker, since an edit that is still on its way might name it.
+//! assert_eq!(vessel.markers(), 3);
+//!
+//! // Once every writer is known to have the delete, and all that they wrote before has arrived, none can.
+//! let stable = Version::from_iter([first.span(), ashore.span(), afloat.span()]);
+//! vessel.purge(&stable);
 //! assert_eq!(vessel.markers(), 0);
+//!
+//! let saved = vessel.snapshot();
+//! assert_eq!(Document::from_snapshot(&saved[..])?.text(), "wind kn, rising");
 //! # Ok::<(), driftline_text::Error>(())
 //! ```
+//!
+//! | To | Call |
+//! |---|---|
+//! | edit here | [`Document::insert`], [`Document::delete`] |
+//! | take an edit from elsewhere | [`Document::apply`] |
+//! | forget deleted text | [`Document::purge`] |
+//! | save and load | [`Document::snapshot`], [`Document::from_snapshot`] |
+//! | catch a replica up without the history | [`Document::delta`], [`Document::with_delta`] |
+//! | take edits back, and make them again on a newer text | [`Document::withdraw`], [`Document::reanchor`] |
+//!
+//! `docs/text.md` explains how it works. The order of characters is that of RGA (Roh, Jeon, Kim and Lee, "Replicated
+//! abstract data types: Building blocks for collaborative applications", JPDC 2011), where a marker is called a
+//! tombstone. When one may go is decided by causal stability (Baquero, Almeida and Shoker, "Pure Operation-Based
+//! Replicated Data Types", arXiv:1710.04469).
+
+#![deny(missing_docs)]
 
 mod best_effort;
 mod bytes;

@@ -1,4 +1,7 @@
 //! Edits made here, by position.
+//!
+//! An insert is anchored to the visible character on its left, never to a marker. So an author who has seen a delete
+//! never names what it removed, which is what lets `purge` drop that.
 
 use crate::sequence::Place;
 use crate::sequence::run::{self, KEY_LIMIT, LIVE, LOWEST, Run};
@@ -50,10 +53,11 @@ impl Document {
     }
 }
 
-/// A key that puts an insert in `gap` on every replica: one above the true keys on both sides of it.
+/// A key that puts an insert in `gap` on every replica. It must be above the keys that the characters on both sides had
+/// before any purge.
 ///
-/// Going past the clock always does that. Typing on from one's `own` character takes no more than it must, so that
-/// a passage stays one run while others type elsewhere.
+/// One above the clock always is. But typing on from one's `own` character takes the lowest key that will do, so that a
+/// passage has consecutive keys, and stays one run, while others type elsewhere.
 #[inline]
 fn fresh_key(document: &mut Document, own: Option<Run>, gap: Place) -> u64 {
     if !Rule::SteadyClock.holds() {

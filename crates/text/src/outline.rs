@@ -1,6 +1,7 @@
-//! A document written out as a plain list.
+//! A document written out as a plain list of pieces.
 //!
-//! Whatever goes over a whole document at once works on this, and needs to know nothing of the layout.
+//! Whatever goes over a whole document at once works on its outline, and needs to know nothing of the layout in memory.
+//! Turning an outline back into a document checks all of it.
 
 use crate::document::ExtraDelete;
 use crate::fingerprint::Fingerprint;
@@ -123,7 +124,8 @@ impl Document {
 }
 
 fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {
-    // Three days leave hundreds of thousands, so only the numbers of their starts and ends are sorted.
+    // A long absence can leave hundreds of thousands. To save memory, their starts and ends are sorted by number: even
+    // for a start, and odd for an end.
     let edge = |number: u32| {
         let (ExtraDelete { target, delete }, stops) = (extra_deletes[number as usize / 2], number % 2 == 1);
         (if stops { target.end() } else { target.start }, stops, delete)

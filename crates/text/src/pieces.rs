@@ -1,4 +1,5 @@
-//! Runs in terms that mean the same on every replica, and a list that stays small with millions of them.
+//! A **piece** is a run as an outline has it: with full ids, which mean the same on every replica, and all its deletes.
+//! A list of them is packed, so that it stays small with millions.
 
 use crate::bytes::{Reader, put_varint, unzigzag, zigzag};
 use crate::sequence::run::{self, LOWEST};

@@ -1,4 +1,11 @@
 //! Forgetting what no edit can need any more.
+//!
+//! An edit is **stable** once every edit that is still to come was made by someone who had seen it. Nothing can then
+//! name the characters that a stable delete removed, so their markers go. Every new key is above those of stable
+//! inserts, so their keys are all lowered to zero, which lets their runs merge. A marker with such a key stopped every
+//! scan, so when it goes, the character after it takes over as that **barrier**.
+//!
+//! A purge changes neither the text nor where any later insert lands.
 
 use crate::sequence::Streams;
 use crate::sequence::run::{self, Name};
@@ -35,7 +42,7 @@ impl Document {
                 cursor.extra_deletes += 1;
                 continue;
             }
-            // The sweep looks at one delete a marker, so this one takes that place.
+            // The sweep below sees only the delete that a run has itself, so this stable one replaces that.
             self.extra_deletes.swap_remove(cursor.extra_deletes);
             let delete = self.sequence.streams.name(extra.delete);
             self.for_each_present(extra.target, |document, place, run| {
@@ -76,7 +83,7 @@ fn finish_purge(document: &mut Document, stable: &Version) {
     document.sequence.streams.forget(|stream| {
         stable.contains(Id { stream: stream.id, counter: stream.next - 1 }) && !still_named.contains(&stream.id)
     });
-    // Slots are part of every name, so closing them up means building afresh.
+    // Every run names its stream by a slot number, so the only way to close up vacant slots is to build afresh.
     let vacant = document.sequence.streams.vacant_bytes();
     if vacant > 1024 && vacant * 8 > document.heap_bytes() {
         *document = document.outline().into_document().expect("a document's own outline is sound");

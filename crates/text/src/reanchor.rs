@@ -1,4 +1,8 @@
 //! Issuing stranded edits again, on a newer copy, under their own ids.
+//!
+//! An edit is **stranded** if the characters that it names may have been purged before it arrived. Whoever holds it
+//! keeps the **old copy** that it was applied to, and from that works out where it belongs now. That peer is its
+//! **carrier**, and need not be its author. No inserted text is lost, and the inserts of one old copy keep their order.
 
 use crate::local::push_span;
 use crate::span_map::SpanMap;
@@ -11,6 +15,7 @@ use std::collections::BTreeMap;
 /// What became of a stranded edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
+    /// It did just what its author meant.
     Exact,
     /// An insert whose anchor is no longer live, so it went after the nearest character to the left that is. Or it
     /// is now on the other side of its right neighbour.
@@ -29,7 +34,8 @@ impl Outcome {
 /// What a carrier knows of the edits that it issues again.
 #[derive(Default)]
 pub struct Carrying {
-    /// Deletes that can never die. Any other rival of a stranded delete may yet.
+    /// Deletes that can never be withdrawn. A stranded delete keeps the targets that any other delete has removed,
+    /// since that one may yet be.
     pub settled: Version,
     /// The characters of the old copy that another replica may have issued again, perhaps somewhere else.
     pub carried: Version,
@@ -127,7 +133,8 @@ impl Document {
         Version::from(reordered)
     }
 
-    /// The live characters that stand before one of `dead`, with none of `settled` in between.
+    /// The live characters that stand before one of `dead`, with none of `settled` in between. Their place in the text
+    /// would be in doubt once `dead` is withdrawn.
     pub fn leaning_on(&self, dead: &Version, settled: &Version) -> Version {
         let (mut leaning, mut stretch) = (Vec::new(), Vec::new());
         for mut rest in self.outline().pieces.drain() {

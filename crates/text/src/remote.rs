@@ -1,4 +1,7 @@
 //! Edits made elsewhere, by id.
+//!
+//! Concurrent edits may be applied in any order, with the same result. An edit that names a missing character is
+//! refused, and changes nothing.
 
 use crate::document::ExtraDelete;
 use crate::sequence::Place;

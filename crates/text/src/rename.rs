@@ -18,6 +18,7 @@ pub struct Renaming {
 }
 
 impl Renaming {
+    /// Each of `ids` moves to the stream that differs from its own in the `flipped` bits.
     pub fn new(ids: Version, flipped: u64) -> Renaming {
         Renaming { ids, flipped }
     }
@@ -27,10 +28,12 @@ impl Renaming {
         &self.ids
     }
 
+    /// The renaming that undoes this one.
     pub fn inverse(&self) -> Renaming {
         Renaming { ids: self.version(&self.ids), flipped: self.flipped }
     }
 
+    /// What an id is called afterwards.
     pub fn id(&self, id: Id) -> Id {
         if self.ids.contains(id) { self.moved(id) } else { id }
     }
@@ -40,6 +43,7 @@ impl Renaming {
         Span { start: self.id(span.start), ..span }
     }
 
+    /// What a set of ids is called afterwards.
     pub fn version(&self, version: &Version) -> Version {
         let mut renamed = version.without(&self.ids);
         renamed.extend(version.intersection(&self.ids).spans().map(|span| self.span(span)));
@@ -51,6 +55,7 @@ impl Renaming {
         self.ids.contains(edit.id()) || edit.names().any(|named| self.ids.touches(named))
     }
 
+    /// Renames an edit's own ids, and those that it names.
     pub fn edit(&self, edit: &mut Edit) {
         match edit {
             Edit::Insert { id, anchor, .. } => (*id, *anchor) = (self.id(*id), anchor.map(|anchor| self.id(anchor))),

@@ -1,4 +1,7 @@
 //! What others' deletes have done to edits that were made without knowing of them.
+//!
+//! This is for reporting on an edit that arrived in time, and so never had to be issued again. A **rival** is a delete
+//! that the edit's author could not have seen.
 
 use crate::{Document, Edit, Id, Outcome, Span, Version};
 use serde::{Deserialize, Serialize};
@@ -8,6 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct OwnSide(Vec<Edit>);
 
 impl OwnSide {
+    /// Adds the deletes of another stretch of the same gap in contact.
     pub fn merge(&mut self, other: OwnSide) {
         self.0.extend(other.0);
     }

@@ -1,4 +1,6 @@
-//! What a re-issued insert can hold on to: the characters of the old copy that are live in the new one.
+//! What a re-issued insert can be anchored to: the characters of the old copy that are live in the new one.
+//!
+//! Each is known by its **rank**, which is its position in the old copy with markers counted.
 
 use crate::pieces::Pieces;
 use crate::span_map::SpanMap;

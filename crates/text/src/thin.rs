@@ -1,4 +1,5 @@
-//! A copy without most of its markers, for showing the text before the rest has arrived.
+//! A **thin** copy of a document lacks most of its markers. It crosses a link much sooner than the whole, and so can
+//! show the text while the rest is on its way.
 
 use crate::document::{FORGOTTEN, GAP};
 use crate::outline::Outline;
@@ -31,7 +32,7 @@ impl Document {
         };
         self.sequence.for_each_run(|run| {
             let span = Span { start: streams.id(run.name), len: run.len };
-            // Nearly all of millions go this way.
+            // A short cut for the commonest case by far: a marker that is dropped whole.
             if !run.is_live() && is_past(streams.id(run.deleted_by)) && !since.touches(span) {
                 return place(Piece { span, key: run.key, deletes: SmallVec::new() }, true);
             }

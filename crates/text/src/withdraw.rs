@@ -1,4 +1,6 @@
 //! Taking edits back out, as if they had never been applied.
+//!
+//! A peer does this with edits that the fleet has ruled dead. `reanchor` then makes them again on the newer text.
 
 use crate::outline::Outline;
 use crate::sequence::run::LOWEST;

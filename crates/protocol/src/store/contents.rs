@@ -9,7 +9,7 @@ use super::entries::{Entries, Holds};
 use super::layers::{Layers, Settle, Writes};
 use super::log::{Wal, Write};
 use super::slot::{Kind, Slot};
-use super::spare::{is_kept_twice, original_of, spare_of, with_spare};
+use super::spare::{is_kept_twice, original_of, spare_of};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -279,6 +279,12 @@ impl Contents {
         }
         assert!(held_bytes <= self.unflushed_bytes, "all that waits in memory counts towards the next flush");
     }
+}
+
+/// What a flush writes for one changed slot.
+fn with_spare(key: u64, change: SlotChange<Entries>) -> impl Iterator<Item = (u64, SlotChange<Vec<u8>>)> {
+    let spare = is_kept_twice(key).then(|| (spare_of(key), change.clone()));
+    spare.into_iter().chain([(key, change)]).map(|(key, change)| (key, change.map(|all| all.into_blocks(key))))
 }
 
 /// Our own types as bytes, in the form that [`Store::load`](super::Store::load) reads.

@@ -2,8 +2,6 @@
 //!
 //! A flush writes both, far apart in the table. Reads use only the first, and a start puts back whichever is damaged.
 
-use super::blobs::SlotChange;
-use super::entries::Entries;
 use super::slot::Slot;
 
 /// The top bit of a slot's kind.
@@ -19,10 +17,4 @@ pub fn original_of(key: u64) -> u64 {
 
 pub fn is_kept_twice(key: u64) -> bool {
     Slot::from_key(original_of(key)).is_some_and(|slot| slot.kind.is_kept_twice())
-}
-
-/// What a flush writes for one changed slot.
-pub fn with_spare(key: u64, change: SlotChange<Entries>) -> impl Iterator<Item = (u64, SlotChange<Vec<u8>>)> {
-    let spare = is_kept_twice(key).then(|| (spare_of(key), change.clone()));
-    spare.into_iter().chain([(key, change)]).map(|(key, change)| (key, change.map(|all| all.into_blocks(key))))
 }

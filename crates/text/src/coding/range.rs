@@ -4,6 +4,7 @@
 /// A range is widened again whenever it gets narrower than this.
 const NARROWEST: u64 = 1 << 32;
 
+/// The writing end of a range coder.
 pub struct Writer {
     bytes: Vec<u8>,
     low: u64,
@@ -22,6 +23,7 @@ impl Writer {
         self.bytes.len() + 4
     }
 
+    /// How wide the interval is that the next choice divides.
     #[inline(always)]
     pub fn range(&self) -> u64 {
         self.range
@@ -72,6 +74,7 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    /// Any bytes can be read. Garbage gives garbage, and never a panic.
     pub fn new(bytes: &'a [u8]) -> Reader<'a> {
         let mut reader = Reader { bytes, point: 0, range: u64::MAX };
         reader.refill();
@@ -79,6 +82,7 @@ impl<'a> Reader<'a> {
         reader
     }
 
+    /// How wide the interval is that the next choice divides.
     #[inline(always)]
     pub fn range(&self) -> u64 {
         self.range

@@ -19,10 +19,9 @@ use crate::{Document, Error, Id, StreamId, Version};
 use checksum::Checksum;
 use coder::{Coder, Reader, Writer};
 use header::Header;
+use model::BLOATED;
 use script::{Action, Common, Step};
 use std::collections::BTreeMap;
-
-const BLOATED: Error = Error::Corrupt("they claim to hold more than they can");
 
 impl Document {
     /// What a replica that holds all of `since` needs to become this document, which holds exactly `cut`.

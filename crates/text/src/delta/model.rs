@@ -50,6 +50,8 @@ enum Start {
     FillsHole,
 }
 
+pub const BLOATED: Error = Error::Corrupt("they claim to hold more than they can");
+
 /// What a delta's header says about its steps.
 pub struct Shape {
     pub thin: bool,
@@ -318,7 +320,7 @@ impl Model {
                 deletes.sort_unstable();
                 return Ok(deletes);
             }
-            self.allowance = self.allowance.checked_sub(1).ok_or(super::BLOATED)?;
+            self.allowance = self.allowance.checked_sub(1).ok_or(BLOATED)?;
             deletes.push(self.stray_delete(coder, None, 2, other.copied().unwrap_or(FORGOTTEN)));
         }
     }

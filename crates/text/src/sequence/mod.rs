@@ -1,4 +1,8 @@
-//! How a document is laid out in memory: runs in leaves, found by position through a tree, and by id through an index.
+//! How a document is laid out in memory.
+//!
+//! Characters that were typed together are one `run`, and a few dozen runs make a `leaf`. A `tree` over the leaves
+//! finds a position, and an `index` for each stream finds an id, both in logarithmic time. Only the few leaves that are
+//! being edited are kept unpacked.
 
 mod build;
 mod change;

@@ -2,6 +2,8 @@
 //!
 //! A stream runs through all documents, and documents catch up one by one, so a peer can hold a stream's later edits
 //! without its earlier ones. Once it has caught up, each stream is a single range from zero: a plain version vector.
+//!
+//! Malkhi and Terry call the holes exceptions ("Concise Version Vectors in WinFS", DISC 2005).
 
 mod ranges;
 
@@ -24,6 +26,7 @@ pub struct Version {
 }
 
 impl Version {
+    /// Whether it has no id.
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
     }
@@ -33,6 +36,7 @@ impl Version {
         &self.streams
     }
 
+    /// Whether it has any id of this stream.
     pub fn has_stream(&self, stream: StreamId) -> bool {
         self.search(stream).is_ok()
     }
@@ -58,6 +62,7 @@ impl Version {
         streams.flat_map(|(&stream, ranges)| ranges.iter().map(move |range| Span::new(stream, range)))
     }
 
+    /// Whether it has this id.
     pub fn contains(&self, id: Id) -> bool {
         self.covers(id.into())
     }
@@ -74,14 +79,17 @@ impl Version {
         span.len > 0 && self.range_from(span.start).is_some_and(|range| range.start < span.end().counter)
     }
 
+    /// Whether it has every id that `other` has.
     pub fn includes(&self, other: &Version) -> bool {
         other.beside(self).all(|(_, theirs, ours)| ours.is_some_and(|ours| ours.includes(theirs)))
     }
 
+    /// Whether the two have an id in common.
     pub fn overlaps(&self, other: &Version) -> bool {
         other.spans().any(|span| self.touches(span))
     }
 
+    /// Adds the ids of `span`.
     pub fn insert(&mut self, span: Span) {
         let new = span.counters();
         if new.is_empty() {

@@ -1,4 +1,7 @@
 //! What passes between a peer and the clients that its driver serves.
+//!
+//! A new request is a variant of [`Request`], which `peer/requests.rs` answers. No reply comes out before what it says
+//! is on disk.
 
 use crate::change::{Change, Index};
 use crate::identity::Key;
@@ -16,32 +19,79 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Revision(pub u64);
 
+/// What a client asks of one peer about its documents. Each gets one [`Output::Reply`].
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Creates the document if it is missing, and answers `Done`.
-    Create { doc: Arc<str> },
+    Create {
+        /// The document's name.
+        doc: Arc<str>,
+    },
     /// Answers `Text`.
-    Read { doc: Arc<str> },
+    Read {
+        /// The document's name.
+        doc: Arc<str>,
+    },
     /// Answers `Saved`. Patches refer to `base` if it is given. A retry with the same `id` takes effect once.
-    Edit { doc: Arc<str>, id: String, base: Option<Revision>, patches: Vec<Splice> },
+    Edit {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// The revision that the client last saw. The patches are rebased over what has happened since.
+        base: Option<Revision>,
+        /// Each refers to the text that the one before it left.
+        patches: Vec<Splice>,
+    },
     /// Answers `Saved`.
-    Append { doc: Arc<str>, id: String, text: String },
+    Append {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+        /// For the end of the document.
+        text: String,
+    },
     /// Answers `Saved` if an edit with this `id` is remembered, and changes nothing either way.
-    Recall { doc: Arc<str>, id: String },
+    Recall {
+        /// The document's name.
+        doc: Arc<str>,
+        /// The client's own name for the edit.
+        id: String,
+    },
     /// Answers `Text`; each later change is an [`Output::Changed`]. An `open` document catches up first.
-    Watch { doc: Arc<str>, open: bool },
+    Watch {
+        /// The document's name.
+        doc: Arc<str>,
+        /// Whether a person has it in front of them.
+        open: bool,
+    },
     /// Ends one `Watch` that had the same `open`, and answers `Done`.
-    Unwatch { doc: Arc<str>, open: bool },
+    Unwatch {
+        /// The document's name.
+        doc: Arc<str>,
+        /// Whether a person has it in front of them.
+        open: bool,
+    },
     /// Drops the reports of losses up to this number, and answers `Done`.
-    Dismiss { through: u64 },
+    Dismiss {
+        /// A [`Loss::number`].
+        through: u64,
+    },
 }
 
+/// The answer to a request that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
+    /// It has taken effect, and there is nothing more to say.
     Done,
+    /// A document as it stands.
     Text {
+        /// All of it.
         text: String,
+        /// For an edit to name as its `base`.
         revision: Revision,
+        /// How many deleted characters it still keeps a place for.
         markers: u64,
         /// False from a start until this peer has caught up with another member.
         confirmed: bool,
@@ -50,7 +100,9 @@ pub enum Reply {
     },
     /// On disk. `ids` name the edit for good, on every peer.
     Saved {
+        /// Of the text with this edit in it.
         revision: Revision,
+        /// One for each inserted character, and one for each delete.
         ids: Span,
     },
 }
@@ -58,24 +110,34 @@ pub enum Reply {
 /// Why a request changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
+    /// The peer does not hold the document yet.
     #[error("this peer is still joining, and does not hold that document yet")]
     Joining,
+    /// No document has that name.
     #[error("there is no such document")]
     NoSuchDocument,
+    /// A `Recall` found nothing.
     #[error("no edit with that id is remembered")]
     NoSuchEdit,
+    /// The document's name is empty, too long, or has a control character.
     #[error("a document's name has 1 to 255 bytes and no control characters")]
     BadName,
+    /// The client's id for the edit is empty or too long.
     #[error("an edit's id has 1 to 255 bytes")]
     BadId,
+    /// A patch does not fit the text.
     #[error("a patch reaches past the end of the text")]
     OutOfRange,
+    /// The edit would be too large for other peers to take.
     #[error("the edit is too large")]
     TooLarge,
+    /// The peer no longer remembers what has happened since the edit's `base`.
     #[error("the base version is too old; read the document again")]
     BaseTooOld,
+    /// The peer can never return to the fleet, and takes no more edits.
     #[error("this peer's key is retired or revoked")]
     Revoked,
+    /// The document cannot be read from this disk.
     #[error("the document is damaged on this disk, and is being fetched again from other peers")]
     Damaged,
 }
@@ -85,17 +147,25 @@ pub enum Rejection {
 pub enum Output {
     /// May be lost, doubled or reordered on the way.
     Packet {
+        /// Whom it is for.
         to: Key,
+        /// For their [`Peer`](crate::Peer) to be handed.
         bytes: Vec<u8>,
     },
+    /// The answer to a [`Request`].
     Reply {
+        /// As it was given with the request.
         id: RequestId,
+        /// What came of it.
         result: Result<Reply, Rejection>,
     },
     /// A watched document changed. For a local edit this comes just before its reply.
     Changed {
+        /// Its name.
         doc: Arc<str>,
+        /// Of the text after the change.
         revision: Revision,
+        /// What to do to the last text to get this one.
         splices: Vec<Splice>,
         /// The ids of the characters that the splices leave new in the text, from left to right.
         runs: Vec<Span>,
@@ -106,9 +176,12 @@ pub enum Output {
     },
     /// The council's answer to [`Peer::submit`](crate::Peer::submit).
     Decided {
+        /// As it was given with the motion.
         id: RequestId,
+        /// Whether it took effect.
         result: Result<(), Denial>,
     },
+    /// Only if the configuration asks for these.
     Witness(Witness),
 }
 
@@ -117,46 +190,66 @@ pub enum Output {
 pub enum Witness {
     /// Made here. If it is `stranded` from birth, it applies only to the old copy and is never sent.
     Issued {
+        /// Its name.
         doc: Arc<str>,
+        /// As it was journalled.
         change: Change,
+        /// Whether it waits to be issued again.
         stranded: bool,
     },
-    /// Issued again, under the claim at that place in the ledger. The newest claim's version is the one that counts.
+    /// Issued again, under the claim at that place in the ledger. Only what was issued under the newest claim counts.
     Reissued {
+        /// Its name.
         doc: Arc<str>,
+        /// With its new anchors and clocks.
         change: Change,
+        /// Where its claim stands.
         claim: Index,
     },
+    /// Some edits have died, and have been taken out of the document.
     Withdrawn {
+        /// Its name.
         doc: Arc<str>,
+        /// Of those edits.
         ids: Version,
     },
     /// It has read that these ids have moved to another stream.
     Renamed(Renaming),
     /// The document may now show edits that it did not show before.
     Grew {
+        /// Its name.
         doc: Arc<str>,
     },
     /// It holds all of this checkpoint, and will say so.
     Acknowledged {
+        /// Where it stands in the ledger.
         checkpoint: Index,
+        /// The edits that it covers.
         cut: Arc<Version>,
     },
     /// It holds the checkpoint of a write-off that it proposed, with only this much of each document.
     WrittenOff {
+        /// Where it stands in the ledger.
         checkpoint: Index,
+        /// The edits that it covers.
         cut: Arc<Version>,
+        /// By name.
         docs: Vec<(Arc<str>, Kept)>,
     },
     /// From now on it discards the markers whose deletes lie in `cut`. `epoch` is the newest that it has read.
     MayDiscard {
+        /// The stable checkpoint.
         checkpoint: Index,
+        /// The edits that it covers.
         cut: Arc<Version>,
+        /// Its number.
         epoch: u64,
     },
     /// One copy of this document, in memory or on disk, has just lost the markers of `checkpoint`.
     Discarded {
+        /// Its name.
         doc: Arc<str>,
+        /// A stable one.
         checkpoint: Index,
     },
 }
@@ -172,14 +265,21 @@ pub struct Kept {
     pub was_preview: bool,
 }
 
+/// How a peer stands with the fleet, as far as it has heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum State {
+    /// It waits to be admitted for the first time, or for the documents.
     Joining,
+    /// It syncs with the fleet, and cleanup waits for it.
     Member,
+    /// Cleanup goes on without it. It still takes edits, and asks to return.
     Removed,
+    /// It has been admitted again, and is catching up and issuing its stranded edits.
     Rejoining,
+    /// An operator has ended its membership for good.
     Retired,
+    /// The same, and its edits that no checkpoint covers are dead.
     Revoked,
 }
 
@@ -188,8 +288,11 @@ pub enum State {
 pub struct Report {
     /// The client's id for the edit. Empty if this disk does not know it.
     pub id: String,
+    /// The ids that it was saved with.
     pub ids: Span,
+    /// The document's name.
     pub doc: String,
+    /// What it did in the end.
     pub outcome: Outcome,
     /// What it inserted.
     pub text: String,
@@ -197,12 +300,17 @@ pub struct Report {
     pub position: Option<usize>,
 }
 
+/// What a stranded edit did in the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
+    /// Just what its author meant.
     Exact,
+    /// Its text is there, but not beside the characters that it was typed between.
     Moved,
+    /// All that it deleted had been deleted by others.
     AlreadyGone,
+    /// It could not be issued again. The report has its text.
     Refused,
 }
 
@@ -211,18 +319,26 @@ pub enum Outcome {
 pub struct Loss {
     /// Rises from one to the next.
     pub number: u64,
+    /// When the damage was found.
     pub at: Wall,
     /// None if it may be any document, or if the name is lost too.
     pub doc: Option<String>,
+    /// What is gone.
     pub what: Lost,
 }
 
+/// What damage has cost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lost {
     /// Edits that cannot be named. Those that any other peer has come back.
     Unknown,
     /// An edit that this peer called saved, with the client's id for it. A retry takes effect.
-    Edit { id: String, ids: Span },
+    Edit {
+        /// The client's own name for the edit.
+        id: String,
+        /// The ids that it was saved with.
+        ids: Span,
+    },
     /// Text that could be read, and could not be put in its place.
     Text(String),
     /// An operator gave the document up. This is what could be read of it here.
@@ -231,10 +347,14 @@ pub enum Lost {
     Records,
 }
 
+/// One line of the list of documents.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
+    /// The document's.
     pub name: Arc<str>,
+    /// The size of its text in UTF-8.
     pub live_bytes: u64,
+    /// How many deleted characters it still keeps a place for.
     pub markers: u64,
     /// When it was last edited, by anyone, on this peer's clock.
     pub changed: Wall,
@@ -244,23 +364,30 @@ pub struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Reach {
+    /// It is on this disk, and perhaps on others at this site.
     ThisPeer,
+    /// It would survive the loss of this whole site.
     AnotherSite,
+    /// Every member has acknowledged it.
     Everyone,
 }
 
 /// A peer's own health. The roster, the table and the links are read from the ledger and the network.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Health {
+    /// How it stands with the fleet.
     pub state: State,
+    /// False from a start until this peer has caught up with another member.
     pub confirmed: bool,
     /// The newest checkpoint that it holds in full.
     pub held: Index,
+    /// How many it has.
     pub documents: usize,
     /// Deleted characters still kept, in memory or on disk. Deletes that are not folded yet count in full.
     pub markers: u64,
     /// Heap held by documents, and by unwritten data.
     pub memory_bytes: usize,
+    /// What its store takes.
     pub disk_bytes: u64,
     /// How far the least travelled of this peer's own edits has got.
     pub reach: Reach,
@@ -268,6 +395,7 @@ pub struct Health {
     pub stranded: usize,
     /// Documents that a neighbour has yet to send, and how many there were when it began.
     pub behind: usize,
+    /// See `behind`.
     pub behind_at_first: usize,
     /// Documents that are damaged on this disk, and not yet repaired.
     pub damaged: Vec<Arc<str>>,

@@ -12,10 +12,12 @@ pub struct Index(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DocId(pub u32);
 
+/// The longest that a document's name may be.
 pub const MAX_NAME_BYTES: usize = 255;
 
 /// What each edit, and each target of a delete, counts for in memory.
 pub const EDIT_BYTES: u64 = 96;
+/// See [`EDIT_BYTES`].
 pub const TARGET_BYTES: u64 = 24;
 
 /// The highest clock that a document may have, for a peer that has read the ledger this far.
@@ -27,6 +29,7 @@ pub fn highest_clock(read: Index) -> u64 {
     read.0.saturating_mul(1 << 24).saturating_add(1 << 48)
 }
 
+/// The edits of one client request, to one document. They are applied, and withdrawn, all together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// The newest checkpoint that its author held in full for this document.
@@ -36,6 +39,7 @@ pub struct Change {
 }
 
 impl Change {
+    /// The ids of all its edits.
     pub fn span(&self) -> Span {
         let (first, last) = (self.edits[0].id(), self.edits[self.edits.len() - 1].span().end());
         Span::new(first.stream, first.counter..last.counter)

@@ -14,6 +14,7 @@ pub struct Chore {
 }
 
 impl Chore {
+    /// Does the work. The peer finds the result at its next poll.
     pub fn run(self) {
         (self.work)();
     }

@@ -3,8 +3,10 @@
 use crate::change::Index;
 use crate::identity::{Invitation, Key, Profile};
 
+/// What a driver tells its peer at each start.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Who this peer is. The fleet is told if the roster has it otherwise.
     pub profile: Profile,
     /// The driver finds the address out as it runs. While the profile has none, the one in the roster stands.
     pub guesses_address: bool,
@@ -20,6 +22,7 @@ pub struct Config {
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
     pub witness: bool,
+    /// [`Thresholds::USUAL`], except in tests.
     pub thresholds: Thresholds,
 }
 
@@ -48,6 +51,7 @@ pub struct Thresholds {
     pub siding_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub hurried_docs: usize,
+    /// What it takes from other peers at most.
     pub limits: Limits,
 }
 
@@ -65,6 +69,7 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// What every real peer uses.
     pub const USUAL: Limits = Limits {
         untrusted_bytes: 4 << 10,
         unpacked_batch_bytes: 256 << 20,
@@ -82,6 +87,7 @@ impl Limits {
 }
 
 impl Thresholds {
+    /// What every real peer uses.
     pub const USUAL: Thresholds = Thresholds {
         flush_bytes: 2 << 20,
         journal_bytes: 64 << 10,
@@ -115,8 +121,10 @@ impl Thresholds {
 }
 
 impl Config {
+    /// For `memory_budget_bytes`.
     pub const DEFAULT_MEMORY_BUDGET_BYTES: usize = 8 << 20;
 
+    /// With no contacts and no invitation, which suits a founder.
     pub fn new(profile: Profile) -> Config {
         let memory_budget_bytes = Config::DEFAULT_MEMORY_BUDGET_BYTES;
         Config {

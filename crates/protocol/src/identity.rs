@@ -26,6 +26,7 @@ impl PeerId {
         StreamId(u64::from(self.0) << RANDOM_BITS | random >> (u64::BITS - RANDOM_BITS))
     }
 
+    /// The peer that writes this stream.
     pub fn author_of(stream: StreamId) -> PeerId {
         PeerId((stream.0 >> RANDOM_BITS) as u16)
     }
@@ -34,13 +35,17 @@ impl PeerId {
 /// What a peer says about itself. The roster holds one for each peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
+    /// What it proves itself by.
     pub key: Key,
+    /// What people call it. No two peers that may still sync have the same.
     pub name: String,
+    /// Peers of one site share a local network, and one link to the rest.
     pub site: String,
     /// Where others dial it. A peer with none only dials out.
     pub address: Option<String>,
     /// Its site's link.
     pub up_kbit: u32,
+    /// The same link, the other way.
     pub down_kbit: u32,
 }
 
@@ -57,29 +62,35 @@ pub struct PeerSet {
 }
 
 impl PeerSet {
+    /// Whether it has this peer.
     pub fn contains(&self, peer: PeerId) -> bool {
         self.bits.get(usize::from(peer.0 / 8)).is_some_and(|byte| byte >> (peer.0 % 8) & 1 == 1)
     }
 
+    /// Adds a peer.
     pub fn insert(&mut self, peer: PeerId) {
         let at = usize::from(peer.0 / 8);
         self.bits.resize(self.bits.len().max(at + 1), 0);
         self.bits[at] |= 1 << (peer.0 % 8);
     }
 
+    /// Adds all the peers of `other`.
     pub fn merge(&mut self, other: &PeerSet) {
         self.bits.resize(self.bits.len().max(other.bits.len()), 0);
         self.bits.iter_mut().zip(&other.bits).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
+    /// How many peers it has.
     pub fn len(&self) -> usize {
         self.bits.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 
+    /// Whether it has none.
     pub fn is_empty(&self) -> bool {
         self.bits.is_empty()
     }
 
+    /// By number.
     pub fn iter(&self) -> impl Iterator<Item = PeerId> + '_ {
         (0..self.bits.len() * 8).map(|number| PeerId(number as u16)).filter(|&peer| self.contains(peer))
     }

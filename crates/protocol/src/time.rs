@@ -7,10 +7,12 @@ use std::time::Duration;
 /// A moment on a clock that never goes back. Its zero is arbitrary, and may differ after a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time {
+    /// Since the clock's zero.
     pub micros: u64,
 }
 
 impl Time {
+    /// Later than any deadline.
     pub const NEVER: Time = Time { micros: u64::MAX };
 }
 
@@ -35,5 +37,6 @@ impl Sub for Time {
 /// What a wall clock says. It is shown to people, may be wrong by days, and decides nothing about safety.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Wall {
+    /// Since the start of 1970, in UTC.
     pub unix_seconds: u64,
 }

@@ -14,9 +14,12 @@ use serde::{Deserialize, Serialize};
 use std::mem::discriminant;
 use std::time::Duration;
 
+/// Some work that is held up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wait {
+    /// What is waiting.
     pub work: Work,
+    /// For what, and for whom.
     pub reason: Reason,
 }
 
@@ -26,6 +29,7 @@ pub struct Wait {
 pub enum Work {
     /// Of edits, to this peer or from it.
     Delivery,
+    /// The discarding of markers.
     Cleanup,
     /// This peer's, or that of a neighbour which asked it.
     Join,
@@ -39,8 +43,10 @@ pub enum Work {
     Council,
 }
 
+/// Why some work is held up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reason {
+    /// What stands in the way.
     pub cause: Cause,
     /// The peers that the cause and its remedy speak of.
     pub whom: Vec<Key>,
@@ -62,7 +68,10 @@ pub enum Cause {
     /// Their ledger has another history.
     Fork,
     /// They have this many documents still to send.
-    CatchingUp { documents: u32 },
+    CatchingUp {
+        /// How many.
+        documents: u32,
+    },
     /// They are themselves waiting for a backlog, and will pass it on.
     BacklogElsewhere,
     /// Documents are damaged here, and no neighbour has sent a good copy.
@@ -108,7 +117,10 @@ pub enum Cause {
     PolicyLimit,
 
     /// Nothing is known to stand in the way, and the next step is theirs. `progress` changes as the work advances.
-    UnderWay { progress: u64 },
+    UnderWay {
+        /// Any number that stands still only while the work does.
+        progress: u64,
+    },
 }
 
 /// What ends a wait. "Them" are the peers in [`Reason::whom`].
@@ -131,7 +143,9 @@ pub enum Remedy {
     ConnectOrGiveUp,
     /// Their own status says more.
     AskThem,
+    /// Have an operator restore the council on this peer.
     RestoreCouncil,
+    /// Give this peer its data back from a backup.
     RestoreBackup,
     /// Make room on the disk, or mend it.
     MendDisk,
@@ -146,6 +160,7 @@ pub enum Remedy {
 }
 
 impl Cause {
+    /// What an operator can do about it.
     pub fn remedy(self) -> Remedy {
         match self {
             Cause::CatchingUp { .. } | Cause::BacklogElsewhere => Remedy::Patience,
@@ -197,10 +212,12 @@ impl Cause {
         })
     }
 
+    /// This cause, as said of these keys.
     pub fn about(self, whom: impl IntoIterator<Item = Key>) -> Reason {
         Reason { cause: self, whom: whom.into_iter().collect() }
     }
 
+    /// The same, for peers of the roster.
     pub fn about_peers(self, roster: &Roster, whom: impl IntoIterator<Item = PeerId>) -> Reason {
         self.about(whom.into_iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)))
     }
@@ -228,6 +245,7 @@ struct Seen {
 }
 
 impl Watch {
+    /// Notes which waits there are now.
     pub fn observe(&mut self, now: Time, waits: &[Wait]) {
         let present = waits.iter().map(|wait| Seen {
             work: wait.work,

@@ -45,6 +45,7 @@ enum BatchWriter {
 }
 
 impl ChangeEncoder {
+    /// The decoder learns the coding from the first batch.
     pub fn new(coding: Coding) -> ChangeEncoder {
         let form = match coding {
             Coding::Plain => BatchWriter::Plain(Vec::new()),
@@ -53,6 +54,7 @@ impl ChangeEncoder {
         ChangeEncoder { form, has_begun: false, is_empty: true, unpacked_bytes: 0, numbers: Vec::new(), mentioned: 0 }
     }
 
+    /// Adds a change to the batch. The document's name is sent only at its first mention on this link.
     #[inline]
     pub fn push(&mut self, doc: DocId, name: &str, change: &Change) {
         let doc = self.mention(doc);
@@ -90,6 +92,7 @@ impl ChangeEncoder {
         }
     }
 
+    /// Whether this batch has no change yet.
     pub fn is_empty(&self) -> bool {
         self.is_empty
     }
@@ -131,6 +134,7 @@ impl ChangeEncoder {
     }
 }
 
+/// The receiving end of one link's changes.
 pub struct ChangeDecoder {
     limit: Allowance,
     has_begun: bool,

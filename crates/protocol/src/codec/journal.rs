@@ -6,8 +6,9 @@
 //!       | 0x80+slot low edit+    the stream and basis of that slot's tip, and the next counter with that low byte
 //! ```
 //!
-//! A keystroke takes about 7 bytes, where a record takes 17. A writer may forget its tips at any time, and what it writes
-//! from then on refers to nothing before. It does so every few kilobytes, so that a hole in a journal spoils little after it.
+//! A keystroke takes about 7 bytes, where a record takes 17. A writer may forget its tips at any time, and what it
+//! writes from then on refers to nothing before. It does so every few kilobytes, so that damage to a journal spoils
+//! little after it.
 
 use super::Malformed;
 use super::bytes::take_byte;
@@ -44,6 +45,7 @@ fn slot_of(stream: StreamId) -> u8 {
     stream.0 as u8 % SLOTS
 }
 
+/// Appends to one journal.
 #[derive(Default)]
 pub struct JournalWriter {
     tips: Vec<Tip>,
@@ -51,6 +53,7 @@ pub struct JournalWriter {
 }
 
 impl JournalWriter {
+    /// Adds an entry, in its short form if it goes on from its stream's last.
     pub fn write(&mut self, out: &mut Vec<u8>, record: &Record) {
         if self.written_bytes >= FORGET_AFTER_BYTES {
             *self = JournalWriter::default();
@@ -77,6 +80,7 @@ impl JournalWriter {
     }
 }
 
+/// Reads one journal from its start, or from just after a hole.
 pub struct JournalReader([Option<Tip>; SLOTS as usize]);
 
 impl Default for JournalReader {

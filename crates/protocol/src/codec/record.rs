@@ -28,12 +28,15 @@ const USUAL_HEADER_BYTES: u64 = 12;
 /// A change whose edits are still encoded.
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
+    /// The ids of all its edits.
     pub span: Span,
+    /// See [`Change::basis`].
     pub basis: Index,
     pub(super) edits: &'a [u8],
 }
 
 impl<'a> Record<'a> {
+    /// Encodes a change's edits into `room`.
     pub fn of(change: &Change, room: &'a mut Vec<u8>) -> Record<'a> {
         room.clear();
         write_edits(room, &change.edits);
@@ -55,11 +58,13 @@ impl<'a> Record<'a> {
         Ok(Record { span: Span { start, len }, basis, edits: &before[..before.len() - bytes.len()] })
     }
 
+    /// Decodes and checks its edits.
     #[inline]
     pub fn read(&self) -> Result<Change, Malformed> {
         read_edits(&mut &*self.edits, self.span.start, self.basis, Allowance::UNLIMITED)
     }
 
+    /// Appends it in the form that stands alone.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         put_header(out, self.span.start, self.basis);
@@ -72,6 +77,7 @@ impl<'a> Record<'a> {
     }
 }
 
+/// Appends a change in the form that [`read_change`] reads.
 #[inline]
 pub fn write_change(out: &mut Vec<u8>, change: &Change) {
     put_header(out, change.edits[0].id(), change.basis);

@@ -13,6 +13,7 @@ use std::{collections::VecDeque, sync::Arc};
 const MAX_RANGES: usize = 1 << 24;
 const ORDER_BITS: u32 = 5;
 
+/// The more that `version` has in common with `against`, the fewer bytes it takes.
 pub fn encode_version(version: &Version, against: &Version) -> Vec<u8> {
     let mut out = BitWriter::default();
     Difference::between(version, against).write(&mut out);
@@ -29,10 +30,12 @@ pub fn decode_version(bytes: &[u8], against: &Version) -> Result<Version, Malfor
 pub struct VersionEncoder(RecentVersions);
 
 impl VersionEncoder {
+    /// For a new link.
     pub fn new() -> VersionEncoder {
         VersionEncoder::default()
     }
 
+    /// The other end must decode these in the same order.
     pub fn encode(&mut self, version: &Arc<Version>) -> Vec<u8> {
         let recent = &self.0.versions;
         let same = recent.iter().position(|old| Arc::ptr_eq(old, version));
@@ -50,10 +53,12 @@ impl VersionEncoder {
     }
 }
 
+/// The receiving end of a [`VersionEncoder`].
 #[derive(Default)]
 pub struct VersionDecoder(RecentVersions);
 
 impl VersionDecoder {
+    /// For a new link.
     pub fn new() -> VersionDecoder {
         VersionDecoder::default()
     }

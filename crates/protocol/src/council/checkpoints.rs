@@ -1,7 +1,10 @@
-//! How the leader makes a checkpoint: it polls the voters for the cut, and counts the rows that the cut covers.
+//! How the leader makes a checkpoint.
 //!
-//! While edits flow there is one every 30 s. When they stop there are only those that bring the table up to date, and
-//! those end, because a row can rise only so often before it reaches the last checkpoint with news.
+//! It **polls** the voters, and each **votes** with the ids of the edits that it holds. Those that a majority holds are
+//! the next cut. The leader also enters in the table each member's row, once the cut covers what that row owes.
+//!
+//! While edits flow there is a checkpoint every 30 s. When they stop there are only those that bring the table up to
+//! date, and those end, because a row can rise only so often before it reaches the last checkpoint whose cut grew.
 
 use super::message::{Message, Poll, Vote};
 use super::turn::Turn;
@@ -18,12 +21,13 @@ use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_secs(30);
 
-/// While a vessel's edits come in, a cut can have a hole for each of them, which every link must carry and every peer
-/// keep. That vessel holds up cleanup anyway, so checkpoints and repeated polls are spaced out by this much a hole.
+/// While a returning vessel's edits come in, document by document, a cut can have a gap for each one still missing.
+/// Every link must carry those gaps, and every peer keep them. That vessel holds up cleanup anyway, so checkpoints and
+/// repeated polls are spaced out by this much for each gap.
 const TIME_PER_HOLE: Duration = Duration::from_millis(5);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The first edits after a pause wait this long for company.
+/// The first edits after a pause wait this long, so that others can share their checkpoint.
 const GATHER: Duration = Duration::from_secs(10);
 
 /// Between checkpoints that only bring the table up to date.
@@ -46,7 +50,7 @@ impl Poll {
         read >= self.fresh_from || !Rule::FreshVotes.holds()
     }
 
-    /// Whether the poll is done with.
+    /// Votes, if this voter has read enough. Returns whether the poll is answered or out of date.
     pub fn answer(self, turn: &mut Turn, leader: PeerId) -> bool {
         let newest = turn.ledger.newest();
         if newest.index != self.after || !self.admits(turn.cx.read) {
@@ -156,7 +160,7 @@ impl Checkpoints {
         self.record(turn, waiting, &cut, Some(read))
     }
 
-    /// The next cut, and how far its least well read vote had read.
+    /// Once enough votes are in: the next cut, and the least that any of their voters had read of the ledger.
     fn poll(&mut self, turn: &mut Turn) -> Option<(Version, Index)> {
         let poll = Poll::of(turn.ledger);
         if self.round.take_if(|round| round.poll != poll).is_some() {

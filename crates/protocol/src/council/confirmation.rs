@@ -8,6 +8,8 @@
 //!
 //! It then takes part, but helps to elect nobody whose log ends below the floor, itself included: just as if it still
 //! held all that it ever acknowledged. Both rounds need answers that overlap every majority which included it.
+//!
+//! Michael, Ports, Sharma and Szekeres set out the problem in "Recovering Shared Objects Without Stable Storage" (DISC 2017).
 
 use super::log::RaftLog;
 use super::lost_cut::LostCut;

@@ -91,7 +91,7 @@ impl Consensus {
         let RaftMessage { term, body } = packet;
         match body {
             RaftBody::RequestVote { pre: true, .. } => self.note_pre_vote(term),
-            // Raft would count a late answer to the sounding of an earlier term.
+            // Raft would count a late answer to the pre-vote for an earlier term.
             RaftBody::VoteReply { pre: true, granted: true } if term != self.log().term + 1 => return,
             // What a voter has committed, it holds. This tells the leader where to go on from, if it has lost the
             // place in a log that is trimmed, or the ledger has caught the voter up.
@@ -157,7 +157,7 @@ impl Consensus {
             let voters = self.log().voters().to_vec();
             self.0.mut_store().trim(turn.ledger);
             if voters != turn.ledger.voters() {
-                self.reseat(turn, &voters);
+                self.change_voters(turn, &voters);
             }
         }
     }
@@ -165,7 +165,7 @@ impl Consensus {
     /// The voters are part of the ledger, and a change to them is an ordinary entry. The leader proposes one only into
     /// an empty log, and nothing after it until it is applied, which is all that Raft's own entries for this would
     /// ensure.
-    fn reseat(&mut self, turn: &Turn, before: &[PeerId]) {
+    fn change_voters(&mut self, turn: &Turn, before: &[PeerId]) {
         let after = turn.ledger.voters();
         if !self.is_leader() || !after.contains(&turn.me) {
             return self.rewrite(|_| {});

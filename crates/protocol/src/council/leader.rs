@@ -21,14 +21,15 @@ const RESEND: Duration = Duration::from_secs(4);
 /// A batch that waits is forgotten unless its sender repeats it.
 const HOLD: Duration = Duration::from_secs(30);
 
-/// The last leader may have changed the voters for a batch. A new one undoes nothing until it can have heard that.
+/// The last leader may have unseated a voter so that it could be removed. A new one waits this long before it changes
+/// the voters by choice, so that the motion for that removal can reach it.
 const SETTLE: Duration = Duration::from_secs(5);
 
 /// How long members have to tell a new leader their uptimes.
 const TIME_TO_INTRODUCE: Duration = Duration::from_secs(30);
 
 /// After a time without a quorum, and under a new leader, which has none of their rows, members have this long to be
-/// heard before the policy judges them.
+/// heard before the policy warns or removes them.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(600);
 
 /// While cleanup is held up, the fleet's age is recorded this often, so that a restart loses little of it.
@@ -105,10 +106,12 @@ impl Leader {
 
         let listening_since = quorum_since.max(self.established.unwrap_or(turn.now));
         let judges = turn.now - listening_since >= BENEFIT_OF_DOUBT.min(turn.ledger.policy().warn_after / 4);
-        // Nobody can acknowledge a cut that is lost, and no row counts before the first poll since then.
+        // Members are not to blame for silence while the cut is lost, which nobody can acknowledge, or before this
+        // leader's first poll, until which no row counts.
         let judges = judges && !self.checkpoints.awaits_first_poll(listening_since) && !is_silent_itself(turn);
         let mut overdue = if judges { turn.ledger.silence().to_remove(turn.age) } else { Vec::new() };
-        // Its own row only waits for a checkpoint. If it gave up its seat instead, its successor might hand it back.
+        // The leader never removes itself: its row is only waiting for the next checkpoint. And if it gave up its seat
+        // to be removed, its successor might hand that back.
         overdue.retain(|&peer| peer != turn.me);
         if let Some(voters) = self.next_voters(turn, consensus, presence, &overdue) {
             if self.undecided.is_empty() {

@@ -17,13 +17,14 @@ pub(super) type RawEntry = (u64, Vec<u8>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct RaftLog {
-    /// Which council it belongs to.
+    /// Which council it belongs to: see `Ledger::restored`.
     pub restored: Index,
-    /// Of the disk on which it was last known to have caught up. None on a new seat or an empty disk.
+    /// The [`Config::storage_id`](crate::config::Config) of the disk on which it was last known to have caught up. None
+    /// for a new voter, or on an empty disk.
     pub storage_id: Option<u64>,
     pub term: u64,
     pub vote: u64,
-    /// The highest term that anyone has sounded this voter out for. No term begins before a majority has noted it.
+    /// The highest term for which this voter has seen a pre-vote. No term begins before a majority has seen one.
     pub highest_pre_vote: u64,
     base: Position,
     lines: Vec<RawEntry>,

@@ -1,4 +1,4 @@
-//! What councils say to each other.
+//! What councils say to each other. Any message may be lost or late, so each is repeated until it has had its effect.
 
 use super::log::RawEntry;
 use crate::change::Index;
@@ -69,7 +69,7 @@ pub(super) enum RaftBody {
     HeartbeatReply {
         commit: u64,
     },
-    /// A pre-vote only sounds the voters out, and changes nobody's term.
+    /// A pre-vote only asks whether the voters would vote, and changes nobody's term.
     RequestVote {
         pre: bool,
         last: Position,
@@ -91,7 +91,7 @@ pub(super) struct ConfirmRequest {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct ConfirmReply {
     pub ask: ConfirmRequest,
-    /// The highest term that it has been in, or been sounded out for.
+    /// The highest term that it has been in, or has had a pre-vote for.
     pub term: u64,
     pub last: Position,
     /// Which list of voters it goes by.

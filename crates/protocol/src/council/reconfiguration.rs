@@ -24,7 +24,7 @@ pub(super) struct Reconfiguration<'a> {
     pub leaving: Vec<PeerId>,
     /// The voters that are in contact, and have answered this leader.
     pub able: Vec<PeerId>,
-    /// Until then, only what is urgent is done.
+    /// The leader has led for long enough to have heard all motions. Until then, it makes only urgent changes.
     pub is_settled: bool,
     /// Members have had time to tell this leader their uptimes. Until then, no voter loses its seat for that.
     pub knows_attendance: bool,
@@ -59,13 +59,15 @@ impl Reconfiguration<'_> {
         let seats = self.turn.ledger.voters().len();
         let is_leaving = self.leaving.contains(&voter);
         let spare = if is_leaving {
-            // A new leader that has heard only one of two rival batches might unseat the successor for the other.
+            // If two operators each remove the other, a new leader may have heard only one of them, and would unseat
+            // the very voter that its predecessor seated for the other.
             let is_sure = self.is_settled || !self.turn.reaches(voter);
-            // A council of one has no respondent for its disk, so only a removal leads there.
+            // Nobody can confirm a lone voter after a restart, so the council shrinks to one only for a removal.
             is_sure && (seats > 2 || (seats == 2 && successor.is_none()))
         } else if self.is_absent(voter) {
-            // An even council has the majority of the odd one above it, and needs one respondent fewer after a restart. To
-            // shrink any further would leave the fleet depending on the last laptops to be shut.
+            // Four voters need the same majority as five, and one answer fewer to confirm a restart, so an odd council
+            // drops an absent voter even with no successor. To shrink any further would leave the fleet depending on
+            // the last laptops to be shut.
             seats > 2 && (successor.is_some() || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {
             self.is_settled && seats > wanted

@@ -39,10 +39,10 @@ enum Route {
 }
 
 pub(super) struct Rows {
-    /// Each with whether it has been sent the present way.
+    /// Each with whether it has been sent by the present route.
     held: BTreeMap<PeerId, (Row, bool)>,
     /// With the council's term: a new leader starts with no rows.
-    way: (Route, u64),
+    route: (Route, u64),
     read: Index,
     relays: bool,
     send_at: Option<Time>,
@@ -57,7 +57,7 @@ impl Rows {
         Rows {
             is_on_disk: !rows.is_empty(),
             held: rows.into_iter().map(|row| (row.member, (row, false))).collect(),
-            way: (Route::Unknown, 0),
+            route: (Route::Unknown, 0),
             read: Index(0),
             relays: false,
             send_at: None,
@@ -104,18 +104,18 @@ impl Rows {
             }
             return;
         }
-        let way = (way(turn, leader.as_deref()), turn.ledger.position().term);
-        let is_new_way =
-            std::mem::replace(&mut self.way, way) != way || (way.0 == Route::Share && turn.contact_changed);
-        if is_new_way || turn.is_due(self.repeat_at) {
+        let route = (route(turn, leader.as_deref()), turn.ledger.position().term);
+        let is_new_route =
+            std::mem::replace(&mut self.route, route) != route || (route.0 == Route::Share && turn.contact_changed);
+        if is_new_route || turn.is_due(self.repeat_at) {
             self.held.values_mut().for_each(|held| held.1 = false);
-            self.repeats = if is_new_way { 0 } else { self.repeats + 1 };
+            self.repeats = if is_new_route { 0 } else { self.repeats + 1 };
             (self.send_at, self.repeat_at) = (None, Time::NEVER);
         }
-        if way.0 == Route::Unknown || (self.send_at.is_none() && self.held.values().all(|held| held.1)) {
+        if route.0 == Route::Unknown || (self.send_at.is_none() && self.held.values().all(|held| held.1)) {
             return;
         }
-        let wait = match way.0 {
+        let wait = match route.0 {
             Route::Share => SHARE_AFTER,
             Route::To(_) if self.relays => GATHER,
             _ => Duration::ZERO,
@@ -139,7 +139,7 @@ impl Rows {
         }
         let unsent = self.held.values_mut().filter_map(|(row, sent)| (!std::mem::replace(sent, true)).then_some(&*row));
         let rows: Vec<Row> = unsent.cloned().collect();
-        let recipients = match (self.way.0, leader) {
+        let recipients = match (self.route.0, leader) {
             (Route::Here, Some(leader)) => return rows.into_iter().for_each(|row| leader.take_row(row)),
             (Route::To(next), _) => vec![next],
             _ if turn.cx.contact.len() > MAX_SHARING_GROUP => Vec::new(),
@@ -152,7 +152,7 @@ impl Rows {
 }
 
 /// `own_checkpoints` are given if this peer leads.
-fn way(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Route {
+fn route(turn: &Turn, own_checkpoints: Option<&Checkpoints>) -> Route {
     let leader = turn.ledger.leader().filter(|&leader| leader != turn.me && turn.reaches(leader));
     match turn.cx.parent {
         _ if own_checkpoints.is_some() && turn.has_quorum() => Route::Here,

@@ -1,4 +1,7 @@
-//! The numbers by which a peer knows its motions in the ledger, and so also those that it did not make.
+//! The numbers by which a peer finds the answers to its motions in the ledger.
+//!
+//! They are random at each start. So answers to motions that this start never made show that a copy of the peer is
+//! running.
 
 use crate::change::Index;
 use rand::Rng;

@@ -1,4 +1,4 @@
-//! What every part of the council may use during one call of `advance`.
+//! What the parts of the council share during one call of `Council::advance`: the ledger, the mail and the timers.
 
 use super::message::{Mailbox, Message};
 use crate::change::Index;
@@ -12,7 +12,7 @@ use driftline_text::Version;
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
-/// Between two voters, usually.
+/// How many links a message between two voters usually crosses.
 const HOPS: u32 = 3;
 /// In a vote or a checkpoint, if its stream is new.
 const BYTES_PER_SPAN: usize = 12;
@@ -21,14 +21,17 @@ const THINNEST_KBIT: u32 = 2;
 
 /// What the council needs to know of its peer.
 pub struct Context<'a> {
+    /// Where the council keeps the ledger and its own state.
     pub store: &'a mut Store,
+    /// The time of day, which is stamped on entries for people to read.
     pub wall: Wall,
     /// What the peer holds on disk. It has withdrawn all that was dead as of `read`.
     pub have: &'a Version,
+    /// How far the peer's documents have followed the ledger.
     pub read: Index,
     /// The newest checkpoint that it holds in full.
     pub held: Index,
-    /// That is not the newest, and no link has anything to bring it or to pass on.
+    /// `held` is not the newest checkpoint, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
     /// The next hop up the tree. None at its root.
     pub parent: Option<PeerId>,
@@ -99,7 +102,8 @@ impl Turn<'_, '_> {
         peer == self.me || self.cx.contact.contains(peer)
     }
 
-    /// If not, this ledger is older than one that this peer once had.
+    /// Fails if the configuration names a peer that the roster lacks, since this ledger is then older than one that
+    /// this peer once had.
     pub fn knows_every_contact(&self) -> Result<(), Reason> {
         let unknown = self.known.iter().copied().filter(|key| self.ledger.roster().by_key(key).is_none());
         let reason = Cause::OldRoster.about(unknown);

@@ -1,4 +1,7 @@
-//! A voter: confirming after its start, then following, and at times leading.
+//! One voter. After each start it is confirmed by the others, then follows, and at times leads.
+//!
+//! It votes in nothing until `confirmation` is done, and its Raft log is saved in the turn in which it changes, before
+//! any message leaves.
 
 use super::checkpoints::Checkpoints;
 use super::confirmation::Confirmation;
@@ -30,7 +33,8 @@ pub(super) struct Voter {
     confirmation: Option<Confirmation>,
     /// Why that is not done.
     obstacle: Option<Reason>,
-    /// It found a log on its disk, and so has contacts that a roster gave it. It waits until its roster has them all.
+    /// It found a log on its disk, so the contacts in its configuration came from a roster. If its roster lacks any of
+    /// them, the disk is old, and it waits for a newer ledger.
     has_sat_before: bool,
     floor: Position,
     election: Election,
@@ -48,7 +52,7 @@ impl Voter {
         store.save(LOG_SLOT, &RaftLog::new(ledger, Some(storage_id)));
     }
 
-    /// The first seat of a restored council. It has no past to forget.
+    /// The first voter of a restored council. It has no past to forget, and needs no confirming.
     pub fn restore(turn: &mut Turn) -> Voter {
         Voter::new(turn, RaftLog::new(turn.ledger, Some(turn.storage_id)))
     }
@@ -70,7 +74,7 @@ impl Voter {
         }
     }
 
-    /// Takes a seat, keeps it up to date or gives it up, as the ledger says.
+    /// Makes this peer a voter, keeps that up to date, or ends it, as the ledger says.
     pub fn follow_ledger(voter: &mut Option<Box<Voter>>, turn: &mut Turn) {
         let is_voter = turn.ledger.voters().contains(&turn.me);
         if voter.take_if(|voter| !is_voter || voter.consensus.log().restored != turn.ledger.restored()).is_some() {
@@ -180,8 +184,8 @@ impl Voter {
         if std::mem::replace(&mut self.seen, position) == position {
             return;
         }
-        // A neighbour has brought what this voter decided alone, so its disk has gone back, and is worth no more than an
-        // empty one. What it decided later still may be with a peer that this ledger calls removed.
+        // A neighbour has brought entries that this voter decided alone and its log lacks. So its disk has gone back,
+        // and is worth no more than an empty one: it may have decided still more, which only a removed peer has read.
         let is_own = turn.ledger.voters() == [turn.me] && turn.ledger.leader() == Some(turn.me);
         let log = self.consensus.log();
         if is_own && position > log.last() && !log.is_foreign(turn.storage_id) {

@@ -40,7 +40,8 @@ impl Waiting {
     }
 
     pub fn follow(&mut self, turn: &mut Turn) {
-        // Later checkpoints have the same cut, but members are not asked to acknowledge them.
+        // Only the last checkpoint whose cut grew is kept. Later ones have the same cut, and members are not asked to
+        // acknowledge them.
         let (news, cut) = (turn.ledger.news(), turn.ledger.newest().cut.clone());
         self.keep(turn, news, &cut);
     }

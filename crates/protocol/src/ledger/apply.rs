@@ -116,7 +116,8 @@ impl Transition<'_> {
     }
 
     /// Records a checkpoint that is stable at once. That kills every change outside the cut, since it may name what is
-    /// lost, and its holders issue it again. No marker goes before every member has acknowledged the checkpoint.
+    /// lost, and its holders issue it again. Even so, no marker goes before every member has acknowledged the
+    /// checkpoint.
     fn write_off(&mut self, by: PeerId, ids: Version) {
         let index = self.ledger.index();
         self.begin_epoch_with(EpochKind::Lost, Vec::new(), Some(by), WRITE_OFF_REASON.into(), ids);
@@ -152,7 +153,7 @@ fn checkpoint(ledger: &mut Ledger, proposal: CheckpointProposal) -> Option<()> {
         ledger.head.stable_advanced = index;
     }
 
-    // Once stable has passed an outsider's row it means nothing, and the table is smaller without it.
+    // A former member's row holds nothing back once stable has passed it, and the table is smaller without it.
     let outsiders = ledger.roster.iter().zip(&mut rows).filter(|(peer, _)| !peer.is_member());
     outsiders.filter(|(_, row)| **row < ledger.stable.index).for_each(|(_, row)| *row = Index(0));
 

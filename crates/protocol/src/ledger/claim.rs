@@ -1,4 +1,7 @@
-//! Claims: one peer will issue some ids again, and every version of them that came before is dead.
+//! Claims: one peer announces that it will issue some stranded edits again, under their old ids.
+//!
+//! Several peers may hold the same stranded edit, and each would anchor it differently. A claim kills every copy of
+//! those edits that was issued before it, so all peers end up with the last claimant's.
 
 use super::position::Age;
 use crate::change::Index;
@@ -11,16 +14,19 @@ use std::sync::Arc;
 /// One peer's announcement that it will issue some stranded edits again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    /// The peer that will issue them.
     pub by: PeerId,
     /// Lets the claimant know its own claim from one that it made before a restart.
     pub nonce: u64,
     /// How far the claimant had read. A large claim can be minutes on its way, and must not undo a rival's meanwhile.
     pub read: Index,
+    /// Of the edits.
     #[serde(with = "super::packed")]
     pub ids: Version,
-    /// Those of `ids` that lost their neighbour, and those that delete what is already gone.
+    /// Those of `ids` whose insert lost its neighbour. `gone` has the deletes that found nothing left to remove.
     #[serde(with = "super::packed")]
     pub moved: Version,
+    /// See `moved`.
     #[serde(with = "super::packed")]
     pub gone: Version,
     /// Those of `ids` that follow a gap in their stream, and are issued in another. `ids` has their new ids too.
@@ -31,13 +37,13 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// It kills nothing, but no vote counts, and no change is taken, from a peer that has not read it.
+    /// A claim to no edits. It is a barrier: no vote counts, and no change is taken, from a peer that has not read it.
     pub(crate) fn of_nothing(by: PeerId, nonce: u64, read: Index) -> Claim {
         let (ids, moved, gone, renamed, given_up) = Default::default();
         Claim { by, nonce, read, ids, moved, gone, renamed, given_up }
     }
 
-    /// Each stream keeps its author.
+    /// How the `renamed` ids change. Their new streams belong to the same authors.
     pub fn renaming(&self) -> Option<Renaming> {
         (!self.renamed.is_empty()).then(|| Renaming::new(self.renamed.clone(), PeerId(0).stream(self.nonce).0))
     }

@@ -48,9 +48,9 @@ pub(crate) struct CheckpointProposal {
     /// The checkpoint that it follows, against whose cut its own is coded.
     pub(super) after: Index,
     pub(super) cut: Vec<u8>,
-    /// How far the least well read of the votes behind the cut had read.
+    /// The least that any voter behind the cut had read of the ledger.
     pub(super) read: Index,
-    /// Only its rows count.
+    /// Only its rows are used. The times are worked out when it is applied.
     pub(super) rows: AckTable,
     pub(super) stable: Index,
     pub(super) stable_cut: StableCut,

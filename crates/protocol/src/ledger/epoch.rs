@@ -13,11 +13,17 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum EpochKind {
+    /// The fleet began.
     Founded,
+    /// A newcomer showed a ticket.
     Joined,
+    /// A removed peer was admitted again.
     Returned,
+    /// An operator, or the policy, stopped cleanup from waiting for some members.
     Removed,
+    /// See [`Standing::Retired`].
     Retired,
+    /// See [`Standing::Revoked`].
     Revoked,
     /// An operator gave up on the council, and began a new one. Nobody's standing changed.
     Restored,
@@ -41,13 +47,19 @@ impl EpochKind {
 /// One change to the membership, as the ledger records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
+    /// Counts from one.
     pub number: u64,
+    /// The entry that began it.
     pub index: Index,
+    /// When that was, by the leader's clock.
     pub wall: Wall,
+    /// What happened.
     pub event: EpochKind,
+    /// To whom. For a restoration, the voters that were given up.
     pub peers: Vec<PeerId>,
     /// The operator behind it. None for the founding, a return, and a removal by policy.
     pub by: Option<PeerId>,
+    /// In the operator's words, or the policy's.
     pub reason: String,
     /// For a removal, those peers' own edits that a cut held by then. The fleet lacked the rest. For a write-off,
     /// the ids that it may have given up.

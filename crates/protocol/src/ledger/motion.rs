@@ -14,47 +14,63 @@ use std::time::Duration;
 pub enum Motion {
     /// Operators only. The ticket admits `uses` peers, until `expires` has passed by the leader's wall clock.
     Invite {
+        /// The secret that newcomers will show.
         invitation: Invitation,
+        /// How many of them.
         uses: u32,
+        /// From when the council decides this.
         expires: Duration,
+        /// Whether they become operators.
         operator: bool,
     },
     /// Any member may pass this on for a stranger.
     Join {
+        /// The stranger's.
         profile: Profile,
+        /// What it showed.
         invitation: Invitation,
     },
     /// Any member may pass this on for a removed peer.
     Return,
+    /// Changes the sender's own name, site, address or link.
     SetProfile(Profile),
     /// Operators only.
     Remove {
+        /// Cleanup no longer waits for these, and they may return.
         peers: Vec<PeerId>,
+        /// For the history.
         reason: String,
     },
     /// Operators only. A retired key never returns, but what others hold of its edits is still carried home.
     Retire {
+        /// Members, or removed peers.
         peers: Vec<PeerId>,
+        /// For the history.
         reason: String,
     },
     /// Operators only. A revoked key never returns, and its edits that no cut holds are dead.
     Revoke {
+        /// In any standing.
         peers: Vec<PeerId>,
+        /// For the history.
         reason: String,
     },
     /// Operators only. An empty list leaves the choice to the leader again.
     SetVoters(Vec<PeerId>),
     /// Operators only.
     SetPolicy(Policy),
+    /// Asks for leave to issue stranded edits again.
     Claim(Claim),
     /// Operators only: empties a document that nobody can supply, on every peer.
     GiveUp {
+        /// Its name.
         doc: String,
     },
     /// Operators only: gives up on a council whose majority is lost for good, and begins a new one on this peer. A
     /// council that still works refuses it, unless it is waiting for peers that may hold a lost cut. It then gives
     /// up on those instead.
     Restore {
+        /// For the history.
         reason: String,
     },
 }
@@ -71,30 +87,46 @@ impl Motion {
 /// Why a motion changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
+    /// Its sender is removed, or was never admitted.
     #[error("this peer is not a member of the fleet")]
     NotMember,
+    /// Its sender is an ordinary member.
     #[error("only an operator can do that")]
     NotOperator,
+    /// The invitation is of no use.
     #[error("the ticket is unknown, expired or used up; ask an operator for a new one")]
     BadTicket,
+    /// The profile's name is in use.
     #[error("another peer has that name")]
     NameTaken,
+    /// It names a peer that is not in the roster, or a voter that is no member.
     #[error("there is no such member")]
     NoSuchPeer,
+    /// The peer can never return.
     #[error("that peer's key is retired or revoked")]
     Revoked,
+    /// Something in it is empty, too long or inconsistent.
     #[error("a name, a reason or a number in the request is out of bounds")]
     Invalid,
+    /// It would remove every member.
     #[error("that would leave the fleet without a member")]
     LastMember,
+    /// It would retire or revoke every operator.
     #[error("that would leave the fleet without an operator")]
     LastOperator,
+    /// A checkpoint covers some of the claimed edits, so they are alive as they are.
     #[error("the claim reaches into the newest cut")]
     InCut,
+    /// Some of the claimed edits are a revoked peer's.
     #[error("the claim carries edits of a revoked peer")]
     RevokedAuthor,
+    /// Another peer's claim to some of the same edits still stands.
     #[error("another peer has claimed those edits, and has {wait:?} left to issue them")]
-    LockedOut { wait: Duration },
+    LockedOut {
+        /// Until the claim may be made again.
+        wait: Duration,
+    },
+    /// A restoration was decided by the council that it was meant to replace.
     #[error("the council still works, so there is nothing to restore")]
     CouncilAlive,
 }

@@ -8,6 +8,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// What the council does about members that stop acknowledging checkpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
+    /// How long a member may be silent before everyone is told of it.
     pub warn_after: Duration,
     /// None leaves every removal to operators.
     pub remove_after: Option<Duration>,
@@ -16,9 +17,11 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// Warns after two days, and leaves every removal to operators.
     pub const NEVER_REMOVE: Policy =
         Policy { warn_after: HOUR.saturating_mul(48), remove_after: None, hand_in: HOUR.saturating_mul(48) };
 
+    /// Whether every removal would follow a warning.
     pub fn is_valid(&self) -> bool {
         !self.warn_after.is_zero() && self.remove_after.is_none_or(|remove_after| remove_after > self.warn_after)
     }

@@ -6,9 +6,11 @@ use crate::identity::{Key, PeerId, Profile};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+/// How a peer stands with the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Standing {
+    /// Cleanup waits for it.
     Member,
     /// It is admitted again when it asks.
     Removed,
@@ -25,11 +27,16 @@ impl Standing {
     }
 }
 
+/// One line of the roster. Despite its name, the peer may have left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// Its place in the roster.
     pub id: PeerId,
+    /// What it last said of itself.
     pub profile: Profile,
+    /// Whether it may invite and remove peers, and change the settings.
     pub operator: bool,
+    /// Whether it is a member now.
     pub standing: Standing,
     /// Its newest admission.
     pub admitted: Index,
@@ -41,11 +48,13 @@ pub struct Member {
 }
 
 impl Member {
+    /// Whether cleanup waits for it.
     pub fn is_member(&self) -> bool {
         self.standing == Standing::Member
     }
 }
 
+/// Every peer that has ever been admitted. None is ever taken out.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     peers: Vec<Member>,
@@ -54,10 +63,12 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// By number, in any standing.
     pub fn get(&self, peer: PeerId) -> Option<&Member> {
         self.peers.get(usize::from(peer.0))
     }
 
+    /// By key, in any standing.
     pub fn by_key(&self, key: &Key) -> Option<&Member> {
         self.get(*self.keys.get(key)?)
     }
@@ -73,10 +84,12 @@ impl Roster {
         self.peers.iter()
     }
 
+    /// Those that are members now, by number.
     pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.peers.iter().filter(|peer| peer.is_member())
     }
 
+    /// Whether this peer is a member now.
     pub fn is_member(&self, peer: PeerId) -> bool {
         self.get(peer).is_some_and(Member::is_member)
     }
@@ -86,6 +99,7 @@ impl Roster {
         self.peers.len()
     }
 
+    /// True only of a ledger that has read nothing.
     pub fn is_empty(&self) -> bool {
         self.peers.is_empty()
     }

@@ -20,11 +20,15 @@ const REMOVAL_COUNTS_FOR: u32 = 4;
 /// A member that holds up cleanup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Blocker {
+    /// Who it is.
     pub peer: PeerId,
+    /// The newest checkpoint that it has acknowledged.
     pub acknowledged: Index,
+    /// When it first had a newer one to acknowledge.
     pub since: Wall,
     /// How long it had been silent at the ledger's newest entry.
     pub silent_for: Duration,
+    /// Whether the policy has warned of its removal.
     pub warned: bool,
     /// The earliest that the policy removes it. None if the policy removes nobody, or has no room for it.
     pub removal_at: Option<Wall>,

@@ -23,7 +23,7 @@ const MAX_ROW_LEAD: u64 = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Head {
     pub(super) position: Position,
-    /// Who proposed the newest entry, if it says.
+    /// Who proposed the newest entry. A new leader's first entry is empty, and does not say.
     pub(super) leader: Option<PeerId>,
     pub(super) age: Age,
     pub(super) wall: Wall,
@@ -31,7 +31,7 @@ pub(super) struct Head {
     pub(super) stable_advanced: Index,
     /// The last checkpoint in which a lone voter made the cut grow. Nobody else need have held those edits.
     pub(super) cut_alone: Index,
-    /// The same, for voters at one site that were a majority.
+    /// The last checkpoint in which the cut grew while one site had a majority of the voters.
     pub(super) cut_at_one_site: Index,
 }
 
@@ -81,7 +81,8 @@ pub struct Ledger {
     pub(super) stable: Checkpoint,
     pub(super) table: AckTable,
     pub(super) claims: Vec<Claimed>,
-    /// Where each term began that a lone voter led. Those terms are random, and so tell two histories apart.
+    /// Where each of Raft's terms began that a lone voter led. It draws those at random, so if it starts again from an
+    /// old disk, the two histories differ here.
     pub(super) lone_terms: Vec<Position>,
     pub(super) voters: Dated<Vec<PeerId>>,
     pub(super) settings: Dated<Settings>,
@@ -94,6 +95,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// A random number, drawn at the founding, that tells this fleet from others.
     pub fn fleet(&self) -> u64 {
         self.fleet
     }
@@ -113,6 +115,7 @@ impl Ledger {
         &self.history
     }
 
+    /// Every peer that has ever been admitted.
     pub fn roster(&self) -> &Roster {
         &self.roster
     }
@@ -122,10 +125,12 @@ impl Ledger {
         self.roster.changed()
     }
 
+    /// The last checkpoint. No edit in its cut can die.
     pub fn newest(&self) -> &Checkpoint {
         &self.newest
     }
 
+    /// The newest checkpoint that is stable: the markers of the deletes in its cut may be discarded.
     pub fn stable(&self) -> &Checkpoint {
         &self.stable
     }
@@ -155,6 +160,7 @@ impl Ledger {
         self.head.leader
     }
 
+    /// What is done about silent members.
     pub fn policy(&self) -> Policy {
         self.settings.value.policy
     }
@@ -187,7 +193,7 @@ impl Ledger {
         self.table.news
     }
 
-    /// Whether the table would be any better for this row.
+    /// Whether this row says anything that the table does not, and so is worth sending on.
     pub(crate) fn lacks(&self, row: &Row) -> bool {
         // A row can overtake the ledger on its way. One that is far ahead is garbage, and would hide the real ones.
         let is_wanted = match row.acknowledged > self.newest.index {
@@ -197,7 +203,8 @@ impl Ledger {
         is_wanted && self.roster.is_member(row.member)
     }
 
-    /// How far a voter must have read for its vote to count.
+    /// How far a voter must have read for its vote on a cut to count. Edits die at a claim, and when stable advances,
+    /// and a voter that has not read of that may still hold them.
     pub(crate) fn fresh_from(&self) -> Index {
         self.newest_claim().max(self.head.stable_advanced)
     }
@@ -281,7 +288,7 @@ impl Ledger {
         Tickets(self.settings.value.tickets.iter().filter(is_good).map(|ticket| ticket.hash).collect())
     }
 
-    /// No ticket has been issued or used since.
+    /// An index since which no ticket has been issued or used.
     pub(crate) fn tickets_index(&self) -> Index {
         self.settings.changed
     }

@@ -1,7 +1,7 @@
 //! Who has acknowledged which checkpoint.
 //!
 //! Every peer is sent this table with every checkpoint, so it is kept the way it travels. Most members share one or two
-//! values, and a site falls behind together, so 600 rows are a few distinct acks and a few dozen runs.
+//! values, and a site falls behind together, so 600 rows are a few distinct values and a few dozen runs.
 
 use super::position::Age;
 use crate::change::Index;

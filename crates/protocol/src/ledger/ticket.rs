@@ -20,6 +20,7 @@ pub(super) struct Ticket {
 pub struct Tickets(pub(super) Vec<[u8; 16]>);
 
 impl Tickets {
+    /// Whether the council would admit a newcomer that shows this.
     pub fn honour(&self, invitation: &Invitation) -> bool {
         self.0.contains(&digest(&invitation.0))
     }

@@ -97,7 +97,8 @@ impl Transition<'_> {
         if !peers.is_empty() {
             self.begin_epoch(event, peers, by, reason);
             if let (EpochKind::Revoked, Some(by)) = (event, by) {
-                // Changes die of this, so votes must be cast and feeds begun afresh, as after any claim.
+                // Revoking kills changes. So, as after any claim, votes must be cast again and replication must start
+                // over.
                 self.record_claim(Claim::of_nothing(by, 0, self.follows));
             }
         }

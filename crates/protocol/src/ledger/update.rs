@@ -1,4 +1,6 @@
 //! How the ledger spreads: as state, so that a peer that was away for weeks reads one update.
+//!
+//! An update is checked before any of it is taken. One from a ledger with another history is refused as a fork.
 
 use super::checkpoint::Checkpoint;
 use super::claim::Claimed;
@@ -16,20 +18,27 @@ use serde::{Deserialize, Serialize};
 /// The two checkpoints stand apart, so that a link can code their cuts against those that it has already carried.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
+    /// See [`Ledger::newest`].
     pub newest: Checkpoint,
+    /// See [`Ledger::stable`].
     pub stable: Checkpoint,
+    /// All else that has changed, encoded.
     pub rest: Vec<u8>,
 }
 
 /// Why an update changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadUpdate {
+    /// It cannot be decoded, or contradicts itself.
     #[error("the ledger update is malformed")]
     Malformed,
+    /// It leaves out something that this ledger lacks.
     #[error("the ledger update starts beyond what this peer has read")]
     Gap,
+    /// It was founded separately.
     #[error("the ledger belongs to another fleet")]
     OtherFleet,
+    /// Neither ledger is a past state of the other.
     #[error("the two ledgers have forked: one of them went on under a council that the other has given up")]
     Fork,
 }

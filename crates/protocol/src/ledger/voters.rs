@@ -37,7 +37,7 @@ pub(crate) struct Attendance {
 struct Candidate<'a> {
     member: &'a Member,
     attendance: Attendance,
-    /// Which fifth of the members it is in, from the fastest link to the slowest, and then in the order of joining.
+    /// Which fifth of the members it is in, from the fastest link to the slowest. Seats are spread over these.
     band: usize,
     /// Its link is faster than at least half of the sites'.
     is_fast: bool,
@@ -45,7 +45,7 @@ struct Candidate<'a> {
 
 /// The voters that would best serve, best first. `attendance` is None for a member that cannot sit.
 ///
-/// Named voters keep their seats, and others stand in for those that do not `stay`.
+/// Voters that an operator has named keep their seats, and others stand in for those that do not `stay`.
 pub(crate) fn choose_voters(
     ledger: &Ledger,
     stays: impl Fn(PeerId) -> bool,
@@ -60,7 +60,8 @@ pub(crate) fn choose_voters(
     {
         chosen.push(rest.swap_remove(best));
     }
-    // Two lone peers and a crowded site: any seat beyond one each would make that site's link indispensable.
+    // Use fewer seats if that lets the council survive the loss of any site. With two lone peers and one crowded site,
+    // for example, three seats do, and five do not.
     let spread = (1..=chosen.len()).rfind(|&seats| can_spare_any_site(&chosen[..seats]));
     chosen.truncate(named_seats.or(spread).unwrap_or(COUNCIL_SIZE));
     chosen.iter().map(|voter| voter.member.id).collect()
@@ -85,7 +86,8 @@ fn median_kbit(ledger: &Ledger) -> u64 {
 }
 
 impl Candidate<'_> {
-    /// For the next seat. Each part counts only where those before it are equal.
+    /// How good it would be for the next seat, given those that are `chosen`. Each part counts only where those before
+    /// it are equal.
     fn merit(&self, chosen: &[Candidate], incumbents: &[PeerId]) -> impl Ord + use<> {
         let Member { id, profile, .. } = self.member;
         let Attendance { uptime, has_lapsed } = self.attendance;

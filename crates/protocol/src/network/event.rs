@@ -7,43 +7,67 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub(super) u32);
 
+/// What has happened on the network.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
     /// `local` if the neighbour is at the same site, and `upward` if it is our parent.
     Up {
+        /// Its name from now on.
         link: LinkId,
+        /// Who is at the other end.
         key: Key,
+        /// Whether that is at this site.
         local: bool,
+        /// Whether that is this peer's parent.
         upward: bool,
     },
+    /// A link has ended, and what was on its way is lost. An outage does not do this.
     Down {
+        /// Its name is never used again.
         link: LinkId,
     },
+    /// The next message from a neighbour.
     Message {
+        /// That it came by.
         link: LinkId,
+        /// As they were sent.
         bytes: Vec<u8>,
     },
+    /// A message that some member has routed here by way of the tree.
     Routed {
+        /// By its own word.
         from: PeerId,
+        /// As they were sent.
         bytes: Vec<u8>,
     },
 }
 
+/// The state of one link, for people to read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkStatus {
+    /// Which one.
     pub link: LinkId,
+    /// Who is at the other end.
     pub key: Key,
     /// `None` unless it is a member.
     pub peer: Option<PeerId>,
+    /// Whether that is at this site.
     pub local: bool,
+    /// Whether that is this peer's parent.
     pub upward: bool,
+    /// Whether it answers.
     pub alive: bool,
+    /// Since its last packet.
     pub silent_for: Duration,
+    /// The usual round trip.
     pub rtt: Duration,
+    /// The rate that this end sends at.
     pub rate_kbit: u32,
+    /// What waits to be sent.
     pub queued_bytes: u64,
     /// Headers included.
     pub sent_bytes: u64,
+    /// Headers included.
     pub received_bytes: u64,
 }
 
@@ -54,8 +78,11 @@ pub struct Traffic {
     pub keepalive: u64,
     /// Finding a parent, and news of who is where.
     pub tree: u64,
+    /// The council's messages.
     pub routed: u64,
+    /// Replication's messages.
     pub payload: u64,
+    /// Bytes that were sent again because they seemed lost.
     pub resent: u64,
     /// Parities, and small packets' bytes repeated in the next.
     pub redundant: u64,

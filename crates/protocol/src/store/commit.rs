@@ -30,7 +30,8 @@ impl Store {
     /// The blobs hold this commit, so it needs no frame.
     fn flush_and_wait(&mut self) -> Result<(), DiskError> {
         self.write_blobs()?;
-        // One flipped bit can send a table back to its commit before last, and no log will be left to make up for that.
+        // One flipped bit can make the disk's table fall back to its previous commit, and the logs are about to be
+        // emptied. So an empty commit follows, which makes this one the previous.
         self.contents.disk.write_blobs(Vec::new())?;
         self.contents.disk.sync_blobs()?;
         for log in [1 - self.wal.log, self.wal.log] {
@@ -49,7 +50,8 @@ impl Store {
         if !self.is_flush_due() {
             return Ok(());
         }
-        // An empty frame vouches for the last one, which the other log's frames cannot do.
+        // Damage to the last frame would look like a torn write. An empty frame after it says that it was synced, which
+        // frames in the other log cannot do.
         self.sync_frame()?;
         self.contents.disk.sync_blobs()?;
         if !matches!(self.contents.try_read(HEAD), Ok(Some(_))) {
@@ -61,7 +63,8 @@ impl Store {
     }
 
     fn is_flush_due(&self) -> bool {
-        // The log says whose each keystroke is, and so is longer. But it takes no memory.
+        // The log is longer than what is in memory, since each write names its slot. It takes no memory, so it counts
+        // for less.
         let gathered = self.contents.unflushed_bytes().max(self.wal.bytes * 2 / 3);
         // A disk that is still at the last flush is better served by fewer and larger ones.
         let patience = || if self.contents.disk.is_writing_blobs() { 3 } else { 1 + u64::from(self.is_typed_on) };

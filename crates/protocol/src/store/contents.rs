@@ -40,6 +40,7 @@ pub enum Part {
     Entries,
     /// Entries were lost here, or may have been.
     Hole,
+    /// There is no more.
     End,
 }
 

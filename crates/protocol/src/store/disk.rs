@@ -3,25 +3,37 @@
 
 use std::sync::Arc;
 
+/// The bytes under one key of a disk's table.
 pub type Blob = Arc<[u8]>;
 
 /// After any of these the peer must be dropped, and opened again from what the disk really holds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
+    /// There is no room for a write.
     #[error("the disk is full")]
     Full,
+    /// The system refused a call, for this reason.
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// The thing named here cannot be read.
     #[error("{0} is damaged on disk")]
     Damaged(String),
+    /// The disk was written by another version of the program.
     #[error("the data on disk has format {found}, and this build reads format {expected}")]
-    Format { found: u32, expected: u32 },
+    Format {
+        /// The format on the disk.
+        found: u32,
+        /// The one that this build reads.
+        expected: u32,
+    },
 }
 
 /// Whether a log and its copy still agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogHealth {
+    /// They do.
     Sound,
+    /// They differ, so one of them is damaged.
     Damaged,
 }
 
@@ -36,13 +48,16 @@ pub trait Disk: Send {
     /// Adds to the log. Until the next sync, a crash may lose or tear this.
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 
+    /// Waits until all of the log is durable.
     fn sync_log(&mut self) -> Result<(), DiskError>;
 
+    /// Like `read_log`, for its copy.
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError>;
 
     /// Adds to the copy what the log has just synced. A power cut may lose this.
     fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 
+    /// Waits until all of the copy is durable.
     fn sync_log_copy(&mut self) -> Result<(), DiskError>;
 
     /// Shortens the copy and then the log, durably.

@@ -4,7 +4,8 @@
 //! that is damaged. Nobody waits for the copy to be synced, so it costs the disk little, and may be behind after a power cut.
 //!
 //! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
-//! the copy, and that each frame says how much of the log had been synced before it was written.
+//! the copy, and that each frame says how much of the log had been synced before it was written. Why the two must not be confused
+//! is shown by Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
 
 use super::disk::{Disk, DiskError};
 use driftline_rules::Rule;
@@ -14,11 +15,16 @@ const HEADER_BYTES: usize = 24;
 /// A write begins with one byte: the slot's kind, above these bits.
 const WRITE_BITS: u32 = 2;
 
+/// What one write in the log does to its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
+    /// Replaces it.
     Put,
+    /// Adds an entry with a checksum of its own.
     Append,
+    /// Removes it.
     Delete,
+    /// Adds an entry that shares a checksum with its neighbours.
     AppendPacked,
 }
 
@@ -58,7 +64,7 @@ impl Wal {
             if durability == Durability::LogAndCopy {
                 copied = copied.and_then(|()| disk.sync_log_copy());
             }
-            // A commit that is answered with an error had better not show.
+            // If the copy fails, the caller is told that the commit failed, so it must not turn up after a restart.
             copied.inspect_err(|_| drop(disk.truncate_log(start)))?;
         }
         self.frame.clear();

@@ -1,8 +1,12 @@
-//! Everything that a peer keeps, as slots of bytes. All writes between two commits survive a crash together or not at
-//! all. Written slots wait in memory, and in a log, until a flush moves them to the disk's blobs.
+//! Everything that a peer keeps, as **slots** of bytes. All writes between two commits survive a crash together or not
+//! at all.
 //!
-//! Damage costs the entries that it hits, and a read says where they were. Any other failure of the disk is kept and fails
-//! the next commit. Since nothing leaves a peer before a commit, whatever was computed from a failed read is never seen.
+//! A commit appends them to a write-ahead `log`. They also stay in memory, among the `contents`, until a **flush**
+//! moves them to the disk's table of blobs. At a start, `recovery` replays the log.
+//!
+//! Damage costs the entries that it hits, and a read says where they were. Any other failure of the disk is kept, and
+//! fails the next commit. Since nothing leaves a peer before a commit, whatever was computed from a failed read is
+//! never seen.
 
 mod blobs;
 mod block;
@@ -94,6 +98,7 @@ impl Store {
         std::mem::take(&mut self.orphans)
     }
 
+    /// Replaces a slot with one entry.
     pub fn put(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Put, slot, bytes);
     }
@@ -106,7 +111,7 @@ impl Store {
         }
     }
 
-    /// Like `put_entries`, without its two copies if it is enough to fill a flush.
+    /// Like `put_entries`. Contents that would fill a flush skip the log, and the next commit flushes them instead.
     pub fn put_large(&mut self, slot: Slot, entries: impl Into<Entries>) {
         let entries = entries.into();
         if entries.bytes().len() as u64 <= self.flush_at_bytes {
@@ -126,14 +131,17 @@ impl Store {
         self.write(Write::AppendPacked, slot, bytes);
     }
 
+    /// Removes a slot, if it exists.
     pub fn delete(&mut self, slot: Slot) {
         self.write(Write::Delete, slot, &[]);
     }
 
+    /// Replaces a slot with one value, for [`Self::load`].
     pub fn save<T: Serialize + ?Sized>(&mut self, slot: Slot, value: &T) {
         self.put(slot, &encode(value));
     }
 
+    /// Appends one value, for [`Self::load_each`].
     pub fn push<T: Serialize>(&mut self, slot: Slot, value: &T) {
         self.append(slot, &encode(value));
     }
@@ -194,10 +202,12 @@ impl Store {
         self.contents.fail(failure)
     }
 
+    /// What waits in memory for the next flush.
     pub fn memory_bytes(&self) -> usize {
         self.contents.unflushed_bytes() as usize
     }
 
+    /// What the logs and the blobs take.
     pub fn disk_bytes(&self) -> u64 {
         self.contents.disk.used_bytes()
     }

@@ -20,8 +20,11 @@ pub enum Loss {
 /// A sound write that follows a lost commit. It is not applied, since it may depend on anything in that one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Orphan {
+    /// What it was a write to.
     pub slot: Slot,
+    /// What it would have done.
     pub write: Write,
+    /// With what.
     pub bytes: Vec<u8>,
 }
 
@@ -115,7 +118,8 @@ impl Recovery {
                 self.orphans.extend(Slot::from_key(key).map(|slot| Ok(Orphan { slot, write, bytes: bytes.to_vec() })));
             }
             Replayed::Write(write, key, bytes) => {
-                // What it goes on from may have vanished.
+                // The blob that this write adds to may have vanished, so readers must be told that something may be
+                // missing before it.
                 if self.loss.is_some() && !is_kept_twice(key) && written.insert(key) {
                     self.contents.append_hole(key);
                 }

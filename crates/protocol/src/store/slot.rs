@@ -1,10 +1,13 @@
 //! The names under which a peer keeps things.
 
+/// What a slot holds. Most kinds have one slot for each document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Deserialize)]
 pub enum Kind {
     /// The format, the generation of the log, and where in the layers each small append is.
     Head,
+    /// The ledger, as a list of updates.
     Ledger,
+    /// A voter's Raft log and waiting checkpoints, and rows on their way to the leader.
     Council,
     /// How far the library has read the ledger, and the checkpoint that it holds.
     Progress,
@@ -12,12 +15,19 @@ pub enum Kind {
     Cut,
     /// A document's name, and what is known of its base.
     Entry,
+    /// A document's snapshot at a checkpoint.
     Base,
+    /// A document's changes since its base.
     Journal,
+    /// The text that a document's stranded changes apply to.
     OldCopy,
+    /// Changes that have died, and wait to be issued again.
     Stranded,
+    /// The ids that clients gave to recent edits, so that a retry takes effect once.
     Receipts,
+    /// What became of edits that were stranded.
     Reports,
+    /// A thin copy of a document whose new base is still on its way.
     Preview,
     /// Small appends to other slots.
     Layer,
@@ -31,13 +41,17 @@ pub enum Kind {
     Partial,
 }
 
+/// The name of one thing in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
+    /// What it holds.
     pub kind: Kind,
+    /// Which of that kind: often a document's number.
     pub number: u32,
 }
 
 impl Kind {
+    /// The slot of this kind with that number.
     pub const fn slot(self, number: u32) -> Slot {
         Slot { kind: self, number }
     }

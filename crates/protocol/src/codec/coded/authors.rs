@@ -1,4 +1,4 @@
-//! Who is at work in which document, and whose turn comes next.
+//! Who is at work in which document, and who comes next.
 //!
 //! People who type at the same time take turns, in much the same order round after round. So authors are kept in the
 //! order of their last change, and the next is usually found at the depth where the last one was.

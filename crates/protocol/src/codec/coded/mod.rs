@@ -1,7 +1,8 @@
-//! Changes for a thin link. Both ends keep the same picture of what each author is doing, and only surprises cost bits.
+//! Changes for a thin link, under a range coder. Both ends keep the same picture of what each author is doing, and
+//! predict the next change from that, so only surprises cost bits.
 //!
 //! Every function here serves both ends. The writer passes what is `known`; the reader passes nothing, and gets it
-//! back. Guesses affect only the cost, so whatever is written is read back exactly.
+//! back. Predictions affect only the cost, so whatever is written is read back exactly.
 
 mod authors;
 mod caret;

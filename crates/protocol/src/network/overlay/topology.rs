@@ -1,4 +1,7 @@
 //! What the roster means for this peer: who may be its parent, and whom it would rather have.
+//!
+//! Its **mates** are the other members at its site, and its **uplinks** are the members at other sites that the plan
+//! would have it attach to.
 
 use super::plan::{Plan, Site};
 use crate::config::Config;

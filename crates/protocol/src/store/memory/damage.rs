@@ -9,9 +9,12 @@ use std::ops::Range;
 
 const SECTOR_BYTES: usize = 512;
 
+/// What damage does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
+    /// One bit changes.
     FlipBit,
+    /// 512 bytes read as zeros.
     ZeroSector,
     /// A whole blob answers with an error, until it is written again. A log's sector reads as zeros.
     Unreadable,
@@ -19,6 +22,7 @@ pub enum Harm {
     Vanish,
 }
 
+/// Where damage strikes.
 #[derive(Clone, Copy, Debug)]
 pub enum Place<'a> {
     /// Any byte, each as likely as another.

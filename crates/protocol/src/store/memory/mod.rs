@@ -83,6 +83,7 @@ impl Medium {
 }
 
 impl MemoryDisk {
+    /// An empty disk.
     pub fn new() -> MemoryDisk {
         MemoryDisk::default()
     }
@@ -120,6 +121,7 @@ impl MemoryDisk {
         self.medium().writes_until_crash = writes;
     }
 
+    /// Lets this many more writes fit, and then is full. `None` makes room again.
     pub fn fill_after(&self, writes: Option<u64>) {
         self.medium().writes_until_full = writes;
     }

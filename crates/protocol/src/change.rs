@@ -1,6 +1,6 @@
 //! The unit that is saved, sent, cut and claimed: all the edits of one client request.
 
-use driftline_text::{Edit, Span};
+use driftline_text::{Document, Edit, Span};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -14,6 +14,11 @@ pub struct DocId(pub u32);
 
 /// The longest that a document's name may be.
 pub const MAX_NAME_BYTES: usize = 255;
+
+/// Whether a document may be called this.
+pub fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.chars().any(char::is_control)
+}
 
 /// What each edit, and each target of a delete, counts for in memory.
 pub const EDIT_BYTES: u64 = 96;
@@ -43,6 +48,13 @@ impl Change {
     pub fn span(&self) -> Span {
         let (first, last) = (self.edits[0].id(), self.edits[self.edits.len() - 1].span().end());
         Span::new(first.stream, first.counter..last.counter)
+    }
+
+    /// Changes are journalled unread, so garbage from a member shows only here. Every peer skips it alike.
+    pub(crate) fn apply_to(&self, document: &mut Document) {
+        for edit in &self.edits {
+            let _garbage = document.apply(edit);
+        }
     }
 
     /// The highest clock of any character that it inserts.

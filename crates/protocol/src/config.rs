@@ -18,7 +18,7 @@ pub struct Config {
     pub invited_at: Index,
     /// Differs whenever the disk has been copied, restored or replaced, as far as the driver can tell.
     pub storage_id: u64,
-    /// What documents that nobody is using may take in memory before they are put away.
+    /// What documents that nobody is using may take in memory before they are evicted.
     pub memory_budget_bytes: usize,
     /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
     pub witness: bool,
@@ -31,7 +31,7 @@ pub struct Config {
 pub struct Thresholds {
     /// How much the store gathers before a flush, at least.
     pub flush_bytes: u64,
-    /// A journal is folded once it outgrows both this and a share of its base.
+    /// A journal is compacted once it outgrows both this and a share of its base.
     pub journal_bytes: u64,
     /// A neighbour that waits on a thin link for more of a document's settled changes than this gets a base instead.
     pub replay_changes: usize,
@@ -50,7 +50,7 @@ pub struct Thresholds {
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its siding.
     pub siding_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
-    pub hurried_docs: usize,
+    pub prioritised_docs: usize,
     /// What it takes from other peers at most.
     pub limits: Limits,
 }
@@ -99,7 +99,7 @@ impl Thresholds {
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
         siding_bytes: 2_500,
-        hurried_docs: 8,
+        prioritised_docs: 8,
         limits: Limits::USUAL,
     };
 
@@ -115,7 +115,7 @@ impl Thresholds {
         resumable_bytes: 40,
         batch_bytes: 60,
         siding_bytes: 1,
-        hurried_docs: 1,
+        prioritised_docs: 1,
         limits: Limits::TINY,
     };
 }

@@ -2,24 +2,32 @@
 //! same code. `docs/protocol.md` explains it, and why it is safe.
 
 pub mod api;
+mod catch_up;
 pub mod change;
 mod chore;
+mod cleanup;
+mod clients;
 pub mod codec;
 pub mod config;
 pub mod council;
 pub mod counts;
+mod documents;
+mod env;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod identity;
 pub mod ledger;
-mod library;
 pub mod network;
 mod peer;
+mod recovery;
+mod repair;
 mod replication;
+mod reports;
 pub mod store;
 pub mod time;
 pub mod wait;
 
 pub use chore::Chore;
-pub use library::{Examination, Salvaged, Transcript, readable_changes};
-pub use peer::{Founding, Inspector, Peer, found};
+pub use clients::Transcript;
+pub use peer::{Examination, Founding, Inspector, Peer, Salvaged, found};
+pub use repair::readable_changes;

@@ -6,8 +6,8 @@
 use super::motion::{Denial, Motion, MotionBatch};
 use super::roster::{Member, Roster, Standing};
 use super::state::Ledger;
+use crate::change::is_valid_name;
 use crate::identity::{PeerId, Profile};
-use crate::library::is_valid_name;
 
 const MAX_NAME_BYTES: usize = 255;
 const MAX_REASON_BYTES: usize = 1024;

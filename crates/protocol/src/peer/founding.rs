@@ -1,10 +1,11 @@
 //! The first disk of a fleet.
 
+use super::replica::Replica;
 use crate::config::Config;
 use crate::council::Council;
+use crate::env::Env;
 use crate::identity::{PeerId, Profile};
 use crate::ledger::{Ledger, Policy};
-use crate::library::Library;
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Id, Span, Version};
@@ -48,8 +49,9 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     let ledger = Ledger::found(fleet, members, policy, cut, wall);
     let mut store = Store::open(disk)?;
     Council::install(&mut store, &ledger, storage_id);
-    let mut library = Library::open(store, &config, fleet, Time::default(), wall);
-    library.read_ledger(&ledger, None);
+    let env = &mut Env::new(store, &config, fleet, Time::default(), wall);
+    let mut replica = Replica::open(env, &config, None);
+    replica.read_ledger(env, &ledger, None);
 
     let mut next = first;
     for (name, text) in &documents {
@@ -58,11 +60,11 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
             document.insert(next, 0, text).map_err(|error| DiskError::Failed(format!("{name}: {error}")))?;
         }
         document.purge(&ledger.stable().cut);
-        library.found_document(name, &document, ledger.index());
+        replica.documents.found(env, name, &document, ledger.index());
         next = next.plus(ids_of(text));
     }
-    library.hold(ledger.newest().clone());
-    library.advance_progress(&ledger);
-    library.store.want_flush();
-    library.store.commit()
+    replica.hold(env, ledger.newest().clone());
+    replica.advance_cleanup(env, &ledger);
+    env.store.want_flush();
+    env.store.commit()
 }

@@ -3,12 +3,13 @@
 use super::{Peer, freshness};
 use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
 use crate::change::Index;
+use crate::clients::{Transcript, read};
 use crate::council::Council;
+use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing};
-use crate::library::Transcript;
 use crate::network::Network;
-use driftline_text::{Id, Span, Version};
+use driftline_text::{Document, Id, Span, Version};
 use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
@@ -28,7 +29,7 @@ impl Inspector<'_> {
     }
 
     pub fn me(&self) -> Option<PeerId> {
-        self.0.library.me()
+        self.0.replica.documents.me()
     }
 
     /// A neighbour whose ledger has another history than this peer's, so that nothing can pass between them.
@@ -38,18 +39,20 @@ impl Inspector<'_> {
 
     /// The ids that it holds, leaving out those in bases that came ahead of the rest.
     pub fn have(&self) -> &Version {
-        self.0.library.have()
+        self.0.replica.documents.have()
     }
 
     pub fn state(&self) -> State {
-        let (peer, library) = (&*self.0, &self.0.library);
-        let passed_by = self.ledger().is_some_and(|ledger| library.held().index < ledger.stable().index);
+        let peer = &*self.0;
+        let passed_by = self.ledger().is_some_and(|ledger| self.held() < ledger.stable().index);
         match peer.me().map(|me| me.standing) {
             Some(Standing::Revoked) => State::Revoked,
             Some(Standing::Retired) => State::Retired,
             Some(Standing::Removed) => State::Removed,
             _ if peer.is_joining() => State::Joining,
-            _ if passed_by || library.has_any_stranded_own() || library.owes_reports() => State::Rejoining,
+            _ if passed_by || has_stranded_own(&peer.replica.documents) || peer.replica.reports.are_owed() => {
+                State::Rejoining
+            }
             _ => State::Member,
         }
     }
@@ -60,7 +63,7 @@ impl Inspector<'_> {
 
     /// The newest checkpoint that it holds in full.
     pub fn held(&self) -> Index {
-        self.0.library.held().index
+        self.0.replica.documents.progress.held().index
     }
 
     /// How often each rare path has run since the start.
@@ -70,25 +73,30 @@ impl Inspector<'_> {
 
     /// It weighs every view, so it is not for every turn.
     pub fn health(&self) -> Health {
-        let (peer, library) = (&*self.0, &self.0.library);
+        let (peer, documents, store) = (&*self.0, &self.0.replica.documents, &self.0.env.store);
         let freshness = freshness(&peer.links, &peer.network);
         let parent = peer.links.iter().find(|link| link.upward);
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let ours = library.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
+        let ours = documents.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         Health {
             state: self.state(),
             confirmed: peer.is_confirmed(),
             held: self.held(),
-            documents: library.docs().count(),
-            markers: library.markers(),
-            memory_bytes: library.store.memory_bytes() + library.views().map(|(_, heap, _)| heap).sum::<usize>(),
-            disk_bytes: library.store.disk_bytes(),
-            reach: if library.has_any_stranded_own() { Reach::ThisPeer } else { reach() },
-            stranded: library.stranded_count(),
+            documents: documents.catalog.docs().count(),
+            markers: read::markers(documents),
+            memory_bytes: store.memory_bytes()
+                + documents.views.iter().map(|(_, view)| view.heap_bytes()).sum::<usize>(),
+            disk_bytes: store.disk_bytes(),
+            reach: if has_stranded_own(documents) { Reach::ThisPeer } else { reach() },
+            stranded: documents.stranded.count(),
             behind: freshness.map_or(0, |freshness| freshness.behind() as usize) + queued.unwrap_or(0),
             behind_at_first: freshness.map_or(0, |freshness| freshness.behind_at_first() as usize),
-            damaged: library.damaged_docs().map(|doc| library.name(doc).clone()).collect(),
+            damaged: documents
+                .catalog
+                .docs_where(Metadata::is_damaged)
+                .map(|doc| documents.name(doc).clone())
+                .collect(),
             counts: self.counts().collect(),
         }
     }
@@ -98,53 +106,64 @@ impl Inspector<'_> {
         if self.0.is_joining() {
             return Err(Rejection::Joining);
         }
-        let library = &mut self.0.library;
-        Ok(library.docs().collect::<Vec<_>>().into_iter().map(|doc| library.listing(doc)).collect())
+        let (env, documents) = (&mut self.0.env, &mut self.0.replica.documents);
+        Ok(Vec::from_iter(documents.catalog.docs()).into_iter().map(|doc| read::listing(env, documents, doc)).collect())
     }
 
     /// Their live bytes in all, up to two hours out of date, and without loading any.
     pub fn folded_bytes(&self) -> u64 {
-        self.0.library.folded_bytes()
+        self.0.replica.documents.catalog.iter().map(|(_, meta)| meta.base.live_bytes).sum()
     }
 
     /// One of [`Inspector::documents`].
     pub fn listing(&mut self, doc: &str) -> Result<Listing, Rejection> {
         let doc = self.0.readable(doc)?;
-        Ok(self.0.library.listing(doc))
+        Ok(read::listing(&mut self.0.env, &mut self.0.replica.documents, doc))
     }
 
     /// The names of [`Inspector::documents`], at no cost.
     pub fn names(&self) -> Result<Vec<Arc<str>>, Rejection> {
-        let library = &self.0.library;
-        let names = || library.docs().map(|doc| library.name(doc).clone()).collect();
+        let documents = &self.0.replica.documents;
+        let names = || documents.catalog.docs().map(|doc| documents.name(doc).clone()).collect();
         (!self.0.is_joining()).then(names).ok_or(Rejection::Joining)
     }
 
     /// The text, without keeping a view.
     pub fn peek(&mut self, doc: &str) -> Result<String, Rejection> {
         let doc = self.0.readable(doc)?;
-        self.0.library.peek(doc)
+        read::look_at(&mut self.0.env, &mut self.0.replica.documents, doc, Document::text)
     }
 
     /// Like [`Inspector::peek`], but leaves most of the work to the caller.
     pub fn transcript(&mut self, doc: &str) -> Result<Transcript, Rejection> {
         let doc = self.0.readable(doc)?;
-        self.0.library.transcript(doc)
+        Transcript::of(&mut self.0.env, &mut self.0.replica.documents, doc)
     }
 
     /// Who wrote the text, stretch by stretch.
     pub fn authors(&mut self, doc: &str) -> Result<(Revision, Vec<(PeerId, usize)>), Rejection> {
         let doc = self.0.readable(doc)?;
-        Ok((self.0.library.revision(doc), self.0.library.authors(doc)?))
+        Ok((
+            self.0.replica.documents.catalog[doc].revision,
+            read::authors(&mut self.0.env, &mut self.0.replica.documents, doc)?,
+        ))
     }
 
     pub fn position_of(&mut self, doc: &str, id: Id) -> Option<usize> {
-        self.0.library.position_of(self.0.library.existing(doc).ok()?, id)
+        let id = self.0.replica.documents.renames.current(id.into()).start;
+        self.viewed(doc)?.position_of(id)
     }
 
     /// Where the text that an edit inserted stands now, as far as it is still there.
     pub fn stretches_of(&mut self, doc: &str, ids: Span) -> Vec<std::ops::Range<usize>> {
-        self.0.library.existing(doc).ok().and_then(|doc| self.0.library.stretches_of(doc, ids)).unwrap_or_default()
+        let ids = self.0.replica.documents.renames.current(ids);
+        self.viewed(doc).map(|document| document.stretches_of(ids)).unwrap_or_default()
+    }
+
+    fn viewed(&mut self, name: &str) -> Option<&Document> {
+        let documents = &mut self.0.replica.documents;
+        let doc = read::existing(documents, name).ok()?;
+        Some(&documents.view(&mut self.0.env, doc).ok()?.document)
     }
 
     /// Whether a read would now include this edit.
@@ -154,19 +173,26 @@ impl Inspector<'_> {
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
     pub fn shown(&self, doc: &str) -> Option<Version> {
-        self.0.library.find(doc).map(|doc| self.0.library.shown_ids(doc))
+        self.0.replica.documents.catalog.find(doc).map(|doc| self.0.replica.documents.shown_ids(doc))
     }
 
     /// Whether the document's text has come ahead of its markers.
     pub fn is_preview(&self, doc: &str) -> bool {
-        self.0.library.find(doc).is_some_and(|doc| self.0.library.preview(doc).is_some())
+        self.0
+            .replica
+            .documents
+            .catalog
+            .find(doc)
+            .is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
     }
 
     /// Never more than this peer knows for sure.
     pub fn reach(&self, ids: Span) -> Reach {
-        let ids = self.0.library.current_ids(ids);
+        let ids = self.0.replica.documents.renames.current(ids);
         let (peer, site) = (&*self.0, &self.0.config.profile.site);
-        let Some(ledger) = self.ledger().filter(|_| !peer.library.is_stranded(ids)) else { return Reach::ThisPeer };
+        let Some(ledger) = self.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
+            return Reach::ThisPeer;
+        };
         // Until a move is agreed, this peer's own row and seat count for the site that it has left.
         let has_moved = || peer.me().is_some_and(|me| me.profile.site != *site);
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
@@ -183,8 +209,8 @@ impl Inspector<'_> {
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {
-        let caught_up = |doc| self.0.is_fresh(doc) && !self.0.library.shows_old_copy(doc);
-        self.0.library.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
+        let caught_up = |doc| self.0.is_fresh(doc) && !self.0.replica.documents.shows_old_copy(doc);
+        self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }
 
     /// The fleet has members at other sites, and none of them is in contact.
@@ -195,24 +221,30 @@ impl Inspector<'_> {
     }
 
     pub fn reports(&mut self) -> Vec<Report> {
-        self.0.library.reports()
+        self.0.replica.reports.all(&mut self.0.env.store, &self.0.replica.documents)
     }
 
     pub fn losses(&self) -> impl Iterator<Item = &Loss> {
-        self.0.library.losses()
+        self.0.replica.reports.losses.iter(&self.0.replica.documents)
     }
 
     /// How many of the reports are of a revoked peer's edits, which this one held.
     pub fn dropped_count(&mut self) -> usize {
-        self.0.library.dropped_count()
+        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).dropped
     }
 
     pub fn report_count(&mut self) -> usize {
-        self.0.library.report_count()
+        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).all
     }
 
     /// Each view's document, heap and live bytes.
     pub fn views(&self) -> Vec<(Arc<str>, usize, usize)> {
-        self.0.library.views().collect()
+        let documents = &self.0.replica.documents;
+        let views = documents.views.iter();
+        views.map(|(doc, view)| (documents.name(doc).clone(), view.heap_bytes(), view.document.live_bytes())).collect()
     }
+}
+
+fn has_stranded_own(documents: &Documents) -> bool {
+    documents.stranded.docs().any(|doc| documents.has_stranded_own(doc))
 }

@@ -55,10 +55,10 @@ struct Applicant {
 impl Peer {
     /// Answered by [`Output::Decided`] once the council has agreed or refused, which takes a quorum.
     pub fn submit(&mut self, now: Time, id: RequestId, motion: Motion) {
-        self.library.now = now;
-        match self.library.me() {
+        self.env.now = now;
+        match self.replica.documents.me() {
             Some(me) => self.put(Purpose::Client(id), me, motion),
-            None => self.library.outputs.push(Output::Decided { id, result: Err(Denial::NotMember) }),
+            None => self.env.effects.emit(Output::Decided { id, result: Err(Denial::NotMember) }),
         }
     }
 
@@ -138,14 +138,16 @@ impl Peer {
         while let Some((MotionId(number), result)) = self.council.next_decision() {
             any = true;
             match (self.motions.pending.remove(&number), result) {
-                (Some(Purpose::Client(id)), _) => self.library.outputs.push(Output::Decided { id, result }),
-                (Some(Purpose::Claim), _) => self.library.claim_decided(result.is_ok()),
+                (Some(Purpose::Client(id)), _) => self.env.effects.emit(Output::Decided { id, result }),
+                (Some(Purpose::Claim), _) => {
+                    self.replica.recovery.claim_decided(&mut self.env, &mut self.replica.documents, result)
+                }
                 (Some(Purpose::Profile), _) => {
                     result.into_iter().for_each(|()| self.own_profile.note_agreed());
                     self.keep_profile_current();
                 }
                 // The fault is this peer's, so the guest had better look for another.
-                (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.library.now, id),
+                (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.env.now, id),
                 (Some(Purpose::Guest(id)), Err(denial)) => {
                     self.deny(id, denial);
                     self.review_applicants();
@@ -157,7 +159,7 @@ impl Peer {
     }
 
     fn deny(&mut self, guest: LinkId, denial: Denial) {
-        let mut cx = Surroundings { now: self.library.now, library: &mut self.library, network: &mut self.network };
+        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
         self.links.iter_mut().filter(|link| link.id() == guest).for_each(|link| link.deny(denial, &mut cx));
     }
 
@@ -174,7 +176,7 @@ impl Peer {
     fn put(&mut self, purpose: Purpose, on_behalf_of: PeerId, motion: Motion) {
         self.motions.made += 1;
         self.motions.pending.insert(self.motions.made, purpose);
-        self.council.submit(self.library.now, MotionId(self.motions.made), on_behalf_of, motion);
+        self.council.submit(self.env.now, MotionId(self.motions.made), on_behalf_of, motion);
     }
 
     fn retract_for(&mut self, purpose: Purpose) {

@@ -1,6 +1,7 @@
 //! Real peers, one of which says what no sound peer would.
 
 mod limits;
+mod replica;
 
 use super::*;
 use crate::api::{Request, RequestId};
@@ -110,13 +111,14 @@ fn a_ledger_that_has_lost_its_end_is_not_believed() {
 fn a_revoked_key_cannot_forge_the_ledger() {
     let mut site = Site::new(0);
     site.revoke_the_rogue();
-    let Peer { council, links, library, network, .. } = &mut site.peers[ROGUE];
+    let Peer { council, links, env, replica, network, .. } = &mut site.peers[ROGUE];
     let mut forged = council.ledger().unwrap().clone();
     forged.apply(Position { index: Index(forged.index().0 + 1000), ..forged.position() }, None);
     assert!(!links.is_empty());
-    links.iter_mut().for_each(|link| link.tell_ledger(&forged, &mut Surroundings { now: site.now, library, network }));
+    let mut cx = Surroundings::new(replica.access(env), network);
+    links.iter_mut().for_each(|link| link.tell_ledger(&forged, &mut cx));
     site.run_for(Duration::from_secs(5));
-    assert!(site.peers[..ROGUE].iter().all(|peer| peer.library.read() < forged.index()));
+    assert!(site.peers[..ROGUE].iter().all(|peer| peer.replica.documents.progress.read() < forged.index()));
 }
 
 #[test]
@@ -133,7 +135,7 @@ fn garbage_on_a_link_harms_nobody_else() {
         site.run_for(Duration::from_secs(60));
         for peer in &mut site.peers[..ROGUE] {
             assert_eq!(peer.inspect().unwrap().peek("log").unwrap(), "ice floe", "seed {seed}");
-            dropped += peer.library.counts.iter().filter(|(name, _)| *name == "garbage on a link").count();
+            dropped += peer.env.counts.iter().filter(|(name, _)| *name == "garbage on a link").count();
         }
     }
     assert!(dropped >= 30, "only {dropped} peers noticed any garbage");
@@ -182,14 +184,14 @@ fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_re
 fn a_revoked_key_that_keeps_asking_to_return_adds_nothing_to_the_ledger() {
     let mut site = Site::new(0);
     site.revoke_the_rogue();
-    let before = site.peers[0].library.read();
+    let before = site.peers[0].replica.documents.progress.read();
     for _ in 0..20 {
         let Peer { links, network, .. } = &mut site.peers[ROGUE];
         let request_to_return = vec![2];
         network.send(links[0].id(), request_to_return);
         site.run_for(Duration::from_secs(1));
     }
-    assert_eq!(site.peers[0].library.read(), before);
+    assert_eq!(site.peers[0].replica.documents.progress.read(), before);
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! What this peer is waiting for. Each kind of work is judged by its outcome, and then must be given a reason.
 
+use super::replica::Replica;
 use super::{Inspector, freshness};
 use crate::api::State;
 use crate::change::Index;
+use crate::documents::Metadata;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
 use crate::replication::{Freshness, Link};
@@ -25,7 +27,9 @@ impl Inspector<'_> {
                 match state {
                     State::Joining => add(Work::Join, vec![self.why_behind(ledger)]),
                     State::Rejoining => add(Work::Return, vec![self.why_stranded(ledger)]),
-                    _ if self.0.library.stranded_count() > 0 => add(Work::Delivery, vec![self.why_stranded(ledger)]),
+                    _ if self.0.replica.documents.stranded.count() > 0 => {
+                        add(Work::Delivery, vec![self.why_stranded(ledger)])
+                    }
                     _ => {}
                 }
                 add(Work::Delivery, self.why_undelivered(ledger));
@@ -73,17 +77,19 @@ impl Inspector<'_> {
         // With nothing on its way from the neighbours, it must come from those who made the cut.
         let reason = self.catching_up().or_else(|| peer.council.lost_cut()).or_else(|| peer.council.obstacle());
         reason.unwrap_or_else(|| {
-            Cause::UnderWay { progress: peer.library.held().index.0 }.about(self.feeding_neighbours())
+            Cause::UnderWay { progress: peer.replica.documents.progress.held().index.0 }
+                .about(self.feeding_neighbours())
         })
     }
 
     fn why_stranded(&self, ledger: &Ledger) -> Reason {
-        let library = &self.0.library;
+        let Replica { documents, reports, .. } = &self.0.replica;
+        let held = documents.progress.held().index;
         match self.catching_up() {
             Some(reason) => reason,
-            None if library.held().index < ledger.stable().index => self.why_behind(ledger),
-            None if library.owes_reports() && library.held().index < ledger.newest().index => self.why_behind(ledger),
-            None => self.why_undecided(ledger, library.stranded_count() as u64),
+            None if held < ledger.stable().index => self.why_behind(ledger),
+            None if reports.are_owed() && held < ledger.newest().index => self.why_behind(ledger),
+            None => self.why_undecided(ledger, documents.stranded.count() as u64),
         }
     }
 
@@ -102,17 +108,19 @@ impl Inspector<'_> {
         absent.whom.retain(|key| !peer.forked_from.contains(key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
-        reasons.extend(peer.library.damaged_docs().next().map(|_| Cause::Damaged.into()));
+        reasons.extend(
+            peer.replica.documents.catalog.docs_where(Metadata::is_damaged).next().map(|_| Cause::Damaged.into()),
+        );
         reasons
     }
 
     /// Cleanup is done when all that this peer holds is stable, and it may discard those markers.
     fn why_not_clean(&self, ledger: &Ledger) -> Vec<Reason> {
-        let (library, roster) = (&self.0.library, ledger.roster());
-        let purged = library.purged();
-        if purged.cut.includes(library.have()) && purged.cut.includes(&ledger.newest().cut) {
+        let (documents, roster) = (&self.0.replica.documents, ledger.roster());
+        let purged = documents.progress.purged();
+        if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
             // An old copy keeps its markers.
-            return Vec::from_iter((library.stranded_count() > 0).then(|| self.why_stranded(ledger)));
+            return Vec::from_iter((documents.stranded.count() > 0).then(|| self.why_stranded(ledger)));
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
         let blockers = ledger.silence().blockers().into_iter().map(|blocker| blocker.peer);
@@ -138,7 +146,7 @@ impl Inspector<'_> {
             .filter(|&peer| Some(peer) != self.me() && !self.0.network.contact().contains(peer));
         reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
         if reasons.is_empty() || is_blocker {
-            let holds_all = library.held().index >= ledger.newest().index;
+            let holds_all = documents.progress.held().index >= ledger.newest().index;
             reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });
         }
         reasons

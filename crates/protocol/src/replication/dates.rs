@@ -9,9 +9,9 @@
 //! Both are spans of time, so wall clocks need not agree. A date can be late by a minute for each link that it crosses,
 //! and by five for a thin link that has been down for less than that.
 
+use super::access::DocAccess;
 use super::message::Message;
 use crate::change::DocId;
-use crate::library::Library;
 use crate::store;
 use crate::time::{Time, Wall};
 use rustc_hash::FxHashMap;
@@ -56,16 +56,16 @@ impl DateWriter {
     }
 
     /// Some of this document is about to be sent.
-    pub fn note(&mut self, doc: DocId, library: &Library, tolerance: Duration) {
-        let edited = library.edited(doc);
-        let age = library.wall.unix_seconds.saturating_sub(edited.unix_seconds);
+    pub fn note(&mut self, doc: DocId, docs: &DocAccess, tolerance: Duration) {
+        let edited = docs.catalog[doc].edited;
+        let age = docs.wall().unix_seconds.saturating_sub(edited.unix_seconds);
         let seconds = if age > tolerance.as_secs() { age } else { 0 };
         let is_news = match seconds {
             0 => self.noted.remove(&doc).is_some(),
             _ => self.noted.insert(doc, edited) != Some(edited),
         };
         if is_news {
-            self.unsent.push(store::encode(&Message::Age { doc: library.name(doc), seconds }));
+            self.unsent.push(store::encode(&Message::Age { doc: docs.name(doc), seconds }));
         }
     }
 }
@@ -86,8 +86,8 @@ impl DateReader {
         (self.ticked, self.noted) = (now.min(self.ticked + since_last), FxHashMap::default());
     }
 
-    pub fn hear_age(&mut self, doc: DocId, seconds: u64, library: &Library) {
-        let edited = Wall { unix_seconds: self.sent(library).unix_seconds.saturating_sub(seconds) };
+    pub fn hear_age(&mut self, doc: DocId, seconds: u64, docs: &DocAccess) {
+        let edited = Wall { unix_seconds: self.sent(docs).unix_seconds.saturating_sub(seconds) };
         if seconds == 0 {
             self.noted.remove(&doc)
         } else {
@@ -96,12 +96,12 @@ impl DateReader {
     }
 
     /// When the edits to this document that are arriving now were made, at the latest.
-    pub fn edited(&self, doc: DocId, library: &Library) -> Wall {
-        self.noted.get(&doc).copied().unwrap_or_else(|| self.sent(library))
+    pub fn edited(&self, doc: DocId, docs: &DocAccess) -> Wall {
+        self.noted.get(&doc).copied().unwrap_or_else(|| self.sent(docs))
     }
 
-    fn sent(&self, library: &Library) -> Wall {
-        let under_way = library.now - (self.ticked + TICK);
-        Wall { unix_seconds: library.wall.unix_seconds.saturating_sub(under_way.as_secs()) }
+    fn sent(&self, docs: &DocAccess) -> Wall {
+        let under_way = docs.now() - (self.ticked + TICK);
+        Wall { unix_seconds: docs.wall().unix_seconds.saturating_sub(under_way.as_secs()) }
     }
 }

@@ -2,16 +2,17 @@
 //!
 //! Each document is either *owed* or live. A live document's changes are sent as they come. When the link cannot take
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
-//! from the library as the link has room, the wanted ones first, and are then live again.
+//! from the store as the link has room, the wanted ones first, and are then live again.
 
 use super::message::Message;
 use super::outbox::Outbox;
 use super::tell::Told;
 use super::transfer::{Cargo, Transfer};
 use super::{Freshness, Surroundings};
+use crate::catch_up::{Fingerprint, cost};
 use crate::change::{DocId, Index};
+use crate::documents::Documents;
 use crate::ledger::Checkpoint;
-use crate::library::{Fingerprint, Library};
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -74,13 +75,13 @@ impl Turn<'_, '_> {
 }
 
 impl Feed {
-    pub fn new(serial: u32, read: Index, theirs: Holdings, library: &Library, wanted: &BTreeSet<DocId>) -> Feed {
+    pub fn new(serial: u32, read: Index, theirs: Holdings, documents: &Documents, wanted: &BTreeSet<DocId>) -> Feed {
         let marker_queue = theirs.previews.keys().copied().collect();
         let mut feed = Feed { serial, read, theirs, marker_queue, ..Feed::default() };
         let nothing = Checkpoint::default();
         // A document that this peer has never heard of is empty at every checkpoint that it holds.
-        for doc in library.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
-            if feed.lacks_any_of(doc, library) {
+        for doc in documents.catalog.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
+            if feed.lacks_any_of(doc, documents) {
                 feed.owe(doc, &nothing, wanted.contains(&doc));
             }
         }
@@ -155,7 +156,7 @@ impl Feed {
         }
     }
 
-    /// The library has moved on, and may now have what was missing.
+    /// The documents have moved on, and may now have what was missing.
     pub fn unpark(&mut self) {
         for doc in self.parked.drain(..).rev() {
             // A delta may be waiting for it in memory.
@@ -200,19 +201,21 @@ impl Feed {
 
     /// Any newer preview will do: its cut has the hidden changes, or else it keeps their anchors.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &Turn) -> bool {
-        let is_newer = || turn.cx.library.shown(doc).index > self.level(doc).index;
+        let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
         turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
     }
 
-    pub(super) fn lacks_any_of(&self, doc: DocId, library: &Library) -> bool {
+    pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {
         let level = self.level(doc);
         let known = |id: Id| self.theirs.have.contains(id) || level.cut.contains(id);
-        self.owes_whole(doc, library) || library.needs_base(doc, level.index) || library.has_news_for(doc, known)
+        self.owes_whole(doc, documents)
+            || cost::needs_base(documents, doc, level.index)
+            || documents.catalog[doc].journal.goes_beyond(known)
     }
 
     /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again.
-    pub(super) fn owes_whole(&self, doc: DocId, library: &Library) -> bool {
-        self.theirs.lost.contains_key(&doc) && !library.is_damaged(doc)
+    pub(super) fn owes_whole(&self, doc: DocId, documents: &Documents) -> bool {
+        self.theirs.lost.contains_key(&doc) && !documents.catalog[doc].is_damaged()
     }
 }
 

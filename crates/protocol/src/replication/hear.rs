@@ -4,15 +4,17 @@
 //! take long to decode, so of any other only the greeting and the request to join or return are.
 
 use super::Link;
+use super::access::DocAccess;
 use super::feed::{Feed, Holdings, Preview};
 use super::intake::Stage;
 use super::message::{CHANGES, Lane, Mention, Message, Subscription};
 use super::repeat::LastIgnored;
-use crate::change::{Change, DocId, Index, highest_clock};
+use crate::catch_up::NetChange;
+use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
 use crate::codec::{Malformed, decode_version};
+use crate::documents::Arrival;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
-use crate::library::{Arrival, Library, NetChange, News, is_valid_name};
 
 const MAX_WANTED: usize = 20_000;
 
@@ -26,7 +28,7 @@ impl From<Malformed> for Garbage {
     }
 }
 
-/// What a neighbour says that is the council's business.
+/// What a neighbour says that a link cannot act on by itself.
 pub(crate) enum Ask {
     /// The end of its ledger.
     Compare(Position),
@@ -35,16 +37,18 @@ pub(crate) enum Ask {
     /// It has taken this checkpoint for stable.
     Stable(Index),
     Denied(Denial, Index),
+    /// It has sent all of this checkpoint.
+    Hold(Checkpoint),
 }
 
 impl Link {
-    pub(crate) fn hear(&mut self, bytes: &[u8], library: &mut Library) -> Result<Option<Ask>, Garbage> {
+    pub(crate) fn hear(&mut self, bytes: &[u8], docs: &mut DocAccess) -> Result<Option<Ask>, Garbage> {
         if (!self.trusted || self.is_out_of_step) && !Message::is_introduction(bytes) {
             self.is_out_of_step = true;
             return Ok(None);
         }
         if let [CHANGES, batch @ ..] = bytes {
-            return self.hear_changes(batch, library).map(|()| None);
+            return self.hear_changes(batch, docs).map(|()| None);
         }
         let fed = self.intake.stage == Stage::Fed;
         match postcard::from_bytes(bytes).map_err(|_| Garbage)? {
@@ -64,11 +68,11 @@ impl Link {
             }
             Message::Subscribe(subscription) => {
                 let stable = subscription.stable;
-                self.hear_subscription(subscription, library)?;
+                self.hear_subscription(subscription, docs)?;
                 return Ok(Some(Ask::Stable(stable)));
             }
-            Message::Want { doc, wanted } => self.hear_wish(doc, wanted, library)?,
-            Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(library.find(doc))),
+            Message::Want { doc, wanted } => self.hear_wish(doc, wanted, docs)?,
+            Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(docs.catalog.find(doc))),
             Message::Feeding { serial } => {
                 if (serial, Stage::Asked) == (self.intake.serial, self.intake.stage) {
                     self.intake.stage = Stage::Fed;
@@ -78,36 +82,34 @@ impl Link {
                 let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
                 if fed {
                     let change = NetChange { since, at, purged, form, bytes: Default::default() };
-                    let doc = intern(library, doc)?;
-                    library.note_edited(doc, self.dates.edited(doc, library));
-                    self.intake.begin_base(lane, doc, change, len, resumable, library)?;
+                    let doc = intern(docs, doc)?;
+                    docs.note_edited(doc, self.dates.edited(doc, docs));
+                    self.intake.begin_base(lane, doc, change, len, resumable, docs)?;
                 }
             }
-            Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, library)?,
+            Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, docs)?,
             Message::Holds(mention) => {
                 let checkpoint = self.resolve(mention)?;
                 self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
                 self.custody.note_arrival();
-                if fed && library.hold_as_told(checkpoint).is_err() {
-                    self.intake.reset();
-                }
+                return Ok(fed.then_some(Ask::Hold(checkpoint)));
             }
-            Message::Repeat if fed => self.hear_repeat(library)?,
+            Message::Repeat if fed => self.hear_repeat(docs)?,
             Message::Owed { count, fresh } if fed => {
                 if count == 0 {
                     self.intake.last_large = LastIgnored::default();
                 }
-                self.intake.freshness.update(count, fresh.iter().filter_map(|name| library.find(name)).collect());
+                self.intake.freshness.update(count, fresh.iter().filter_map(|name| docs.catalog.find(name)).collect());
             }
             Message::Custody(ids) if ids.iter().any(|ids| ids.start.counter.checked_add(ids.len).is_none()) => {
                 return Err(Garbage);
             }
             Message::Custody(ids) => {
-                self.custody.hear(library.me(), &library.have().intersection(&ids.into_iter().collect()))
+                self.custody.hear(docs.me(), &docs.have().intersection(&ids.into_iter().collect()))
             }
             Message::Backlog(backlog) => self.backlog = backlog,
-            Message::Tick { seconds } => self.dates.hear_tick(library.now, seconds),
-            Message::Age { doc, seconds } => self.dates.hear_age(intern(library, doc)?, seconds, library),
+            Message::Tick { seconds } => self.dates.hear_tick(docs.now(), seconds),
+            Message::Age { doc, seconds } => self.dates.hear_age(intern(docs, doc)?, seconds, docs),
             Message::Piece { .. } | Message::Repeat | Message::Owed { .. } => {}
         }
         Ok(None)
@@ -118,53 +120,52 @@ impl Link {
         self.their_read = self.their_read.max(Some(read));
     }
 
-    fn hear_changes(&mut self, batch: &[u8], library: &mut Library) -> Result<(), Garbage> {
+    fn hear_changes(&mut self, batch: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
         // Only a peer that has subscribed is sent changes, and it subscribes only to members.
         if self.intake.serial == 0 {
             return Err(Garbage);
         }
         let mut names = Ok(());
-        let doc_of = |name: &str| intern(library, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
+        let doc_of = |name: &str| intern(docs, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
         let mut decoded = Vec::new();
         self.changes.decode(batch, doc_of, &mut decoded)?;
         names?;
         for (doc, change) in decoded {
             if self.intake.stage == Stage::Fed {
-                self.intake.last_large.note_taken(&change, &library.thresholds.limits);
-                self.hear_change(doc, change, library)?;
+                self.intake.last_large.note_taken(&change, &docs.thresholds().limits);
+                self.hear_change(doc, change, docs)?;
             } else {
-                self.intake.last_large.note_ignored(doc, change, &library.thresholds.limits);
+                self.intake.last_large.note_ignored(doc, change, &docs.thresholds().limits);
             }
         }
         Ok(())
     }
 
-    fn hear_repeat(&mut self, library: &mut Library) -> Result<(), Garbage> {
+    fn hear_repeat(&mut self, docs: &mut DocAccess) -> Result<(), Garbage> {
         let Some((doc, change)) = self.intake.last_large.take() else {
             // The next feed sends it in full.
-            library.counts.bump("large change asked for again");
+            docs.counts().bump("large change asked for again");
             self.intake.reset();
             return Ok(());
         };
-        library.counts.bump("large change spared a second crossing");
-        self.hear_change(doc, change, library)
+        docs.counts().bump("large change spared a second crossing");
+        self.hear_change(doc, change, docs)
     }
 
-    fn hear_change(&mut self, doc: DocId, change: Change, library: &mut Library) -> Result<(), Garbage> {
-        if change.clock() > highest_clock(library.read()) {
+    fn hear_change(&mut self, doc: DocId, change: Change, docs: &mut DocAccess) -> Result<(), Garbage> {
+        if change.clock() > highest_clock(docs.progress.read()) {
             return Err(Garbage);
         }
         self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
         if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
             self.custody.note_arrival();
         }
-        match library.receive(doc, &change) {
+        match docs.receive(doc, change) {
             Arrival::New => {
-                library.note_edited(doc, self.dates.edited(doc, library));
+                docs.note_edited(doc, self.dates.edited(doc, docs));
                 if self.upward {
-                    library.warm(doc);
+                    docs.warm(doc);
                 }
-                library.news.push(News::Change(doc, change));
             }
             Arrival::Duplicate => {}
             // What follows may depend on it, so take no more until the sender has read as far as this peer.
@@ -173,45 +174,51 @@ impl Link {
         Ok(())
     }
 
-    fn hear_piece(&mut self, lane: Lane, bytes: &[u8], library: &mut Library) -> Result<(), Garbage> {
-        if let Some((doc, change)) = self.intake.add_piece(lane, bytes, library)? {
-            if !change.is_within(&library.thresholds.limits) {
+    fn hear_piece(&mut self, lane: Lane, bytes: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
+        if let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? {
+            if !change.is_within(&docs.thresholds().limits) {
                 return Err(Garbage);
             }
             self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form.is_preview()));
-            self.intake.install(doc, change, library);
+            self.intake.install(doc, change, docs);
         }
         Ok(())
     }
 
-    fn hear_subscription(&mut self, subscription: Subscription, library: &mut Library) -> Result<(), Garbage> {
+    fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
         let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
         let held = self.resolve(held)?;
         let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
-        theirs.ahead.extend(self.resolve_all(ahead, library)?);
-        for (doc, at) in self.resolve_all(previews, library)? {
+        theirs.ahead.extend(self.resolve_all(ahead, docs)?);
+        for (doc, at) in self.resolve_all(previews, docs)? {
             let (index, base) = (at.index, theirs.ahead.insert(doc, at));
             theirs.previews.insert(doc, Preview { at: index, whole: base.unwrap_or_default() });
         }
         for (name, least) in lost {
-            theirs.lost.insert(intern(library, &name)?, least);
+            theirs.lost.insert(intern(docs, &name)?, least);
         }
         self.note_read(read);
         self.custody.forget();
-        self.custody.hear(library.me(), &theirs.have);
-        self.feed.take().into_iter().for_each(|feed| feed.end(library));
-        self.feed = Some(Feed::new(serial, read, theirs, library, &self.wanted));
+        self.custody.hear(docs.me(), &theirs.have);
+        self.feed.take().into_iter().for_each(|feed| feed.end(docs));
+        self.feed = Some(Feed::new(serial, read, theirs, docs, &self.wanted));
         Ok(())
     }
 
-    fn hear_wish(&mut self, name: &str, wanted: bool, library: &mut Library) -> Result<(), Garbage> {
+    fn hear_wish(&mut self, name: &str, wanted: bool, docs: &mut DocAccess) -> Result<(), Garbage> {
         if self.upward || (wanted && self.wanted.len() >= MAX_WANTED) {
             return Ok(());
         }
-        let Some(doc) = (if wanted { Some(intern(library, name)?) } else { library.find(name) }) else { return Ok(()) };
+        let Some(doc) = (if wanted { Some(intern(docs, name)?) } else { docs.catalog.find(name) }) else {
+            return Ok(());
+        };
         let is_news = if wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
         if is_news {
-            library.want(doc, wanted);
+            if wanted {
+                docs.want(doc)
+            } else {
+                docs.unwant(doc)
+            }
             self.feed.iter_mut().filter(|_| wanted).for_each(|feed| feed.promote(doc));
         }
         Ok(())
@@ -227,19 +234,19 @@ impl Link {
     fn resolve_all(
         &mut self,
         groups: Vec<(Mention, Vec<String>)>,
-        library: &mut Library,
+        docs: &mut DocAccess,
     ) -> Result<Vec<(DocId, Checkpoint)>, Garbage> {
-        let mut docs = Vec::new();
+        let mut resolved = Vec::new();
         for (at, names) in groups {
             let at = self.resolve(at)?;
             for name in names {
-                docs.push((intern(library, &name)?, at.clone()));
+                resolved.push((intern(docs, &name)?, at.clone()));
             }
         }
-        Ok(docs)
+        Ok(resolved)
     }
 }
 
-fn intern(library: &mut Library, name: &str) -> Result<DocId, Garbage> {
-    is_valid_name(name).then(|| library.intern(name)).ok_or(Garbage)
+fn intern(docs: &mut DocAccess, name: &str) -> Result<DocId, Garbage> {
+    is_valid_name(name).then(|| docs.intern(name)).ok_or(Garbage)
 }

@@ -1,10 +1,11 @@
 //! The receiving end of a feed.
 
 use super::Garbage;
+use super::access::DocAccess;
 use super::message::{Lane, Resumable};
 use super::repeat::LastIgnored;
+use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
 use crate::change::DocId;
-use crate::library::{Fingerprint, Installing, Library, NetChange};
 use crate::time::Time;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -109,24 +110,30 @@ impl Intake {
         self.installing.as_ref().map_or(!self.unheard.is_empty(), Installing::is_decoded)
     }
 
-    /// None while a base is being decoded.
-    pub fn next_message(&mut self, library: &mut Library) -> Option<Vec<u8>> {
-        let overflows = self.unheard_bytes > MAX_UNHEARD_BYTES;
-        let decoded = self.installing.take_if(|installing| overflows || installing.is_decoded());
-        match decoded.map(|installing| library.finish_install(installing)) {
-            Some(Ok(())) => self.refusals = 0,
-            Some(Err(_)) => self.refuse_base(library),
-            None => {}
+    /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
+    pub fn take_decoded(&mut self) -> Option<Installing> {
+        self.installing.take_if(|installing| self.unheard_bytes > MAX_UNHEARD_BYTES || installing.is_decoded())
+    }
+
+    /// What came of that.
+    pub fn note_installed(&mut self, result: Result<(), Unfit>, docs: &mut DocAccess) {
+        match result {
+            Ok(()) => self.refusals = 0,
+            Err(Unfit) => self.refuse_base(docs),
         }
+    }
+
+    /// None while a base is being decoded.
+    pub fn next_message(&mut self) -> Option<Vec<u8>> {
         let bytes = self.unheard.pop_front_if(|_| self.installing.is_none())?;
         self.unheard_bytes -= bytes.len();
         Some(bytes)
     }
 
-    pub fn install(&mut self, doc: DocId, change: NetChange, library: &mut Library) {
-        match library.begin_install(doc, change) {
+    pub fn install(&mut self, doc: DocId, change: NetChange, docs: &mut DocAccess) {
+        match docs.begin_install(doc, change) {
             Ok(installing) => self.installing = installing,
-            Err(_) => self.refuse_base(library),
+            Err(_) => self.refuse_base(docs),
         }
     }
 
@@ -134,11 +141,11 @@ impl Intake {
         self.refusals >= PROMPT_REFUSALS && self.stage != Stage::Fed
     }
 
-    fn refuse_base(&mut self, library: &mut Library) {
-        library.counts.bump("unfit base");
+    fn refuse_base(&mut self, docs: &mut DocAccess) {
+        docs.counts().bump("unfit base");
         self.refusals += 1;
         if let Some(doublings) = self.refusals.checked_sub(PROMPT_REFUSALS) {
-            self.ask_at = library.now + FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS));
+            self.ask_at = docs.now() + FIRST_PAUSE * (1 << doublings.min(MAX_DOUBLINGS));
         }
         self.reset();
     }
@@ -150,17 +157,17 @@ impl Intake {
         mut change: NetChange,
         len: u32,
         resumable: Option<Resumable>,
-        library: &mut Library,
+        docs: &mut DocAccess,
     ) -> Result<(), Garbage> {
         if let Some(Resumable { fingerprint, skipped }) = resumable.filter(|resumable| resumable.skipped > 0) {
-            let Some(bytes) = library.partial_base(fingerprint, skipped as usize) else {
+            let Some(bytes) = docs.partial_base(fingerprint, skipped as usize) else {
                 // The next subscription does not name it.
                 self.reset();
                 return Ok(());
             };
             change.bytes = bytes.into();
         }
-        let arriving = Arriving { doc, change, final_len: len as usize, resumable, began: library.now };
+        let arriving = Arriving { doc, change, final_len: len as usize, resumable, began: docs.now() };
         self.arriving[lane as usize] = Some(arriving);
         if len <= MAX_BASE_BYTES { Ok(()) } else { Err(Garbage) }
     }
@@ -175,7 +182,7 @@ impl Intake {
         &mut self,
         lane: Lane,
         piece: &[u8],
-        library: &mut Library,
+        docs: &mut DocAccess,
     ) -> Result<Option<(DocId, NetChange)>, Garbage> {
         let arriving = &mut self.arriving[lane as usize];
         let Arriving { change, final_len: len, resumable, .. } = arriving.as_mut().ok_or(Garbage)?;
@@ -191,10 +198,10 @@ impl Intake {
         let complete = change.bytes.len() >= *len;
         match *resumable {
             Some(Resumable { fingerprint, .. }) if !complete => {
-                library.keep_partial_base(fingerprint, change.at.index, &change.bytes);
+                docs.keep_partial_base(fingerprint, change.at.index, &change.bytes);
             }
             Some(Resumable { fingerprint, skipped }) => {
-                library.forget_partial_base(fingerprint);
+                docs.forget_partial_base(fingerprint);
                 // A damaged log may have lost some of the first part.
                 if skipped > 0 && Fingerprint::of(&change.bytes) != fingerprint {
                     self.reset();
@@ -204,33 +211,5 @@ impl Intake {
             None => {}
         }
         Ok(arriving.take_if(|_| complete).map(|base| (base.doc, base.change)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::config::Config;
-    use crate::identity::PeerId;
-    use crate::ledger::tests::{found, profile};
-    use crate::library::Form;
-    use crate::store::{MemoryDisk, Store};
-    use crate::time::Wall;
-
-    #[test]
-    fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
-        let (store, ledger) = (Store::open(Box::new(MemoryDisk::new())).unwrap(), found(3));
-        let mut library = Library::open(store, &Config::new(profile(1)), 0, Time::default(), Wall::default());
-        library.read_ledger(&ledger, Some(PeerId(1)));
-        let (doc, mut intake, mut asked) = (library.intern("log"), Intake::default(), 0);
-        while library.now - Time::default() < Duration::from_secs(3600) {
-            let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
-            let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
-            intake.install(doc, change, &mut library);
-            intake.next_message(&mut library);
-            assert!(library.lost_docs().eq([doc]));
-            (library.now, asked) = (intake.ask_at.max(library.now + Duration::from_secs(1)), asked + 1);
-        }
-        assert!(intake.keeps_refusing() && asked < 20, "it asked {asked} times in an hour");
     }
 }

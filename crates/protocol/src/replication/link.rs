@@ -1,6 +1,7 @@
 //! One neighbour: who may be told what, and when to say it.
 
 use super::Backlog;
+use super::access::DocAccess;
 use super::custody::Custody;
 use super::dates::DateReader;
 use super::feed::{Feed, Turn};
@@ -10,9 +11,10 @@ use super::outbox::Outbox;
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeDecoder, VersionDecoder, encode_version};
 use crate::config::Config;
+use crate::documents::{Documents, Fetch};
+use crate::env::DocEvent;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Checkpoint, Denial, Ledger, Standing};
-use crate::library::{Library, News};
 use crate::network::{LinkId, Network};
 use crate::store;
 use crate::time::Time;
@@ -23,8 +25,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Surroundings<'a> {
     pub now: Time,
-    pub library: &'a mut Library,
+    pub docs: DocAccess<'a>,
     pub network: &'a mut Network,
+}
+
+impl<'a> Surroundings<'a> {
+    /// For one call.
+    pub fn new(docs: DocAccess<'a>, network: &'a mut Network) -> Surroundings<'a> {
+        Surroundings { now: docs.now(), docs, network }
+    }
 }
 
 /// What the two ends of a link are, if documents may pass between them.
@@ -86,22 +95,22 @@ impl Link {
             first_read: None,
             admitted: Index(0),
             wanted: BTreeSet::new(),
-            outbox: Outbox::new(cx.now, id, local, cx.network.rate_kbit(id), cx.library.thresholds),
+            outbox: Outbox::new(cx.now, id, local, cx.network.rate_kbit(id), *cx.docs.thresholds()),
             feed: None,
             intake: Intake::default(),
             custody: Custody::default(),
-            changes: ChangeDecoder::new(cx.library.thresholds.limits.unpacked_batch_bytes),
+            changes: ChangeDecoder::new(cx.docs.thresholds().limits.unpacked_batch_bytes),
             cuts: VersionDecoder::new(),
             dates: DateReader::new(cx.now),
             backlog: Backlog::default(),
         };
-        link.send(&Message::Hello { read: cx.library.read(), term }, cx);
+        link.send(&Message::Hello { read: cx.docs.progress.read(), term }, cx);
         link
     }
 
-    pub fn close(self, library: &mut Library) {
-        self.feed.into_iter().for_each(|feed| feed.end(library));
-        self.wanted.into_iter().for_each(|doc| library.want(doc, false));
+    pub fn close(self, docs: &mut DocAccess) {
+        self.feed.into_iter().for_each(|feed| feed.end(docs));
+        self.wanted.into_iter().for_each(|doc| docs.unwant(doc));
     }
 
     pub fn id(&self) -> LinkId {
@@ -135,7 +144,7 @@ impl Link {
             _ => {}
         }
         if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {
-            cx.library.wanted_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_wanted(doc, true, cx));
+            cx.docs.demand.wanted().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_wanted(doc, true, cx));
         }
     }
 
@@ -149,7 +158,7 @@ impl Link {
     }
 
     pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
-        self.send(&Message::Denied(denial, cx.library.read()), cx);
+        self.send(&Message::Denied(denial, cx.docs.progress.read()), cx);
     }
 
     /// None unless the neighbour is a member that can be heard, and takes this peer for one too.
@@ -209,20 +218,21 @@ impl Link {
         self.feed.iter_mut().for_each(Feed::reread);
     }
 
-    pub fn pass_on(&mut self, news: &News, cx: &mut Surroundings) {
-        match news {
-            News::Change(doc, change) => self.offer(*doc, change, cx),
-            News::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
+    pub fn pass_on(&mut self, event: &DocEvent, cx: &mut Surroundings) {
+        match event {
+            DocEvent::Change(doc, change) => self.offer(*doc, change, cx),
+            DocEvent::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
                 feed.owe(*doc, level, self.wanted.contains(doc));
                 feed.unpark();
             }),
-            News::Wanted(doc, wanted) => self.tell_wanted(*doc, *wanted, cx),
-            News::Coded => self.feed.iter_mut().for_each(|feed| {
+            DocEvent::Wanted(doc) => self.tell_wanted(*doc, true, cx),
+            DocEvent::Unwanted(doc) => self.tell_wanted(*doc, false, cx),
+            DocEvent::DeltaReady => self.feed.iter_mut().for_each(|feed| {
                 feed.unpark();
                 self.wanted.iter().for_each(|&doc| feed.promote(doc));
             }),
-            News::Hiding(doc) => self.tell_hiding(*doc, cx),
-            News::Lost => self.start_over(),
+            DocEvent::Hiding(doc) => self.tell_hiding(*doc, cx),
+            DocEvent::Retracted => self.start_over(),
         }
     }
 
@@ -243,15 +253,15 @@ impl Link {
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
         if !flows || !feed.announced {
-            return feed.owe(doc, cx.library.shown(doc), is_wanted);
+            return feed.owe(doc, cx.docs.shown(doc), is_wanted);
         }
         feed.note_change(span);
         self.outbox.date(doc, cx);
         if sidetracks {
-            cx.library.counts.bump("change sidetracked");
-            return self.outbox.sidetrack(doc, cx.library.name(doc), change);
+            cx.docs.counts().bump("change sidetracked");
+            return self.outbox.sidetrack(doc, cx.docs.name(doc), change);
         }
-        self.outbox.push(cx.network, doc, cx.library.name(doc), change);
+        self.outbox.push(cx.network, doc, cx.docs.name(doc), change);
         if self.upward || is_wanted {
             self.outbox.hurry();
         }
@@ -262,7 +272,7 @@ impl Link {
 
     /// `ledger-first`: each end has read as far as the other before a change is sent.
     fn may_feed(&self, cx: &Surroundings) -> bool {
-        let read = cx.library.read();
+        let read = cx.docs.progress.read();
         let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
         self.syncing.is_some() && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
     }
@@ -279,7 +289,7 @@ impl Link {
         let update = ledger.update_since(read);
         let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.outbox.mention(checkpoint));
         let bytes = self.outbox.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
-        cx.library.counts.add("stability-bytes", if self.local { 0 } else { bytes as u64 });
+        cx.docs.counts().add("stability-bytes", if self.local { 0 } else { bytes as u64 });
         self.outbox.share(&update.newest);
         self.their_read = Some(ledger.index());
     }
@@ -325,40 +335,41 @@ impl Link {
         if self.local || !self.is_between_members() || !cx.network.is_alive(self.id()) {
             return Time::NEVER;
         }
-        if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.library.have()) {
+        if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.docs.have()) {
             cx.network.send(self.id(), store::encode(&Message::Custody(ids)));
         }
         self.custody.deadline()
     }
 
     fn subscribe(&mut self, cx: &mut Surroundings) {
-        let library = &*cx.library;
-        self.custody.subscribed(self.neighbour, library.have());
+        let docs = &cx.docs;
+        let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
+        self.custody.subscribed(self.neighbour, docs.have());
         self.intake.serial += 1;
         self.intake.stage = Stage::Asked;
         let subscription = Subscription {
             serial: self.intake.serial,
-            read: library.read(),
-            stable: library.stable(),
-            held: self.outbox.mention(library.held()),
-            have: encode_version(library.have(), &library.held().cut),
-            ahead: self.by_checkpoint(library, Library::ahead),
-            previews: self.by_checkpoint(library, Library::preview),
-            lost: library.lost_docs().map(|doc| (library.name(doc).to_string(), library.least_base(doc))).collect(),
-            partial: library.partial_bases(),
+            read: docs.progress.read(),
+            stable: docs.stability.stable(),
+            held: self.outbox.mention(docs.progress.held()),
+            have: encode_version(docs.have(), &docs.progress.held().cut),
+            ahead: self.by_checkpoint(docs, Documents::ahead),
+            previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
+            lost: lost.map(|(_, meta)| (meta.name.to_string(), meta.least_base())).collect(),
+            partial: docs.partial_bases(),
         };
         self.send(&Message::Subscribe(subscription), cx);
-        cx.library.hiding_docs().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
+        cx.docs.previews.hiding().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
     }
 
     fn by_checkpoint(
         &mut self,
-        library: &Library,
-        of: fn(&Library, DocId) -> Option<&Checkpoint>,
+        documents: &Documents,
+        of: fn(&Documents, DocId) -> Option<&Checkpoint>,
     ) -> Vec<(Mention, Vec<String>)> {
         let mut groups = BTreeMap::new();
-        for (doc, at) in library.docs().filter_map(|doc| Some((doc, of(library, doc)?))) {
-            groups.entry(at.index).or_insert((at, Vec::new())).1.push(library.name(doc).to_string());
+        for (doc, at) in documents.catalog.docs().filter_map(|doc| Some((doc, of(documents, doc)?))) {
+            groups.entry(at.index).or_insert((at, Vec::new())).1.push(documents.name(doc).to_string());
         }
         groups.into_values().map(|(at, names)| (self.outbox.mention(at), names)).collect()
     }
@@ -366,14 +377,14 @@ impl Link {
     /// Wishes only travel towards the root, where most edits come from.
     fn tell_wanted(&mut self, doc: DocId, wanted: bool, cx: &mut Surroundings) {
         if self.upward && self.is_listed {
-            let name = cx.library.name(doc).clone();
+            let name = cx.docs.name(doc).clone();
             self.send(&Message::Want { doc: &name, wanted }, cx);
         }
     }
 
     fn tell_hiding(&mut self, doc: DocId, cx: &mut Surroundings) {
         if self.upward && self.outbox.thin {
-            let name = cx.library.name(doc).clone();
+            let name = cx.docs.name(doc).clone();
             self.send(&Message::Hiding { doc: &name }, cx);
         }
     }

@@ -1,10 +1,10 @@
 //! The messages of one link. They arrive in order and exactly once, so later ones may lean on earlier ones.
 
 use super::Backlog;
+use crate::catch_up::{Fingerprint, Form};
 use crate::change::Index;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
-use crate::library::{Fingerprint, Form};
 use driftline_text::Span;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

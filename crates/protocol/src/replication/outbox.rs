@@ -90,7 +90,7 @@ impl Outbox {
         if self.changes.is_empty() && self.siding.is_none() {
             self.dates.tick_if_due(cx.now);
         }
-        self.dates.note(doc, cx.library, if self.thin { ROUGHLY } else { CLOSELY });
+        self.dates.note(doc, &cx.docs, if self.thin { ROUGHLY } else { CLOSELY });
     }
 
     /// On a busy link it leaves with the next batch, since a packet of its own would cost thirty times as much.

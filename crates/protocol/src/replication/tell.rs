@@ -24,7 +24,7 @@ impl Feed {
     }
 
     pub(super) fn tell_holds(&mut self, turn: &mut Turn) {
-        let held = turn.cx.library.held();
+        let held = turn.cx.docs.progress.held();
         let newer = std::mem::replace(&mut self.told.looked, held.index) < held.index;
         if newer {
             self.unpark();
@@ -44,7 +44,7 @@ impl Feed {
 
     pub(super) fn tell_progress(&mut self, turn: &mut Turn) {
         // A peer that has not joined yet is nobody to be caught up with.
-        let joining = !turn.cx.library.has_caught_up();
+        let joining = !turn.cx.docs.progress.has_caught_up();
         let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
         if count > 0 && turn.cx.now < self.told.progress_at {
             return;
@@ -56,7 +56,7 @@ impl Feed {
         };
         let fresh = if count > 0 { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
         if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1) != (count, &fresh)) {
-            let names = fresh.iter().map(|&doc| turn.cx.library.name(doc).to_string()).collect();
+            let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
             turn.send(&Message::Owed { count, fresh: names });
             self.told.owed = Some((count, fresh));
         }

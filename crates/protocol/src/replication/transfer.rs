@@ -1,12 +1,13 @@
 //! Paying off owed documents, a piece at a time.
 
+use super::access::DocAccess;
 use super::feed::{Feed, Turn};
 use super::message::{Lane, Message, Resumable};
+use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};
+use crate::documents::journal::Replay;
 use crate::ledger::Checkpoint;
-use crate::library::{Fingerprint, Form, Haste, Library, NetChange, Replay};
 use crate::time::Time;
-use driftline_text::Version;
 use std::cmp::Reverse;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
@@ -28,17 +29,17 @@ pub struct Transfer {
 
 impl Turn<'_, '_> {
     /// In the form that suits the link.
-    fn net_change(&mut self, doc: DocId, level: &Checkpoint, have: &Version, haste: Haste) -> Option<NetChange> {
-        let library = &mut *self.cx.library;
+    fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        let docs = &mut self.cx.docs;
         if self.outbox.local {
-            return library.image(doc);
+            return docs.image(doc);
         }
-        let delta = library.delta(doc, level, have, haste)?;
-        if delta.is_within(&library.thresholds.limits) {
+        let delta = docs.delta(doc, recipient)?;
+        if delta.is_within(&docs.thresholds().limits) {
             return Some(delta);
         }
-        library.counts.bump("delta too heavy, sent as an image");
-        library.image(doc)
+        docs.counts().bump("delta too heavy, sent as an image");
+        docs.image(doc)
     }
 }
 
@@ -53,10 +54,10 @@ impl Feed {
     }
 
     /// Its link has ended, or the neighbour has subscribed afresh.
-    pub fn end(self, library: &mut Library) {
+    pub fn end(self, docs: &mut DocAccess) {
         for Transfer { doc, cargo, .. } in self.transfers.into_iter().flatten() {
             if let Cargo::Base { change, fingerprint: Some(fingerprint), .. } = cargo {
-                library.keep_interrupted_base(doc, fingerprint, *change);
+                docs.keep_interrupted_base(doc, fingerprint, *change);
             }
         }
     }
@@ -67,17 +68,17 @@ impl Feed {
         doc: DocId,
         level: &Checkpoint,
         least: Index,
-        haste: Haste,
+        priority: Priority,
         turn: &mut Turn,
     ) -> Option<NetChange> {
         let suits = |fingerprint, change: &NetChange| {
             self.theirs.partial.contains_key(&fingerprint)
                 && [Index(0), level.index].contains(&change.since.index)
                 && change.at.index >= least
-                && (haste != Haste::None || !change.form.is_preview())
+                && (priority != Priority::Low || !change.form.is_preview())
         };
-        let interrupted = turn.cx.library.take_interrupted_base(doc, suits);
-        interrupted.or_else(|| turn.net_change(doc, level, &self.theirs.have, haste))
+        let interrupted = turn.cx.docs.take_interrupted_base(doc, suits);
+        interrupted.or_else(|| turn.net_change(doc, Recipient { level, have: &self.theirs.have, priority }))
     }
 
     pub(super) fn pay_off(&mut self, turn: &mut Turn) {
@@ -118,56 +119,58 @@ impl Feed {
 
     /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest.
     fn next_doc(&mut self, turn: &Turn) -> Option<DocId> {
-        let library = &*turn.cx.library;
-        let cost = |doc| {
+        let docs = &turn.cx.docs;
+        let rank = |doc| {
             let level = self.level(doc).index;
-            let turnover = if level < library.shown(doc).index { library.turnover(doc) } else { 0 };
-            (Reverse(turnover), library.cost_from(doc, level))
+            let turnover = if level < docs.shown(doc).index { cost::turnover(docs, doc) } else { 0 };
+            (Reverse(turnover), cost::bytes_from(docs, doc, level))
         };
-        if let Some(at) = (0..self.wanted_queue.len()).min_by_key(|&at| cost(self.wanted_queue[at])) {
+        if let Some(at) = (0..self.wanted_queue.len()).min_by_key(|&at| rank(self.wanted_queue[at])) {
             return Some(self.wanted_queue.swap_remove(at));
         }
         // No wishes come from above, but the busiest documents are those that most people have open.
         let busiest =
-            (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(library.heat(self.queue[at])));
+            (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(docs.demand.heat(self.queue[at])));
         self.queue.remove(busiest.unwrap_or(0)).or_else(|| self.marker_queue.pop_front())
     }
 
     fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
-        let (unhides, library) = (self.can_unhide(doc, turn), &mut *turn.cx.library);
-        if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, library)) {
+        let (unhides, docs) = (self.can_unhide(doc, turn), &mut turn.cx.docs);
+        if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, docs)) {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
         }
-        if self.owes_whole(doc, library) {
+        if self.owes_whole(doc, docs) {
             let least = self.theirs.lost[&doc].max(self.whole_level(doc).index);
-            let able = library.level(doc).index >= least && library.is_whole(doc);
-            let change = able.then(|| self.net_change(doc, &Checkpoint::default(), least, Haste::None, turn)).flatten();
+            let able = docs.level(doc).index >= least && docs.is_whole(doc);
+            let change =
+                able.then(|| self.net_change(doc, &Checkpoint::default(), least, Priority::Low, turn)).flatten();
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
         if unhides {
-            library.counts.bump("preview renewed");
-        } else if !library.needs_base(doc, level.index) {
-            let replay = library.news_for(doc, |id| self.has(id.into()) || level.cut.contains(id));
+            docs.counts().bump("preview renewed");
+        } else if !cost::needs_base(docs, doc, level.index) {
+            let replay = docs.replay(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
             let is_awaited = turn.outbox.thin && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
-            let most = library.most_replayed(doc).max(patience * library.thresholds.replay_changes);
-            if replay.settled <= most || !library.is_whole(doc) {
-                let level = if replay.is_complete { library.shown(doc) } else { level }.clone();
+            let most =
+                cost::most_replayed(docs, doc, docs.thresholds()).max(patience * docs.thresholds().replay_changes);
+            if replay.settled <= most || !docs.is_whole(doc) {
+                let level = if replay.is_complete { docs.shown(doc) } else { level }.clone();
                 return Some(Transfer { doc, cargo: Cargo::Changes(replay), level });
             }
         }
-        let haste = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
-            (false, _) => Haste::None,
-            (true, false) => Haste::Some,
-            (true, true) => Haste::Much,
+        let priority = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
+            (false, _) => Priority::Low,
+            (true, false) => Priority::Normal,
+            (true, true) => Priority::High,
         };
-        let change = self.net_change(doc, self.whole_level(doc), Index(level.index.0 + 1), haste, turn);
+        let change = self.net_change(doc, self.whole_level(doc), Index(level.index.0 + 1), priority, turn);
         let is_newcomer = self.theirs.held.index == Index(0);
-        let change = change.or_else(|| turn.cx.library.missing(doc).filter(|_| is_newcomer));
+        let change = change.or_else(|| catch_up::missing(&turn.cx.docs, doc).filter(|_| is_newcomer));
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -181,9 +184,9 @@ impl Feed {
             self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
             return None;
         }
-        let library = &mut *turn.cx.library;
-        let able = library.level(doc).index >= needed && library.is_whole(doc);
-        let change = able.then(|| self.net_change(doc, self.whole_level(doc), needed, Haste::None, turn)).flatten();
+        let docs = &turn.cx.docs;
+        let able = docs.level(doc).index >= needed && docs.is_whole(doc);
+        let change = able.then(|| self.net_change(doc, self.whole_level(doc), needed, Priority::Low, turn)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -195,9 +198,9 @@ impl Feed {
         turn.outbox.date(doc, turn.cx);
         let [since, at, purged] =
             [&change.since, &change.at, &change.purged].map(|checkpoint| turn.outbox.mention(checkpoint));
-        let name = turn.cx.library.name(doc).clone();
+        let name = turn.cx.docs.name(doc).clone();
         let (form, level, len) = (change.form, change.at.clone(), change.bytes.len() as u32);
-        let is_long = turn.outbox.thin && change.bytes.len() > turn.cx.library.thresholds.resumable_bytes;
+        let is_long = turn.outbox.thin && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
         let fingerprint = is_long.then(|| Fingerprint::of(&change.bytes));
         let skipped = fingerprint.and_then(|it| self.theirs.partial.remove(&it)).filter(|&it| it < len).unwrap_or(0);
         let resumable = fingerprint.map(|fingerprint| Resumable { fingerprint, skipped });
@@ -208,7 +211,7 @@ impl Feed {
 
     /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.
     fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
-        let (doc, piece_bytes) = (transfer.doc, turn.cx.library.thresholds.piece_bytes);
+        let (doc, piece_bytes) = (transfer.doc, turn.cx.docs.thresholds().piece_bytes);
         match &mut transfer.cargo {
             Cargo::Base { change, sent, .. } => {
                 let bytes = &change.bytes;
@@ -230,7 +233,7 @@ impl Feed {
                 {
                     // The other lane may have been at the same document.
                     if !self.has(change.span()) {
-                        turn.outbox.push(turn.cx.network, doc, turn.cx.library.name(doc), &change);
+                        turn.outbox.push(turn.cx.network, doc, turn.cx.docs.name(doc), &change);
                         self.note_change(change.span());
                     }
                 }

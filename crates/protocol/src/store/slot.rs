@@ -9,7 +9,7 @@ pub enum Kind {
     Ledger,
     /// A voter's Raft log and waiting checkpoints, and rows on their way to the leader.
     Council,
-    /// How far the library has read the ledger, and the checkpoint that it holds.
+    /// How far the documents have heeded the ledger, and the checkpoint that they hold.
     Progress,
     /// The cut of a base that is ahead of that checkpoint.
     Cut,

@@ -3,7 +3,8 @@
 use super::*;
 use crate::api::{Rejection, Reply};
 use crate::change::{Change, highest_clock};
-use crate::library::News;
+use crate::clients::edit::{self, Draft};
+use crate::env::DocEvent;
 use driftline_text::{Edit, Id, Splice};
 
 impl Site {
@@ -13,9 +14,10 @@ impl Site {
 
     fn edit(&mut self, peer: usize, patches: Vec<Splice>) -> Result<Reply, Rejection> {
         self.run_for(Duration::from_millis(20));
-        let library = &mut self.peers[peer].library;
-        let result = library.edit(library.find("log").unwrap(), self.now.micros.to_string(), None, patches);
-        self.peers[peer].spread_news();
+        let Peer { env, replica: Replica { documents, reports, recovery, .. }, .. } = &mut self.peers[peer];
+        let (doc, id) = (documents.catalog.find("log").unwrap(), self.now.micros.to_string());
+        let result = edit::save(env, documents, reports, recovery, doc, id, Draft::Patches(None, patches));
+        self.peers[peer].spread_events();
         result
     }
 
@@ -28,9 +30,9 @@ impl Site {
             id = edit.span().end();
             edit
         });
-        let change = Change { basis: rogue.library.held().index, edits: edits.collect() };
-        rogue.library.news.push(News::Change(rogue.library.find("log").unwrap(), change));
-        rogue.spread_news();
+        let change = Change { basis: rogue.replica.documents.progress.held().index, edits: edits.collect() };
+        rogue.env.effects.raise(DocEvent::Change(rogue.replica.documents.catalog.find("log").unwrap(), change));
+        rogue.spread_events();
     }
 
     fn run_until(&mut self, mut is_so: impl FnMut(&mut Site) -> bool) {
@@ -58,7 +60,7 @@ fn an_absurd_clock_is_refused() {
 #[test]
 fn the_highest_clock_that_is_taken_stops_typing_only_until_the_next_checkpoint() {
     let mut site = Site::new(0);
-    site.forge(&[(highest_clock(site.peers[0].library.read()), "!")]);
+    site.forge(&[(highest_clock(site.peers[0].replica.documents.progress.read()), "!")]);
     site.run_for(Duration::from_secs(1));
     assert_eq!(site.edit(0, splice(0, 0, "?")), Err(Rejection::TooLarge));
     site.run_for(Duration::from_secs(60));

@@ -1,0 +1,157 @@
+//! Making what brings a neighbour's base up to date.
+//!
+//! After days without a purge, a busy document's base is tens of megabytes. So each copy is let go as soon as the next
+//! has been made from it, and only one large delta is coded at a time, as a chore.
+
+use super::net_change::{Form, NetChange, Priority, Recipient};
+use super::thin::thin_out;
+use crate::change::{DocId, Index};
+use crate::chore::Pending;
+use crate::cleanup::compact;
+use crate::documents::{Condition, Documents, preview};
+use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
+use crate::reports::Reports;
+use crate::time::Time;
+use driftline_text::{Document, Version};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// How long a large delta is kept for the feed that asked for it.
+const CODED_DELTA_WAIT: Duration = Duration::from_secs(15 * 60);
+
+/// A large document's delta, which is coded as a chore and waits here until a feed asks for it again.
+struct LargeDelta {
+    /// The document, and the neighbour's level and priority.
+    asked: (DocId, Index, Priority),
+    change: NetChange,
+    bytes: Pending<Vec<u8>>,
+    done: Option<Time>,
+}
+
+/// The net changes that are dear enough to be made only once.
+#[derive(Default)]
+pub struct Encoder {
+    /// The images that are being sent, by document, checkpoint and purge. A gateway sends each to its whole site at once.
+    images: BTreeMap<(DocId, Index, Index), Weak<Vec<u8>>>,
+    deltas: Vec<LargeDelta>,
+}
+
+impl Encoder {
+    /// For a neighbour at this site. None if the base is damaged.
+    pub fn image(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+    ) -> Option<NetChange> {
+        if let Some(at) = documents.previews.at(doc).cloned() {
+            let bytes = preview::load(&mut env.store, doc).snapshot_fast();
+            return Some(NetChange::whole_preview(at, Form::PreviewImage, bytes));
+        }
+        let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
+        let key = (doc, at.index, purged.index);
+        self.images.retain(|_, bytes| bytes.strong_count() > 0);
+        let bytes = match self.images.get(&key).and_then(Weak::upgrade) {
+            Some(bytes) => bytes,
+            None => {
+                let bytes = Arc::new(settled_image(env, documents, reports, doc)?);
+                self.images.insert(key, Arc::downgrade(&bytes));
+                bytes
+            }
+        };
+        Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Image, bytes })
+    }
+
+    /// For a neighbour elsewhere. None if the base is damaged, or if it will take until [`DocEvent::DeltaReady`].
+    pub fn delta(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+        Recipient { level, have, priority }: Recipient,
+    ) -> Option<NetChange> {
+        if let Some(at) = documents.previews.at(doc).cloned() {
+            // A preview can only be passed on whole, since it lacks markers that a net change might count on.
+            let bytes = preview::load(&mut env.store, doc).delta(&Version::default(), &at.cut, &Version::default());
+            return Some(NetChange::whole_preview(at, Form::PreviewDelta, bytes));
+        }
+        let asked = (doc, level.index, priority);
+        if let Some(at) = self.deltas.iter().position(|delta| delta.asked == asked) {
+            let LargeDelta { change, bytes, .. } = self.deltas[at].done.map(|_| self.deltas.swap_remove(at))?;
+            return Some(NetChange { bytes: bytes.result().into(), ..change });
+        }
+        let must_wait = documents.is_large(doc, &env.thresholds) && self.is_busy();
+        if must_wait && priority == Priority::Low {
+            return None;
+        }
+        let base = settled_copy(env, documents, reports, doc)?;
+        let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
+        // What was purged here can no longer be told as a change, and nor can a write-off.
+        let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
+        let since = if purged.index > level.index || passes_write_off { Checkpoint::default() } else { level.clone() };
+        let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
+        if let Some(preview) = thin_out(env, doc, &base, &change, have, priority) {
+            return Some(preview);
+        }
+        let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
+        let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable));
+        if !documents.is_large(doc, &env.thresholds) {
+            change.bytes = code().into();
+            return Some(change);
+        }
+        if !must_wait {
+            self.deltas.push(LargeDelta { asked, change, bytes: env.effects.queue_chore(markers, code), done: None });
+            env.counts.bump("delta coded as a chore");
+        }
+        None
+    }
+
+    /// Whether a chore is coding a delta. Then a large base is in memory already, and whatever can wait loads no other.
+    pub fn is_busy(&self) -> bool {
+        self.deltas.iter().any(|delta| delta.done.is_none())
+    }
+
+    pub(super) fn review(&mut self, env: &mut Env) {
+        for delta in self.deltas.iter_mut().filter(|delta| delta.done.is_none() && delta.bytes.is_done()) {
+            delta.done = Some(env.now);
+            env.effects.raise(DocEvent::DeltaReady);
+        }
+        self.deltas.retain(|delta| delta.done.is_none_or(|done| env.now - done < CODED_DELTA_WAIT));
+    }
+}
+
+/// What a newcomer is sent of a damaged document, which must not hold it up. None if it is not damaged.
+pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
+    let (meta, at, (since, purged, bytes)) =
+        (&documents.catalog[doc], documents.level(doc).clone(), Default::default());
+    let is_missing = meta.is_damaged() && at.index >= meta.least_base();
+    is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
+}
+
+/// A base that has only just come can go on as it is.
+fn settled_image(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Vec<u8>> {
+    let meta = &documents.catalog[doc];
+    if meta.base.at > Index(0)
+        && meta.condition() != Condition::Incomplete
+        && (meta.base.at, meta.base.purged) == (documents.level(doc).index, documents.purge_level(doc).index)
+    {
+        return documents.read_base(env, doc, |bytes| Some(bytes.into_owned()));
+    }
+    Some(settled_copy(env, documents, reports, doc)?.into_snapshot_fast())
+}
+
+/// The document at its level. It is compacted on the way, unless writing a large base again would gain little.
+fn settled_copy(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Document> {
+    let meta = &documents.catalog[doc];
+    if meta.condition() == Condition::Incomplete {
+        return None;
+    }
+    if !documents.is_large(doc, &env.thresholds) || meta.base.purged < documents.purge_level(doc).index {
+        return compact(env, documents, reports, doc).and_then(|()| documents.load_base(env, doc));
+    }
+    documents.copy_at(env, doc, &documents.level(doc).clone())
+}

@@ -1,0 +1,199 @@
+//! Taking a base or a preview from a neighbour. A large one is decoded as a chore, so it takes two steps.
+
+use super::net_change::{Form, NetChange};
+use crate::change::{DocId, Index, highest_clock};
+use crate::chore::Pending;
+use crate::documents::{Documents, Fetch, preview};
+use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
+use crate::reports::Reports;
+use driftline_text::Document;
+use std::sync::Arc;
+
+/// A neighbour has counted on something that this peer does not have, or no longer has.
+#[derive(Debug)]
+pub struct Unfit;
+
+/// What a net change did to its document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Installed {
+    /// It was as new already.
+    Nothing,
+    /// It has a newer base, or a preview.
+    Newer,
+    /// It was damaged, and is sound again. Cleanup has passed it by meanwhile.
+    Repaired,
+}
+
+/// A net change that is being decoded.
+pub struct Installing {
+    doc: DocId,
+    since: Index,
+    at: Checkpoint,
+    purged: Checkpoint,
+    form: Form,
+    decoded: Pending<Option<Document>>,
+}
+
+impl Installing {
+    /// None if there is nothing more to do.
+    pub fn begin(
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        NetChange { since, at, purged, form, bytes }: NetChange,
+    ) -> Result<Option<Installing>, Unfit> {
+        if form == Form::Missing {
+            return do_without(env, documents, doc, &at).map(|()| None);
+        }
+        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
+        let old = match form {
+            Form::Image | Form::PreviewImage | Form::Missing => None,
+            _ if since.index > Index(0) && purged_here.index > since.index => return Err(Unfit),
+            _ if since.index > Index(0) && documents.catalog[doc].base.purged > purged.index => {
+                // It counts on markers that have gone here, and its sender may stay that far behind.
+                env.counts.bump("delta for a base that was purged further");
+                return Err(ask_for_whole_base(documents, doc));
+            }
+            Form::Delta | Form::PreviewDelta => Some(documents.copy_at(env, doc, &since).ok_or(Unfit)?),
+        };
+        // A marker takes about a byte of a delta, and four of an image.
+        let markers = old.as_ref().map_or(bytes.len() as u64 / 4, |old| old.markers() + bytes.len() as u64);
+        let [from, to, stable] = [&since, &at, &purged].map(|checkpoint| checkpoint.cut.clone());
+        let decode = move || match old {
+            Some(old) => old.with_delta(&from, &to, &stable, &bytes).ok(),
+            None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
+        };
+        let decoded = if markers > env.thresholds.many_markers {
+            documents.shed_views(env);
+            env.effects.queue_chore(markers, decode)
+        } else {
+            Pending::done(decode())
+        };
+        Ok(Some(Installing { doc, since: since.index, at, purged, form, decoded }))
+    }
+
+    /// Whether [`Installing::finish`] would not have to wait.
+    pub fn is_decoded(&self) -> bool {
+        self.decoded.is_done()
+    }
+
+    /// Puts it in place, unless the document has become as new meanwhile.
+    pub fn finish(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) -> Result<Installed, Unfit> {
+        let Installing { doc, since, at, purged, form, decoded } = self;
+        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(Installed::Nothing) };
+        let most_clock = highest_clock(documents.progress.read());
+        let Some(mut base) = decoded.result().filter(|base| base.clock() <= most_clock) else {
+            return Err(ask_for_whole_base(documents, doc));
+        };
+        reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
+        if form.is_preview() {
+            return install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer);
+        }
+        documents.catalog[doc].fetch = Fetch::Difference;
+        if purged_here.index > purged.index {
+            base.purge(&purged_here.cut);
+        }
+        env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
+        Ok(install_base(env, documents, reports, doc, base, &at, &purged_here))
+    }
+}
+
+/// Makes `base`, which holds checkpoint `at` and has lost the markers of `purged`, the document's own.
+pub fn install_base(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    base: Document,
+    at: &Checkpoint,
+    purged: &Checkpoint,
+) -> Installed {
+    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+    documents.progress.keep_cut(&mut env.store, at);
+    documents.progress.keep_cut(&mut env.store, purged);
+    reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
+    let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
+    documents.replace_base(env, doc, &base, at, purged.index);
+    if documents.previews.at(doc).is_some_and(|preview| preview.index <= at.index) {
+        documents.previews.remove(&mut env.store, doc);
+    }
+    if documents.previews.get(doc).is_none() {
+        documents.show_base(env, doc, base);
+    }
+    installed
+}
+
+fn install_preview(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    text: Document,
+    since: Index,
+    at: &Checkpoint,
+) -> Result<(), Unfit> {
+    // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
+    if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
+        let hidden = preview::apply_journal(&mut env.store, doc, &mut text.clone(), at);
+        if !documents.previews.get(doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden)) {
+            env.counts.bump("preview refused");
+            return Err(ask_for_whole_base(documents, doc));
+        }
+    }
+    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+    documents.catalog.create(&mut env.store, doc);
+    documents.previews.save(&mut env.store, doc, &text, at, since);
+    env.counts.bump("preview");
+    documents.show_base(env, doc, text);
+    documents.previews.tell_if_hiding(&mut env.effects, doc);
+    Ok(())
+}
+
+/// Takes a document to be at this checkpoint, and as damaged here as it is on the neighbour that could not send it.
+fn do_without(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpoint) -> Result<(), Unfit> {
+    if at.index > documents.progress.newest().index || documents.progress.held().index > Index(0) {
+        return Err(Unfit);
+    }
+    if at.index > documents.level(doc).index {
+        env.counts.bump("joined without a document");
+        env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+        env.effects.raise(DocEvent::Retracted);
+        documents.progress.keep_cut(&mut env.store, at);
+        let least = documents.catalog[doc].least_base().max(at.index);
+        documents.catalog[doc].base.at = at.index;
+        documents.catalog.mark_incomplete(&mut env.store, doc, least);
+        documents.rebuild_view(env, doc);
+    }
+    Ok(())
+}
+
+/// How far a copy at checkpoint `at`, which its sender has `purged`, is to be purged here. None if it would bring nothing.
+fn purge_for(
+    documents: &mut Documents,
+    doc: DocId,
+    at: &Checkpoint,
+    purged: &Checkpoint,
+    form: Form,
+) -> Result<Option<Checkpoint>, Unfit> {
+    let (meta, level) = (&documents.catalog[doc], documents.level(doc).index);
+    if form.is_preview() && at.index <= documents.shown(doc).index {
+        return Ok(None);
+    } else if !form.is_preview() && at.index <= level && !meta.is_damaged() {
+        documents.catalog[doc].fetch = Fetch::Difference;
+        return Ok(None);
+    }
+    if at.index < meta.least_base() || at.index > documents.progress.newest().index || purged.index > at.index {
+        return Err(Unfit);
+    }
+    if documents.stability.is_deferred() && purged.index > documents.stability.stable() {
+        // Its sender has yet to say how far it has purged, so changes here may still name those markers.
+        return Err(Unfit);
+    }
+    let own = documents.purge_level(doc);
+    Ok(Some(if own.index > purged.index && at.index >= level { own } else { purged }.clone()))
+}
+
+fn ask_for_whole_base(documents: &mut Documents, doc: DocId) -> Unfit {
+    documents.catalog[doc].fetch = Fetch::WholeBase;
+    Unfit
+}

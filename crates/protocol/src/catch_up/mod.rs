@@ -1,0 +1,55 @@
+//! Bringing a document from one peer to another in one piece, when its journal does not reach back far enough or is too
+//! long to replay.
+//!
+//! The sender makes a [`NetChange`] (`encoder`), and the receiver turns it into its new base (`install`). `cost` helps a
+//! feed to choose what to send and in which order, and `resume` lets a large one go on after its link has failed.
+//! [`replication`](crate::replication) carries the bytes.
+//!
+//! It guarantees that a base is replaced in one commit, only by one that is newer or mends it, and never so that a
+//! journalled change loses a marker that it names. A net change that would is refused as [`Unfit`].
+
+pub mod cost;
+mod encoder;
+mod install;
+mod net_change;
+mod resume;
+mod thin;
+
+pub use encoder::missing;
+pub use install::{Installed, Installing, Unfit, install_base};
+pub use net_change::{Form, NetChange, Priority, Recipient};
+pub use resume::Fingerprint;
+
+use crate::documents::Documents;
+use crate::env::Env;
+use encoder::Encoder;
+use resume::{InterruptedBases, PartialBases};
+
+/// The net changes that outlast a link or a poll.
+pub struct NetChanges {
+    /// Those that are being made or sent.
+    pub encoder: Encoder,
+    /// Those whose sending was cut short.
+    pub interrupted: InterruptedBases,
+    /// Those of which a part has arrived.
+    pub partial: PartialBases,
+}
+
+impl NetChanges {
+    /// Only the partial bases survive a restart.
+    pub fn open(env: &mut Env) -> NetChanges {
+        NetChanges {
+            encoder: Encoder::default(),
+            interrupted: InterruptedBases::default(),
+            partial: PartialBases::load(env),
+        }
+    }
+
+    /// Once a poll: tells the links of the chores that are done, and forgets what nobody can need any longer.
+    pub fn review(&mut self, env: &mut Env, documents: &Documents) {
+        let stable = documents.stability.stable();
+        self.encoder.review(env);
+        self.interrupted.expire(env.now, stable);
+        self.partial.expire(&mut env.store, stable);
+    }
+}

@@ -1,0 +1,80 @@
+//! What passes between two peers in place of many changes.
+
+use crate::config::Limits;
+use crate::ledger::Checkpoint;
+use driftline_text::{Document, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What turns a document that holds `since` into the sender's base, or into a preview of it.
+pub struct NetChange {
+    /// Zero, with an empty cut, if this is the whole base.
+    pub since: Checkpoint,
+    /// The checkpoint that the document holds afterwards.
+    pub at: Checkpoint,
+    /// The sender's copy has lost the markers of this one.
+    pub purged: Checkpoint,
+    /// How to read the bytes.
+    pub form: Form,
+    /// Shared by all the links that are sending them.
+    pub bytes: Arc<Vec<u8>>,
+}
+
+impl NetChange {
+    pub(super) fn whole_preview(at: Checkpoint, form: Form, bytes: Vec<u8>) -> NetChange {
+        NetChange { since: Checkpoint::default(), at, purged: Checkpoint::default(), form, bytes: bytes.into() }
+    }
+
+    /// Whether its receiver will take it. A delta's header says what it unpacks to, and an image does not unpack.
+    pub fn is_within(&self, limits: &Limits) -> bool {
+        match self.form {
+            Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
+            Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
+            Form::Missing => self.bytes.is_empty(),
+        }
+    }
+}
+
+/// How a [`NetChange`] is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    /// Coded against `since`, in as few bytes as can be.
+    Delta,
+    /// A snapshot as it lies on disk. Within a site, coding would take longer than sending that.
+    Image,
+    /// A delta that leaves out most markers.
+    PreviewDelta,
+    /// An image that does.
+    PreviewImage,
+    /// No bytes: the sender's base is damaged, and the receiver is to do without.
+    Missing,
+}
+
+impl Form {
+    /// Whether its receiver keeps it beside the base, and not in its place.
+    pub fn is_preview(self) -> bool {
+        matches!(self, Form::PreviewDelta | Form::PreviewImage)
+    }
+}
+
+/// How much it is worth sending some text twice, first as a preview, for a document to show sooner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// Nothing: the link is fast, or only the whole base will do.
+    Low,
+    /// The link is thin.
+    Normal,
+    /// Besides, someone is waiting for this document.
+    High,
+}
+
+/// The neighbour that a delta is made for.
+#[derive(Clone, Copy)]
+pub struct Recipient<'a> {
+    /// The checkpoint that its copy holds in full.
+    pub level: &'a Checkpoint,
+    /// The changes that it has besides.
+    pub have: &'a Version,
+    /// How soon it needs the text.
+    pub priority: Priority,
+}

@@ -1,0 +1,211 @@
+//! Deciding when compacting a journal or purging a view is worth its cost, and doing that a little at a time.
+//!
+//! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
+//! every document is done. A *review* lists the work, and *steps* with pauses between them go through the list.
+
+use crate::api::Witness;
+use crate::change::DocId;
+use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
+use crate::env::Env;
+use crate::ledger::Standing;
+use crate::reports::Reports;
+use crate::time::Time;
+use driftline_text::PurgeCursor;
+use rand::Rng;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Replaying a byte of journal takes some fifty times as long as loading a byte of base. Compacting at a fraction of that
+/// keeps a document quick to open, without writing a large base too often.
+const REPLAY_COST: u64 = 8;
+/// How long markers may wait on disk for company: many of them, and a few.
+const MANY_MARKERS_WAIT: Duration = Duration::from_secs(150);
+const FEW_MARKERS_WAIT: Duration = Duration::from_secs(2 * 3600);
+/// How long a view may go unpurged, and how long work that could not be done is put off.
+const REVIEW_WAIT: Duration = VIEW_IDLE_AFTER;
+/// How long after a checkpoint it is put to use.
+const CHECKPOINT_WAIT: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(28);
+
+/// One step's work, and the pause after it, in which edits get their turn.
+const STEP_BYTES: u64 = 128 << 10;
+const STEP_RUNS: usize = 20_000;
+const PAUSE: Duration = Duration::from_millis(25);
+
+/// Compacts one document now. None if its base is damaged.
+pub fn compact(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<()> {
+    let base = documents.load_base(env, doc)?;
+    reports.keep_survivors(&mut env.store, documents, doc, |span| documents.level(doc).cut.covers(span));
+    documents.compact(env, doc, base);
+    Some(())
+}
+
+/// Whether memory has room for a large base.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LargeBases {
+    /// One may be loaded.
+    Allowed,
+    /// A chore has one already.
+    Postponed,
+}
+
+/// The work that the last review found.
+pub struct Compactor {
+    review_at: Time,
+    step_at: Time,
+    to_compact: Vec<DocId>,
+    to_purge: Vec<DocId>,
+    /// The markers that were compacted away stay in the store's log and layers until its next flush.
+    flush_after: bool,
+}
+
+impl Compactor {
+    pub(super) fn new(now: Time) -> Compactor {
+        let (to_compact, to_purge) = Default::default();
+        Compactor { review_at: now + REVIEW_WAIT, step_at: Time::NEVER, to_compact, to_purge, flush_after: false }
+    }
+
+    /// When the next review or step is due.
+    pub fn deadline(&self, documents: &Documents) -> Time {
+        self.review_at.min(documents.views.review_at()).min(self.step_at)
+    }
+
+    /// There may be new work. Under load it waits: a neighbour that is a little behind would need a whole base for whatever
+    /// was compacted, and every peer would be busy at the same moment.
+    pub fn review_soon(&mut self, env: &mut Env, documents: &Documents) {
+        let wait = if is_quiet(documents) { PAUSE } else { env.rng.random_range(CHECKPOINT_WAIT) };
+        self.review_at = self.review_at.min(env.now + wait);
+    }
+
+    fn review_later(&mut self, now: Time) {
+        self.review_at = self.review_at.min(now + REVIEW_WAIT);
+    }
+
+    /// Lists the work and evicts idle views, if that is due. Returns whether it was.
+    ///
+    /// A peer that is not a member compacts nothing: its reports will be made from its journals.
+    pub fn review(&mut self, env: &mut Env, documents: &mut Documents, standing: Option<Standing>) -> bool {
+        if self.review_at.min(documents.views.review_at()) > env.now {
+            return false;
+        }
+        self.review_at = Time::NEVER;
+        documents.views.note_reviewed();
+        let is_quiet = is_quiet(documents);
+        let is_due =
+            |meta: &Metadata| !meta.is_damaged() && !meta.is_clean() && (is_quiet || pays(env, documents, meta));
+        self.to_compact =
+            documents.catalog.docs_where(|meta| standing == Some(Standing::Member) && is_due(meta)).collect();
+        self.flush_after |= is_quiet && !self.to_compact.is_empty();
+        let patience = if is_quiet { Duration::ZERO } else { REVIEW_WAIT };
+        documents.views.docs().into_iter().for_each(|doc| self.review_view(env, documents, doc, patience));
+        self.step_at = self.step_at.min(env.now);
+        true
+    }
+
+    /// A view with few markers is purged once `patience` has passed since the last time.
+    fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
+        let (now, level, visible) = (env.now, documents.purge_level(doc).index, documents.visible(doc));
+        let Some(view) = documents.views.get(doc) else { return };
+        if view.is_idle(now) && !(view.has_shed() && view.purged.0 >= level) {
+            return documents.views.evict(doc);
+        }
+        documents.shed_view(env, doc);
+        let Some(view) = documents.views.get_mut(doc) else { return };
+        if view.watchers == 0 {
+            view.weight = view.heap_bytes();
+        }
+        let is_unpurged = view.purged.0 < level && visible == Visible::Base;
+        let has_many = view.markers() * 8 > view.document.live_bytes() as u64;
+        if is_unpurged && view.purging.is_none() && (has_many || now - view.purged.1 >= patience) {
+            (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
+            self.to_purge.push(doc);
+        } else if is_unpurged || view.watchers == 0 {
+            self.review_later(now);
+        }
+    }
+
+    /// Does some of the listed work, if that is due.
+    pub fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports, large: LargeBases) {
+        if self.step_at > env.now {
+            return;
+        }
+        let mut spent = 0;
+        while spent < STEP_BYTES {
+            // A view that has shed its markers is built again, which is quick once its base has been purged.
+            let shed = self.to_purge.last().filter(|&&doc| documents.views.has_shed(doc));
+            if let Some(at) = shed.and_then(|shed| self.to_compact.iter().position(|doc| doc == shed)) {
+                let doc = self.to_compact.swap_remove(at);
+                spent += self.compact(env, documents, reports, doc, large);
+            } else if let Some(doc) = self.to_purge.pop() {
+                spent += self.purge_view(env, documents, doc);
+            } else if let Some(doc) = self.to_compact.pop() {
+                spent += self.compact(env, documents, reports, doc, large);
+            } else {
+                if std::mem::take(&mut self.flush_after) {
+                    env.store.want_thorough_flush();
+                }
+                self.step_at = Time::NEVER;
+                return;
+            }
+        }
+        self.step_at = env.now + PAUSE;
+    }
+
+    /// Returns the work done, in bytes.
+    fn compact(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+        large: LargeBases,
+    ) -> u64 {
+        if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds) {
+            self.review_later(env.now);
+            return 0;
+        }
+        let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
+        compact(env, documents, reports, doc);
+        work
+    }
+
+    /// Returns the work done, in bytes.
+    fn purge_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> u64 {
+        let stable = documents.purge_level(doc).clone();
+        let Some(view) = documents.views.get_mut(doc) else { return 0 };
+        let Some(mut cursor) = view.purging.take() else { return 0 };
+        let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
+        if view.has_shed() {
+            // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
+            let _same_text = documents.make_view_whole(env, doc);
+        } else if !view.document.purge_some(&stable.cut, &mut cursor, STEP_RUNS) {
+            view.purging = Some(cursor);
+            self.to_purge.push(doc);
+        }
+        if documents.views.get(doc).is_some_and(|view| view.markers() < markers) {
+            env.effects.witness(|| Witness::Discarded { doc: documents.name(doc).clone(), checkpoint: stable.index });
+        }
+        bytes + markers
+    }
+
+    pub(super) fn check_invariants(&self, documents: &Documents) {
+        let has_work = !self.to_compact.is_empty() || !self.to_purge.is_empty() || self.flush_after;
+        assert!(!has_work || self.step_at < Time::NEVER, "work is listed, and no step is due");
+        for (doc, view) in documents.views.iter() {
+            assert!(view.purging.is_none() || self.to_purge.contains(&doc), "a view's purge will never end");
+        }
+    }
+}
+
+/// Whether all that this peer holds is stable, and may be purged.
+fn is_quiet(documents: &Documents) -> bool {
+    documents.progress.purged().cut.includes(documents.have())
+}
+
+/// Whether a compaction is worth its cost even under load.
+fn pays(env: &Env, documents: &Documents, meta: &Metadata) -> bool {
+    let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
+    let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(base.bytes / REPLAY_COST);
+    let has_many = (base.markers + journal.deleted) * 2 > base.live_bytes.max(4096);
+    let is_overdue = env.now - meta.dirty_since > if has_many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
+    (has_outgrown && base.at < progress.held().index) || (is_overdue && base.purged < progress.purged().index)
+}

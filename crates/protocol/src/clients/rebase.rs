@@ -1,0 +1,174 @@
+//! Rebasing a client's patches onto the changes that it had not seen when it made them.
+//!
+//! The text is kept as pieces that know whether the client sees them and whether this peer does. The unseen changes
+//! move along this peer's side, the patches along the client's. An insert stays by its left neighbour, and a delete
+//! takes only what the client saw. Neither can follow a character that was re-anchored, so the client must read again.
+
+use crate::api::Rejection;
+use crate::documents::Shift;
+use driftline_text::Splice;
+
+const CLIENT: usize = 0;
+const PEER: usize = 1;
+
+#[derive(Clone, Copy)]
+struct Piece {
+    len: usize,
+    seen_by: [bool; 2],
+    displaced: bool,
+}
+
+struct Pieces(Vec<Piece>);
+
+impl Pieces {
+    /// The index at which `position` begins on one side, as far left as can be. None if it is past the end.
+    fn boundary(&mut self, side: usize, mut position: usize) -> Option<usize> {
+        let mut at = 0;
+        while position > 0 {
+            let piece = *self.0.get(at)?;
+            if piece.seen_by[side] && piece.len > position {
+                self.0.splice(at..=at, [position, piece.len - position].map(|len| Piece { len, ..piece }));
+            }
+            position -= if piece.seen_by[side] { self.0[at].len } else { 0 };
+            at += 1;
+        }
+        Some(at)
+    }
+
+    fn peer_position(&self, at: usize) -> usize {
+        self.0[..at].iter().filter(|piece| piece.seen_by[PEER]).map(|piece| piece.len).sum()
+    }
+}
+
+/// The patches as they apply to the current text of `len` code points.
+pub(super) fn rebase(patches: Vec<Splice>, unseen: &[Shift], len: usize) -> Result<Vec<Splice>, Rejection> {
+    let len_then = unseen.iter().rev().fold(len, |len, shift| len + shift.deleted as usize - shift.inserted as usize);
+    if !fit(&patches, len_then) {
+        Err(Rejection::OutOfRange)
+    } else if unseen.is_empty() {
+        Ok(patches)
+    } else {
+        rebase_over(patches, unseen, len_then).ok_or(Rejection::BaseTooOld)
+    }
+}
+
+fn rebase_over(patches: Vec<Splice>, unseen: &[Shift], len_then: usize) -> Option<Vec<Splice>> {
+    let mut pieces = Pieces(vec![Piece { len: len_then, seen_by: [true, true], displaced: false }]);
+    for shift in unseen {
+        let start = pieces.boundary(PEER, shift.position as usize)?;
+        let end = pieces.boundary(PEER, (shift.position + shift.deleted) as usize)?;
+        for piece in pieces.0[start..end].iter_mut().filter(|piece| piece.seen_by[PEER]) {
+            (piece.seen_by[PEER], piece.displaced) = (false, shift.displaces);
+        }
+        if shift.displaces && shift.inserted > 0 {
+            // This may be deleted text coming back, because its delete was withdrawn.
+            pieces.0.iter_mut().for_each(|piece| piece.displaced |= !piece.seen_by[PEER]);
+        }
+        // A piece for each keystroke would make a client that has fallen behind cost the square of its lag.
+        let typed = Piece { len: shift.inserted as usize, seen_by: [false, true], displaced: false };
+        match pieces.0[..start].last_mut() {
+            Some(before) if before.seen_by == typed.seen_by => before.len += typed.len,
+            _ => pieces.0.insert(start, typed),
+        }
+    }
+    let mut rebased = Vec::new();
+    for Splice { position, deleted, inserted } in patches {
+        let (start, end) = (pieces.boundary(CLIENT, position)?, pieces.boundary(CLIENT, position + deleted)?);
+        // An insert counts on the character to its left, and on the next that the client sees to its right.
+        let right = pieces.0[end..].iter().find(|piece| piece.seen_by[CLIENT] && piece.len > 0);
+        let neighbours = pieces.0[..start].last().into_iter().chain(right).filter(|_| !inserted.is_empty());
+        if pieces.0[start..end].iter().chain(neighbours).any(|piece| piece.displaced && piece.seen_by[CLIENT]) {
+            return None;
+        }
+        let place = pieces.peer_position(start);
+        let mut position = place;
+        for piece in &mut pieces.0[start..end] {
+            match piece.seen_by {
+                [true, true] => rebased.push(Splice { position, deleted: piece.len, inserted: "".into() }),
+                [false, true] => position += piece.len,
+                _ => {}
+            }
+            if piece.seen_by[CLIENT] {
+                piece.seen_by = [false, false];
+            }
+        }
+        pieces.0.insert(start, Piece { len: inserted.chars().count(), seen_by: [true, true], displaced: false });
+        rebased.push(Splice { position: place, deleted: 0, inserted });
+    }
+    Some(rebased)
+}
+
+fn fit(patches: &[Splice], len: usize) -> bool {
+    let after = |len: usize, patch: &Splice| {
+        (patch.position.checked_add(patch.deleted)? <= len)
+            .then(|| len - patch.deleted + patch.inserted.chars().count())
+    };
+    patches.iter().try_fold(len, after).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Patch = (usize, usize, &'static str);
+
+    /// `base` after the peer's unseen changes and then the client's patches.
+    fn merged(base: &str, unseen: &[Patch], patches: &[Patch]) -> Option<String> {
+        let mut text = base.to_string();
+        let shift = |&(position, deleted, inserted): &Patch| {
+            text.replace_range(position..position + deleted, inserted);
+            Shift {
+                position: position as u32,
+                deleted: deleted as u32,
+                inserted: inserted.len() as u32,
+                displaces: false,
+            }
+        };
+        let unseen: Vec<_> = unseen.iter().map(shift).collect();
+        let splice = |&(position, deleted, inserted): &Patch| Splice { position, deleted, inserted: inserted.into() };
+        for patch in rebase(patches.iter().map(splice).collect(), &unseen, text.len()).ok()? {
+            text.replace_range(patch.position..patch.position + patch.deleted, &patch.inserted);
+        }
+        Some(text)
+    }
+
+    #[test]
+    fn an_insert_stays_by_its_left_neighbour() {
+        assert_eq!(merged("ac", &[(0, 0, "__"), (3, 0, "X")], &[(1, 0, "b")]).unwrap(), "__abXc");
+    }
+
+    #[test]
+    fn a_run_of_unseen_typing_may_be_corrected_and_typed_into() {
+        let unseen = [(1, 0, "X"), (2, 0, "Y"), (3, 0, "Z"), (3, 1, ""), (3, 0, "W"), (2, 0, "-")];
+        assert_eq!(merged("abc", &unseen, &[(1, 1, "_")]).unwrap(), "a_X-YWc");
+    }
+
+    #[test]
+    fn a_delete_spares_what_the_client_never_saw() {
+        assert_eq!(merged("abcde", &[(2, 1, "XY")], &[(1, 3, "_")]).unwrap(), "a_XYe");
+    }
+
+    #[test]
+    fn later_patches_see_earlier_ones() {
+        assert_eq!(merged("abc", &[(0, 2, "")], &[(2, 0, "123"), (3, 1, ""), (5, 0, "!")]).unwrap(), "13c!");
+    }
+
+    #[test]
+    fn a_patch_at_a_character_that_was_re_anchored_is_refused_rather_than_lost() {
+        let shift = |position, deleted, inserted| Shift { position, deleted, inserted, displaces: true };
+        let b_moves_to_the_end = [shift(1, 1, 0), shift(2, 0, 1)];
+        let rebased = |position, deleted, inserted: &str| {
+            rebase(vec![Splice { position, deleted, inserted: inserted.into() }], &b_moves_to_the_end, 3).map(drop)
+        };
+        assert_eq!(rebased(1, 1, ""), Err(Rejection::BaseTooOld));
+        assert_eq!(rebased(2, 0, "x"), Err(Rejection::BaseTooOld));
+        assert_eq!(rebased(1, 0, "x"), Err(Rejection::BaseTooOld));
+        assert_eq!(rebased(2, 1, ""), Ok(()));
+    }
+
+    #[test]
+    fn range_is_judged_by_the_text_that_the_client_saw() {
+        assert_eq!(merged("ab", &[(0, 0, "long")], &[(3, 0, "x")]), None);
+        assert_eq!(merged("ab", &[], &[(1, usize::MAX, "")]), None);
+    }
+}

@@ -1,0 +1,286 @@
+//! What stays in memory about each document, whether or not anyone is using it.
+
+use super::journal::Journal;
+use crate::api::Revision;
+use crate::change::{DocId, Index};
+use crate::env::{DocEvent, Env};
+use crate::store::{self, Kind, Store};
+use crate::time::{Time, Wall};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::ops;
+use std::sync::Arc;
+
+/// The kinds of slot that are numbered by document.
+pub const DOCUMENT_SLOTS: [Kind; 7] =
+    [Kind::Entry, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
+
+/// Whether a document is there, and can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Its name was only asked about, or mentioned by a neighbour. Nothing of it is on disk.
+    Absent,
+    /// As far as is known.
+    Sound,
+    /// Its base failed a checksum, and must come again from a neighbour. A start forgets this, and finds it anew.
+    Damaged,
+    /// Base and journal together may lack edits of checkpoint [`BaseInfo::changed`], so a whole base must come.
+    Incomplete,
+}
+
+/// What to ask a neighbour for, if the document is sound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fetch {
+    /// Whatever it lacks, in any form.
+    Difference,
+    /// The base with all its markers, because a delta did not fit, or a preview would have hidden a change.
+    WholeBase,
+}
+
+/// What is known of a base without loading it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct BaseInfo {
+    /// It holds exactly the edits of this checkpoint's cut. Zero if there is no base.
+    pub at: Index,
+    /// It has taken no edits since this checkpoint.
+    pub changed: Index,
+    /// It has lost the markers of this checkpoint.
+    pub purged: Index,
+    /// Of its snapshot.
+    pub bytes: u64,
+    /// Of its text.
+    pub live_bytes: u64,
+    /// Deleted characters that it still keeps.
+    pub markers: u64,
+}
+
+/// The size of a document that has no view, kept so that a listing need not load it again.
+#[derive(Clone, Copy)]
+pub struct Measurement {
+    /// It holds for this revision only.
+    pub revision: Revision,
+    /// The checkpoint that the copy was purged to.
+    pub purged: Index,
+    /// Of its text.
+    pub live_bytes: u64,
+    /// Deleted characters that it still keeps.
+    pub markers: u64,
+}
+
+/// One document's line in the [`Catalog`].
+pub struct Metadata {
+    /// Empty for a number that is not in use.
+    pub name: Arc<str>,
+    condition: Condition,
+    /// What the next subscription asks for.
+    pub fetch: Fetch,
+    /// Saved with the name.
+    pub base: BaseInfo,
+    /// Worked out from the journal at each start.
+    pub journal: Journal,
+    /// Starts anywhere, so that one from before a restart is never mistaken for a current one.
+    pub revision: Revision,
+    /// When it was last edited, by this peer's wall clock.
+    pub edited: Wall,
+    /// What the disk is sure to say of that.
+    pub(super) edited_on_disk: Wall,
+    /// From the last listing.
+    pub measured: Option<Measurement>,
+    /// Since when it has held something that a purge could take.
+    pub dirty_since: Time,
+}
+
+impl Metadata {
+    /// Only the [`Catalog`] changes it.
+    pub fn condition(&self) -> Condition {
+        self.condition
+    }
+
+    /// Whether it has more than a name.
+    pub fn exists(&self) -> bool {
+        self.condition != Condition::Absent
+    }
+
+    /// Whether it cannot be read until a neighbour has sent a base.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.condition, Condition::Damaged | Condition::Incomplete)
+    }
+
+    /// Whether there is nothing to compact, and nothing that a later purge could take.
+    pub fn is_clean(&self) -> bool {
+        self.journal.bytes == 0 && self.base.purged >= self.base.changed
+    }
+
+    /// The oldest checkpoint at which a whole base fits beneath the journal.
+    pub fn least_base(&self) -> Index {
+        self.base.at.max(self.base.changed)
+    }
+
+    /// Its [`StoredMetadata`], as bytes.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let is_incomplete = self.condition == Condition::Incomplete;
+        store::encode(&StoredMetadata { name: self.name.clone(), base: self.base, is_incomplete, edited: self.edited })
+    }
+}
+
+/// The part of [`Metadata`] that is kept on disk.
+#[derive(Serialize, Deserialize)]
+pub struct StoredMetadata {
+    name: Arc<str>,
+    base: BaseInfo,
+    is_incomplete: bool,
+    edited: Wall,
+}
+
+/// Every document's [`Metadata`], by number and by name.
+#[derive(Default)]
+pub struct Catalog {
+    pub(super) all: Vec<Metadata>,
+    by_name: FxHashMap<Arc<str>, DocId>,
+}
+
+impl Catalog {
+    /// Lists the documents whose names can be read.
+    pub fn load(&mut self, env: &mut Env) {
+        for doc in env.store.numbers(Kind::Entry).into_iter().map(DocId) {
+            if let Ok(Some(stored)) = env.store.try_load(Kind::Entry.slot(doc.0)) {
+                self.list(env, doc, stored);
+            }
+        }
+    }
+
+    /// Lists a document that was created after a commit which damage has taken. Only its name still counts.
+    pub fn list_orphan(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
+        if self.find(&stored.name).is_none() && env.store.try_read(Kind::Entry.slot(doc.0)) == Ok(None) {
+            self.list(env, doc, StoredMetadata { base: BaseInfo::default(), is_incomplete: false, ..stored });
+            self.save(&mut env.store, doc);
+        }
+    }
+
+    fn list(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
+        // Names that never came to exist leave gaps in the numbers.
+        while self.all.len() <= doc.0 as usize {
+            self.push(env, "".into());
+        }
+        self.by_name.insert(stored.name.clone(), doc);
+        let meta = &mut self[doc];
+        meta.condition = if stored.is_incomplete { Condition::Incomplete } else { Condition::Sound };
+        (meta.name, meta.base) = (stored.name, stored.base);
+        (meta.edited, meta.edited_on_disk) = (stored.edited, stored.edited);
+    }
+
+    /// The number of this name, whether or not such a document exists yet.
+    pub fn intern(&mut self, env: &mut Env, name: &str) -> DocId {
+        self.find(name).unwrap_or_else(|| {
+            let (name, doc) = (Arc::<str>::from(name), DocId(self.all.len() as u32));
+            self.by_name.insert(name.clone(), doc);
+            self.push(env, name);
+            doc
+        })
+    }
+
+    fn push(&mut self, env: &mut Env, name: Arc<str>) {
+        self.all.push(Metadata {
+            name,
+            condition: Condition::Absent,
+            fetch: Fetch::Difference,
+            base: BaseInfo::default(),
+            journal: Journal::default(),
+            revision: Revision(env.rng.random::<u64>() >> 1),
+            edited: Wall::default(),
+            edited_on_disk: Wall::default(),
+            measured: None,
+            dirty_since: env.now,
+        });
+    }
+
+    /// The number of this name, if it has one. The document may still be [`Condition::Absent`].
+    pub fn find(&self, name: &str) -> Option<DocId> {
+        self.by_name.get(name).copied()
+    }
+
+    /// Takes any number, such as one read from a damaged disk.
+    pub fn is_listed(&self, doc: DocId) -> bool {
+        self.all.get(doc.0 as usize).is_some_and(Metadata::exists)
+    }
+
+    /// In order of their numbers, including the absent.
+    pub fn iter(&self) -> impl Iterator<Item = (DocId, &Metadata)> {
+        (0..).map(DocId).zip(&self.all)
+    }
+
+    /// Every document that exists.
+    pub fn docs(&self) -> impl Iterator<Item = DocId> + '_ {
+        self.docs_where(Metadata::exists)
+    }
+
+    /// In order of their numbers.
+    pub fn docs_where(&self, test: impl Fn(&Metadata) -> bool) -> impl Iterator<Item = DocId> {
+        self.iter().filter(move |(_, meta)| test(meta)).map(|(doc, _)| doc)
+    }
+
+    /// Makes an absent document exist.
+    pub fn create(&mut self, store: &mut Store, doc: DocId) {
+        if !self[doc].exists() {
+            self.save_as_sound(store, doc);
+        }
+    }
+
+    /// For a document whose base has just been replaced or emptied.
+    pub fn save_as_sound(&mut self, store: &mut Store, doc: DocId) {
+        self[doc].condition = Condition::Sound;
+        self.save(store, doc);
+    }
+
+    /// Its base cannot be read, so the neighbours are asked for one.
+    pub(super) fn mark_damaged(&mut self, env: &mut Env, doc: DocId) {
+        assert!(self[doc].exists(), "only a document that exists has a base");
+        if !self[doc].is_damaged() {
+            self[doc].condition = Condition::Damaged;
+            env.counts.bump("damaged base");
+            env.effects.raise(DocEvent::Retracted);
+        }
+    }
+
+    /// From now on nobody is sent the journal as though it began before `level`, and nobody reads it by itself.
+    pub fn mark_incomplete(&mut self, store: &mut Store, doc: DocId, level: Index) {
+        let meta = &mut self[doc];
+        (meta.condition, meta.base.changed) = (Condition::Incomplete, meta.base.changed.max(level));
+        self.save(store, doc);
+    }
+
+    /// The caller deletes its slots.
+    pub fn mark_absent(&mut self, doc: DocId) {
+        let meta = &mut self[doc];
+        assert!(meta.base.at == Index(0) && meta.journal.is_empty(), "only an empty document ceases to exist");
+        meta.condition = Condition::Absent;
+    }
+
+    fn save(&self, store: &mut Store, doc: DocId) {
+        store.put(Kind::Entry.slot(doc.0), &self[doc].encode());
+    }
+
+    pub(super) fn check_invariants(&self) {
+        for (doc, meta) in self.iter() {
+            let base = meta.base;
+            assert!(meta.name.is_empty() || self.find(&meta.name) == Some(doc), "a name leads to another document");
+            assert!(meta.exists() || (base.at == Index(0) && meta.journal.is_empty()), "an absent document has text");
+            assert!(meta.is_damaged() || base.changed.max(base.purged) <= base.at, "a base is ahead of its checkpoint");
+        }
+    }
+}
+
+impl ops::Index<DocId> for Catalog {
+    type Output = Metadata;
+
+    fn index(&self, doc: DocId) -> &Metadata {
+        &self.all[doc.0 as usize]
+    }
+}
+
+impl ops::IndexMut<DocId> for Catalog {
+    fn index_mut(&mut self, doc: DocId) -> &mut Metadata {
+        &mut self.all[doc.0 as usize]
+    }
+}

@@ -1,0 +1,181 @@
+//! Changes going into journals, from a neighbour or from this peer, and coming out of them again.
+//!
+//! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
+
+use super::journal::{self, Block};
+use super::state::Documents;
+use super::streams::Fate;
+use crate::api::{Rejection, Revision, Witness};
+use crate::change::{Change, DocId, highest_clock};
+use crate::codec::Record;
+use crate::env::{DocEvent, Env};
+use crate::store::{Damaged, Kind, Store, damaged};
+use crate::time::Time;
+use driftline_text::{Document, Edit, Error, Id, Span, Splice, Version};
+use smallvec::SmallVec;
+
+/// A change crosses a link in one piece, and all other changes wait behind it.
+const MAX_INSERTED_BYTES: usize = 8 << 20;
+/// Half of the largest base that a peer takes, since others may be adding to the text at the same time.
+const MAX_TEXT_BYTES: usize = 512 << 20;
+/// Larger buffers are not kept for the next change.
+const KEPT_BUFFER_BYTES: usize = 4096;
+
+/// What became of a neighbour's change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It is journalled and shown.
+    New,
+    /// It was held already.
+    Duplicate,
+    /// Its basis is older than stable and no cut has it, so it may name a purged marker. It is dropped.
+    Dead,
+}
+
+/// A change that was just made here, and is in the view.
+pub struct Authored {
+    /// Of the text that it led to.
+    pub revision: Revision,
+    /// They name it on every peer.
+    pub ids: Span,
+    /// The change itself, if it is dead at birth. Then it is in no journal, and the caller must strand it.
+    pub dead: Option<Change>,
+}
+
+impl Documents {
+    /// Takes a change from a neighbour, who has sent everything that it depends on.
+    pub fn receive(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Arrival {
+        let span = change.span();
+        if self.holds(doc, span) {
+            Arrival::Duplicate
+        } else if change.basis < self.stability.stable() && !self.progress.newest().cut.covers(span) {
+            env.counts.bump("dead on arrival");
+            Arrival::Dead
+        } else {
+            self.append(env, doc, change);
+            self.show(env, doc, change);
+            self.previews.tell_if_hiding(&mut env.effects, doc);
+            Arrival::New
+        }
+    }
+
+    /// Makes one change of `splices`, which fit the visible text. `edit_id` is the client's name for it.
+    pub fn author(
+        &mut self,
+        env: &mut Env,
+        doc: DocId,
+        mut splices: Vec<Splice>,
+        edit_id: Option<&str>,
+    ) -> Result<Authored, Rejection> {
+        let me = self.me.ok_or(Rejection::Joining)?;
+        let basis = self.shown(doc).index;
+        // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
+        let stranded = self.shows_old_copy(doc) || basis < self.stability.stable();
+        let fate = if stranded { Fate::Stranded } else { Fate::Sent };
+        if stranded && self.views.has_shed(doc) {
+            // It is about to become the old copy.
+            self.make_view_whole(env, doc)?;
+        }
+        let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
+
+        splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
+        let edits = self.edit_view(env, doc, first, &splices)?;
+        let change = Change { basis, edits };
+        let ids = change.span();
+        env.effects.witness(|| Witness::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
+        self.catalog.note_edited(env, doc, env.wall);
+        self.announce(env, doc, splices, Some(ids), edit_id);
+        self.streams.advance(fate, ids, env.now);
+        env.store.note_irreplaceable();
+        let revision = self.catalog[doc].revision;
+        if stranded {
+            return Ok(Authored { revision, ids, dead: Some(change) });
+        }
+        self.append(env, doc, &change);
+        env.effects.raise(DocEvent::Change(doc, change));
+        Ok(Authored { revision, ids, dead: None })
+    }
+
+    /// Applies `splices` to the view alone. If some peer would not take the edits, the view is left as it was.
+    fn edit_view(&mut self, env: &mut Env, doc: DocId, first: Id, splices: &[Splice]) -> Result<Edits, Rejection> {
+        let (most_bytes, most_clock) =
+            (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
+        let document = &mut self.view(env, doc)?.document;
+        let inserted_bytes: usize = splices.iter().map(|splice| splice.inserted.len()).sum();
+        if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
+            return Err(Rejection::TooLarge);
+        }
+        let change = edits_of(document, first, splices).ok().map(|edits| Change { basis: Default::default(), edits });
+        // It must fit both as it is, and in whatever form it may be issued again.
+        if let Some(change) = change.filter(|it| it.most_unpacked_bytes() <= most_bytes && it.clock() <= most_clock) {
+            return Ok(change.edits);
+        }
+        env.counts.bump("edit too large");
+        let document = self.visible_copy(env, doc).unwrap_or_else(|| env.store.fail(damaged(Kind::Base.slot(doc.0))));
+        self.view(env, doc)?.replace(document);
+        Err(Rejection::TooLarge)
+    }
+
+    /// Journals a live change. The caller sees to the view, and tells the links.
+    pub fn append(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        self.catalog.create(&mut env.store, doc);
+        let [mut edits, mut entry] = std::mem::take(&mut self.buffers);
+        let (record, slot) = (Record::of(change, &mut edits), Kind::Journal.slot(doc.0));
+        match journal::encode(&mut self.catalog[doc].journal.writer, &mut entry, &record, self.me) {
+            Block::Own => env.store.append(slot, &entry),
+            Block::Shared => env.store.append_packed(slot, &entry),
+        }
+        self.index_change(env.now, doc, change, &record);
+        self.witness_growth(env, doc);
+        if entry.capacity() < KEPT_BUFFER_BYTES {
+            self.buffers = [edits, entry];
+        }
+    }
+
+    /// At a start, takes stock of a journal as far as its first hole.
+    pub fn index_journal(&mut self, env: &mut Env, doc: DocId) -> Result<(), Damaged> {
+        journal::scan_to_a_hole(&mut env.store, doc, |record| {
+            record.read().iter().for_each(|change| self.index_change(env.now, doc, change, &record));
+            true
+        })
+    }
+
+    fn index_change(&mut self, now: Time, doc: DocId, change: &Change, record: &Record) {
+        let meta = &mut self.catalog[doc];
+        if meta.is_clean() {
+            meta.dirty_since = now;
+        }
+        meta.journal.note(change, record);
+        self.inventory.add_change(change.basis, record.span);
+    }
+
+    /// Takes these changes out of the journal. The caller sees to the inventory and the view, and must ask the store for a
+    /// flush: this journal may rest on a compaction that is not in the log.
+    pub fn strike(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+        let (entries, journal) = journal::split(store, doc, self.me, ids, drop);
+        store.put_entries(Kind::Journal.slot(doc.0), entries);
+        self.catalog[doc].journal = journal;
+    }
+}
+
+type Edits = SmallVec<[Edit; 1]>;
+
+/// Applies `splices`. No splice at all makes the empty delete by which a document is created.
+fn edits_of(document: &mut Document, mut id: Id, splices: &[Splice]) -> Result<Edits, Error> {
+    let mut edits = SmallVec::new();
+    for splice in splices {
+        if splice.deleted > 0 {
+            edits.push(document.delete(id, splice.position, splice.deleted)?);
+            id = id.plus(1);
+        }
+        if !splice.inserted.is_empty() {
+            let insert = document.insert(id, splice.position, &splice.inserted)?;
+            id = insert.span().end();
+            edits.push(insert);
+        }
+    }
+    if edits.is_empty() {
+        edits.push(document.delete(id, 0, 0)?);
+    }
+    Ok(edits)
+}

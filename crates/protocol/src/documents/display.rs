@@ -1,0 +1,163 @@
+//! Keeping views in step with the store, and telling their watchers.
+
+use super::preview;
+use super::state::Documents;
+use super::view::{View, ViewState};
+use crate::api::{Output, Rejection};
+use crate::change::{Change, DocId};
+use crate::env::Env;
+use driftline_text::{Document, Span, Splice};
+
+impl Documents {
+    /// Builds it if need be, which may evict others.
+    pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
+        if self.views.get(doc).is_none() {
+            let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
+            let view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
+            // One that is about to shed most of its weight need not crowd out the rest.
+            self.views.make_room_for(if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+            self.views.insert(doc, Box::new(view));
+            self.views.review_later(env.now);
+        }
+        let view = self.views.get_mut(doc).expect("built above");
+        view.used = env.now;
+        if view.state == ViewState::Frozen { Err(Rejection::Damaged) } else { Ok(view) }
+    }
+
+    /// Ends one watch. Returns whether there was any.
+    pub fn unwatch(&mut self, env: &mut Env, doc: DocId) -> bool {
+        let Some(view) = self.views.get_mut(doc).filter(|view| view.watchers > 0) else { return false };
+        view.watchers -= 1;
+        self.shed_view(env, doc);
+        self.views.make_room_for(0);
+        self.views.review_later(env.now);
+        true
+    }
+
+    /// Puts a change that was just journalled before the user.
+    pub(super) fn show(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        self.stranded.disturb(doc);
+        if self.shows_old_copy(doc) {
+            return;
+        }
+        let mut splices = Vec::new();
+        match (self.views.get_mut(doc), self.previews.get_mut(doc)) {
+            (Some(view), _) if view.state == ViewState::Frozen => {}
+            (Some(view), _) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
+            (Some(view), None) => {
+                for edit in &change.edits {
+                    let _garbage = view.document.apply_reporting(edit, &mut splices);
+                }
+            }
+            (Some(view), Some(preview)) => {
+                preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices)
+            }
+            // Only a view can tell whether this one is hidden.
+            (None, Some(preview)) if change.basis < preview.at.index || !preview.hidden.is_empty() => {
+                self.announce(env, doc, splices, None, None);
+                return drop(self.view(env, doc));
+            }
+            (None, _) => {}
+        }
+        self.announce(env, doc, splices, Some(change.span()), None);
+    }
+
+    fn show_on_shed_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
+        let (mut splices, view) = (Vec::new(), self.views.get_mut(doc).expect("it has shed"));
+        for edit in &change.edits {
+            if view.document.has_names_of(edit) {
+                let _garbage = view.document.apply_reporting(edit, &mut splices);
+                continue;
+            }
+            if view.is_idle(env.now) {
+                self.views.evict(doc);
+            } else if let Ok(rest) = self.make_view_whole(env, doc) {
+                splices.extend(rest);
+            } else if let Some(view) = self.views.get_mut(doc) {
+                view.state = ViewState::Frozen;
+            }
+            break;
+        }
+        splices
+    }
+
+    /// Builds a view that has shed its markers again, from base and journal. Returns what that does to its text.
+    pub fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<Vec<Splice>, Rejection> {
+        let whole = self.fleet_copy(env, doc).ok_or(Rejection::Damaged)?;
+        env.counts.bump("view made whole");
+        Ok(self.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
+    }
+
+    /// Puts a base or a preview that has just been saved before the user.
+    pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Document) {
+        if !self.shows_old_copy(doc) {
+            self.replace_view(env, doc, Some(base));
+        }
+        self.stranded.disturb(doc);
+        self.witness_growth(env, doc);
+    }
+
+    /// Must follow any other change to the visible copy, such as a withdrawal.
+    pub fn rebuild_view(&mut self, env: &mut Env, doc: DocId) {
+        self.replace_view(env, doc, None);
+    }
+
+    fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
+        // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
+        let (may_reorder, is_preview) = (newer_base.is_none(), self.previews.get(doc).is_some());
+        let (mut splices, from) = (Vec::new(), self.catalog[doc].revision);
+        if self.views.get(doc).is_some_and(|view| view.has_shed() && view.is_idle(env.now)) {
+            self.views.evict(doc);
+        }
+        // The markers may differ though the text, and so the revision, does not.
+        self.catalog[doc].measured = None;
+        if let Some(mut view) = self.views.take(doc) {
+            let document = match newer_base {
+                Some(base) => Some(self.with_journal(env, doc, base)),
+                None => self.visible_copy(env, doc),
+            };
+            let Some(document) = document else {
+                view.state = ViewState::Frozen;
+                return self.views.insert(doc, view);
+            };
+            if may_reorder && !document.reordered(&view.document).is_empty() {
+                // Splices cannot say which of two passages has moved.
+                view.history.forget_through(from);
+            }
+            splices = view.replace(document);
+            self.views.insert(doc, view);
+            self.shed_view(env, doc);
+            if splices.is_empty() {
+                return;
+            }
+        } else if let Some(preview) = newer_base.filter(|_| is_preview) {
+            // Finds out which changes are hidden.
+            self.with_journal(env, doc, preview);
+        }
+        self.announce(env, doc, splices, None, None);
+        if let Some(view) = self.views.get_mut(doc).filter(|_| may_reorder || is_preview) {
+            view.history.mark_displacing(from);
+        }
+    }
+
+    /// Moves on to the next revision, and tells those who watch.
+    pub(super) fn announce(
+        &mut self,
+        env: &mut Env,
+        doc: DocId,
+        splices: Vec<Splice>,
+        ids: Option<Span>,
+        edit_id: Option<&str>,
+    ) {
+        let meta = &mut self.catalog[doc];
+        let from = meta.revision;
+        meta.revision.0 += 1;
+        let Some(view) = self.views.get_mut(doc) else { return };
+        splices.iter().for_each(|splice| view.history.push(from, splice));
+        if view.watchers > 0 {
+            let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
+            let runs = view.document.runs_added_by(&splices);
+            env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! How far the documents have come: the ledger that they have heeded, the checkpoint that they hold, and the one whose
+//! markers they may discard. Each only moves forward, unless damage makes the peer forget them all.
+
+use crate::change::Index;
+use crate::ledger::{Checkpoint, Ledger, WriteOff};
+use crate::store::{Kind, Slot, Store};
+use driftline_rules::Rule;
+use std::collections::BTreeMap;
+
+const HELD: Slot = Kind::Progress.slot(0);
+const PURGED: Slot = Kind::Progress.slot(1);
+const READ: Slot = Kind::Progress.slot(2);
+pub(super) const DEFERRAL: Slot = Kind::Progress.slot(3);
+const CAUGHT_UP: Slot = Kind::Progress.slot(4);
+
+/// The places in the ledger that hold for all documents alike.
+pub struct Progress {
+    read: Index,
+    admitted: Index,
+    newest: Checkpoint,
+    held: Checkpoint,
+    purged: Checkpoint,
+    /// The checkpoints of bases that are ahead of `held` or `purged`.
+    cuts: BTreeMap<Index, Checkpoint>,
+    /// Oldest first.
+    write_offs: Vec<WriteOff>,
+    has_caught_up: bool,
+}
+
+impl Progress {
+    /// The records make sense only together, so if one is damaged or has vanished, all are forgotten.
+    pub(super) fn load(store: &mut Store) -> Progress {
+        let numbers = store.numbers(Kind::Progress);
+        let is_whole = numbers.into_iter().all(|number| store.try_read(Kind::Progress.slot(number)).is_ok());
+        let mut index = |slot| store.load::<Checkpoint>(slot).unwrap_or_default().index;
+        if !is_whole || (index(PURGED) > index(HELD) && Rule::HoldBeforePurge.holds()) {
+            Progress::forget(store);
+        }
+        for slot in store.numbers(Kind::Cut).into_iter().map(|number| Kind::Cut.slot(number)) {
+            if store.try_read(slot).is_err() {
+                store.delete(slot);
+            }
+        }
+        let (read, admitted) = store.load(READ).unwrap_or_default();
+        let (held, purged) = (store.load(HELD).unwrap_or_default(), store.load(PURGED).unwrap_or_default());
+        let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
+        let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
+        let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
+        let (newest, write_offs) = Default::default();
+        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up }
+    }
+
+    /// How far the documents on this disk have heeded the ledger.
+    pub fn read_on(store: &mut Store) -> Index {
+        store.try_load(READ).ok().flatten().unwrap_or_default()
+    }
+
+    /// For a disk that can no longer vouch for any checkpoint. The peer then joins again, with all that it still has.
+    pub fn forget(store: &mut Store) {
+        for kind in [Kind::Progress, Kind::Cut] {
+            store.numbers(kind).into_iter().for_each(|number| store.delete(kind.slot(number)));
+        }
+    }
+
+    /// Everything that the ledger had killed by this index has been withdrawn.
+    pub fn read(&self) -> Index {
+        self.read
+    }
+
+    /// This peer's newest admission that it has heeded.
+    pub fn admitted(&self) -> Index {
+        self.admitted
+    }
+
+    /// The ledger's newest checkpoint.
+    pub fn newest(&self) -> &Checkpoint {
+        &self.newest
+    }
+
+    /// The newest checkpoint that every document holds in full.
+    pub fn held(&self) -> &Checkpoint {
+        &self.held
+    }
+
+    /// The newest checkpoint whose markers may go.
+    pub fn purged(&self) -> &Checkpoint {
+        &self.purged
+    }
+
+    /// The write-offs that a copy passes on its way from one checkpoint to another, oldest first.
+    pub fn write_offs(&self, from: Index, to: Index) -> &[WriteOff] {
+        let after = |index| self.write_offs.partition_point(|write_off| write_off.index <= index);
+        self.write_offs.get(after(from)..after(to)).unwrap_or_default()
+    }
+
+    /// Whether a neighbour once had nothing more to send. That need not have made up a checkpoint, if others lost
+    /// their disks.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up || self.held.index > Index(0)
+    }
+
+    /// See [`Progress::has_caught_up`].
+    pub fn note_caught_up(&mut self, store: &mut Store) {
+        if !self.has_caught_up() {
+            self.has_caught_up = true;
+            store.save(CAUGHT_UP, &true);
+        }
+    }
+
+    pub(super) fn begin_reading(&mut self, ledger: &Ledger) {
+        self.write_offs.extend(ledger.write_offs_after(self.newest.index));
+        self.newest = ledger.newest().clone();
+    }
+
+    /// Every part of the peer has heeded the ledger up to `read`, where its newest admission is `admitted`.
+    pub fn finish_reading(&mut self, store: &mut Store, read: Index, admitted: Index) {
+        let now = (read, admitted.max(self.admitted));
+        if (self.read, self.admitted) != now {
+            (self.read, self.admitted) = now;
+            store.save(READ, &now);
+        }
+    }
+
+    pub(super) fn set_held(&mut self, store: &mut Store, checkpoint: Checkpoint) {
+        store.save(HELD, &checkpoint);
+        self.held = checkpoint;
+    }
+
+    pub(super) fn set_purged(&mut self, store: &mut Store, checkpoint: Checkpoint) {
+        assert!(checkpoint.index > self.purged.index, "a purge never goes back");
+        store.save(PURGED, &checkpoint);
+        self.purged = checkpoint;
+    }
+
+    /// A checkpoint that was given to [`Progress::keep_cut`].
+    pub(super) fn cut(&self, index: Index) -> Option<&Checkpoint> {
+        self.cuts.get(&index)
+    }
+
+    /// Keeps the checkpoint of a base that comes ahead of the other documents.
+    pub fn keep_cut(&mut self, store: &mut Store, checkpoint: &Checkpoint) {
+        if checkpoint.index > self.purged.index && self.cuts.insert(checkpoint.index, checkpoint.clone()).is_none() {
+            store.save(Kind::Cut.slot(checkpoint.index.0 as u32), checkpoint);
+        }
+    }
+
+    pub(super) fn retain_cuts(&mut self, store: &mut Store, is_in_use: impl Fn(Index) -> bool) {
+        let purged = self.purged.index;
+        for (index, _) in self.cuts.extract_if(.., |&index, _| index <= purged || !is_in_use(index)) {
+            store.delete(Kind::Cut.slot(index.0 as u32));
+        }
+    }
+
+    pub(super) fn check_invariants(&self) {
+        assert!(self.held.index <= self.newest.index, "it holds a checkpoint that it has not read of");
+        assert!(self.purged.index <= self.held.index || !Rule::HoldBeforePurge.holds(), "it purges what it lacks");
+    }
+}

@@ -1,0 +1,181 @@
+//! The parts of [`Documents`], and the questions that take more than one of them to answer.
+
+use super::catalog::Catalog;
+use super::demand::Demand;
+use super::inventory::Inventory;
+use super::preview::Previews;
+use super::progress::Progress;
+use super::renames::Renames;
+use super::stability::Stability;
+use super::stranded::Stranded;
+use super::streams::Streams;
+use super::view::Views;
+use crate::change::{DocId, Index};
+use crate::config::Thresholds;
+use crate::env::Env;
+use crate::identity::PeerId;
+use crate::ledger::Checkpoint;
+use crate::store::Store;
+use driftline_text::{Span, Version};
+use std::sync::Arc;
+
+/// What a user sees of a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Visible {
+    /// Its base, with the journal.
+    Base,
+    /// Its preview, with as much of the journal as that can place.
+    Preview,
+    /// The copy that its stranded changes were made on. The fleet's newer edits are not in it.
+    OldCopy,
+}
+
+/// All that a peer keeps in memory about its documents. The texts are in the store.
+pub struct Documents {
+    /// None until the roster has this peer.
+    pub(super) me: Option<PeerId>,
+    /// Each document's name and condition.
+    pub catalog: Catalog,
+    /// The ids that are held.
+    pub inventory: Inventory,
+    /// The checkpoints that are read of, held and purged.
+    pub progress: Progress,
+    /// The checkpoint that is taken for stable.
+    pub stability: Stability,
+    /// The documents that are in memory.
+    pub views: Views,
+    /// The documents whose text has come ahead of their markers.
+    pub previews: Previews,
+    /// The changes that wait to be issued again.
+    pub stranded: Stranded,
+    /// The ids of this peer's next changes.
+    pub streams: Streams,
+    /// The ids that claims have changed.
+    pub renames: Renames,
+    /// The documents to fetch and send first.
+    pub demand: Demand,
+    /// Spares two allocations for each change journalled.
+    pub(super) buffers: [Vec<u8>; 2],
+}
+
+impl Documents {
+    /// Knows its checkpoints, and no document yet: [`repair::load`](crate::repair::load) reads those.
+    pub fn open(store: &mut Store, me: Option<PeerId>, view_budget_bytes: usize) -> Documents {
+        let (progress, mut inventory) = (Progress::load(store), Inventory::default());
+        inventory.add_held(&progress.held().cut);
+        Documents {
+            me,
+            catalog: Catalog::default(),
+            inventory,
+            progress,
+            stability: Stability::load(store),
+            views: Views::new(view_budget_bytes),
+            previews: Previews::default(),
+            stranded: Stranded::default(),
+            streams: Streams::default(),
+            renames: Renames::default(),
+            demand: Demand::default(),
+            buffers: Default::default(),
+        }
+    }
+
+    /// None until the roster has this peer.
+    pub fn me(&self) -> Option<PeerId> {
+        self.me
+    }
+
+    /// Whether this peer wrote these ids.
+    pub fn is_ours(&self, ids: Span) -> bool {
+        Some(PeerId::author_of(ids.start.stream)) == self.me
+    }
+
+    /// See [`Inventory::have`].
+    pub fn have(&self) -> &Version {
+        self.inventory.have()
+    }
+
+    /// What other peers know the document by.
+    pub fn name(&self, doc: DocId) -> &Arc<str> {
+        &self.catalog[doc].name
+    }
+
+    /// The newest checkpoint that this document holds in full, markers and all.
+    pub fn level(&self, doc: DocId) -> &Checkpoint {
+        self.ahead(doc).unwrap_or(self.progress.held())
+    }
+
+    /// The base's checkpoint, if it has come ahead of the other documents.
+    pub fn ahead(&self, doc: DocId) -> Option<&Checkpoint> {
+        let at = self.catalog[doc].base.at;
+        (at > self.progress.held().index).then(|| self.progress.cut(at)).flatten()
+    }
+
+    /// The newest checkpoint whose edits the fleet's copy shows: the preview's, or else the document's level.
+    pub fn shown(&self, doc: DocId) -> &Checkpoint {
+        self.previews.at(doc).unwrap_or_else(|| self.level(doc))
+    }
+
+    /// The newest checkpoint whose markers this document may lose.
+    pub fn purge_level(&self, doc: DocId) -> &Checkpoint {
+        let (own, all) = (self.catalog[doc].base.purged, self.progress.purged());
+        (own > all.index).then(|| self.progress.cut(own)).flatten().unwrap_or(all)
+    }
+
+    /// All that the ledger had killed by this index has been withdrawn, even if this peer is removed. A vote may say no
+    /// more (`fresh-votes`).
+    pub fn read_in_full(&self) -> Index {
+        self.stability.heeded(self.progress.read())
+    }
+
+    /// Whether its base is sound, as far as is known, and no preview has come ahead of that.
+    pub fn is_whole(&self, doc: DocId) -> bool {
+        !self.catalog[doc].is_damaged() && self.previews.get(doc).is_none()
+    }
+
+    /// Whether it is whole, and new enough that a change made on it would live.
+    pub fn is_current(&self, doc: DocId) -> bool {
+        self.is_whole(doc) && self.level(doc).index >= self.stability.stable()
+    }
+
+    /// Whether its base takes megabytes to load.
+    pub fn is_large(&self, doc: DocId, thresholds: &Thresholds) -> bool {
+        self.catalog[doc].base.markers > thresholds.many_markers
+    }
+
+    /// Whether the fleet's copy has this change, even if a preview hides it.
+    pub fn holds(&self, doc: DocId, ids: Span) -> bool {
+        self.have().touches(ids) || self.previews.at(doc).or(self.ahead(doc)).is_some_and(|at| at.cut.touches(ids))
+    }
+
+    /// Which copy a read gives.
+    pub fn visible(&self, doc: DocId) -> Visible {
+        match self.previews.get(doc) {
+            _ if self.shows_old_copy(doc) => Visible::OldCopy,
+            Some(_) => Visible::Preview,
+            None => Visible::Base,
+        }
+    }
+
+    /// A user's own edits never vanish from before their eyes. Someone else's dead ones may, until issued again.
+    pub fn shows_old_copy(&self, doc: DocId) -> bool {
+        self.stranded.get(doc).is_some_and(|stranded| stranded.provenance.has_living) || self.has_stranded_own(doc)
+    }
+
+    /// Whether some of the document's stranded changes were made here.
+    pub fn has_stranded_own(&self, doc: DocId) -> bool {
+        let is_ours = |&stream| Some(PeerId::author_of(stream)) == self.me;
+        self.stranded.get(doc).is_some_and(|stranded| stranded.ids.streams().iter().any(is_ours))
+    }
+
+    /// Every edit that the fleet's copy of this document shows, among those of other documents.
+    pub fn shown_ids(&self, doc: DocId) -> Version {
+        let mut ids = self.previews.get(doc).map_or_else(|| self.have().clone(), |it| self.have().without(&it.hidden));
+        ids.merge(&self.shown(doc).cut);
+        ids
+    }
+
+    /// Tells the checker that this document may show more than it did.
+    pub fn witness_growth(&self, env: &mut Env, doc: DocId) {
+        env.effects.witness_growth(doc, self.name(doc));
+    }
+}

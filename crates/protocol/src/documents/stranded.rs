@@ -1,0 +1,277 @@
+//! Where stranded changes are kept: out of the journal, and with the *old copy* of the document that they were made on.
+//!
+//! This file only stores them. [`recovery`](crate::recovery) puts them here, and lets them go once this peer holds a live
+//! version of each, whoever issued it. Should that version die too, it is stranded afresh from the journal. So a saved
+//! change is always in one of the two places.
+
+use crate::change::{Change, DocId, Index};
+use crate::env::Env;
+use crate::store::{self, Damaged, Entries, Kind, Store};
+use crate::time::Time;
+use driftline_text::{Document, Id, Outcome, Renaming, Span, Version};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops;
+use std::sync::Arc;
+
+/// How true an old copy is to what the stranded changes were made on.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fidelity {
+    /// It is that very document.
+    #[default]
+    Exact,
+    /// It was pieced together after damage, and changes may be missing from among them.
+    Reconstructed,
+    /// The same, but there was nothing to put them on. It is empty, and is never shown.
+    Missing,
+}
+
+/// The stranded changes that others' deletes had reached.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conflicts {
+    /// Inserts whose anchors were deleted.
+    pub moved: Version,
+    /// Deletes whose targets all were.
+    pub gone: Version,
+}
+
+impl Conflicts {
+    /// None if the change met no delete.
+    pub fn of(&self, span: Span) -> Option<Outcome> {
+        let kinds = [(&self.moved, Outcome::Moved), (&self.gone, Outcome::AlreadyGone)];
+        kinds.into_iter().find(|(ids, _)| ids.touches(span)).map(|(_, outcome)| outcome)
+    }
+}
+
+/// How an old copy and its stranded changes came to be as they are. It is kept on disk with them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// Those that lost their place when two old copies were made one, or in a re-issue that has died since.
+    pub moved: Version,
+    /// What this peer's own had run into when it caught up after its return.
+    pub conflicts: Conflicts,
+    /// Those that the fleet was showing, as opposed to a vessel on its own.
+    pub seen: Version,
+    /// Each insert's right neighbour from before the old copy took in text that its author never saw.
+    pub neighbours: BTreeMap<Id, Option<Id>>,
+    /// Whether damage has had a part in it.
+    pub fidelity: Fidelity,
+    /// Others' changes that a reconstructed copy leaves out, since they name what is missing.
+    pub left_out: Version,
+    /// Some of the user's own stand at a guess in it.
+    pub has_guesses: bool,
+    /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
+    pub has_living: bool,
+    /// The other edits that the old copy holds, and perhaps edits to other documents.
+    pub others: Version,
+    /// The checkpoint that it holds in full.
+    pub level: Index,
+}
+
+impl Provenance {
+    /// Gives every id in it its new name.
+    pub fn rename(&mut self, renaming: &Renaming) {
+        let Conflicts { moved, gone } = &mut self.conflicts;
+        for ids in [moved, gone, &mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
+            *ids = renaming.version(ids);
+        }
+        let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
+        self.neighbours = self.neighbours.iter().map(rename).collect();
+    }
+}
+
+/// Which of a document's stranded changes the fleet still lacks. There can be too many to work out at every poll.
+#[derive(Clone)]
+pub enum Outstanding {
+    /// Something has happened since it was last worked out.
+    Unknown,
+    /// A version of one of them is on its way here, and nothing is done until it has come.
+    Arriving,
+    /// These must be issued again. There may be none.
+    Ids(Arc<Version>),
+}
+
+/// What stays in memory about one document's stranded changes.
+pub struct StrandedDoc {
+    /// Of all the changes.
+    pub ids: Version,
+    /// How many there are.
+    pub changes: usize,
+    /// As it is on disk.
+    pub provenance: Provenance,
+    /// When the old copy was made, or loaded.
+    pub copied_at: Time,
+    /// As recovery last found.
+    pub outstanding: Outstanding,
+}
+
+impl StrandedDoc {
+    /// Whether the old copy includes this edit.
+    pub fn shows(&self, ids: Span) -> bool {
+        let Provenance { fidelity, left_out, others, .. } = &self.provenance;
+        *fidelity != Fidelity::Missing && !left_out.touches(ids) && (self.ids.touches(ids) || others.touches(ids))
+    }
+
+    /// An old copy with guesses in it is held back for as long as a neighbour may soon put them right.
+    pub(super) fn is_fit_to_show(&self, env: &Env) -> bool {
+        self.provenance.fidelity != Fidelity::Missing && !(self.provenance.has_guesses && env.has_just_started())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldCopy {
+    snapshot: Vec<u8>,
+    /// How many of the stranded changes it holds. The later ones were made on it.
+    changes: usize,
+    provenance: Provenance,
+}
+
+/// The documents that have stranded changes.
+#[derive(Default)]
+pub struct Stranded {
+    docs: BTreeMap<DocId, StrandedDoc>,
+    /// Something has happened that may let some of them move on.
+    is_disturbed: bool,
+}
+
+impl Stranded {
+    /// At a start, given what could be read of the changes. Fails if anything is damaged, and then keeps what it can.
+    pub fn load(&mut self, env: &mut Env, doc: DocId, changes: &[Result<Change, Damaged>]) -> Result<(), Damaged> {
+        let Some(old) = env.store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0))? else {
+            return if changes.is_empty() { Ok(()) } else { Err(Damaged) };
+        };
+        let sound = Vec::from_iter(changes.iter().flatten().cloned());
+        self.insert(doc, &sound, old.provenance, env.now);
+        if sound.len() == changes.len() && sound.len() >= old.changes { Ok(()) } else { Err(Damaged) }
+    }
+
+    /// Replaces the document's stranded changes and its old copy. `copy` holds all of `changes`.
+    pub fn save(&mut self, env: &mut Env, doc: DocId, copy: &Document, changes: &[Change], provenance: Provenance) {
+        let old = OldCopy { snapshot: copy.snapshot_fast(), changes: changes.len(), provenance };
+        let mut entries = Entries::default();
+        changes.iter().for_each(|change| entries.push(&store::encode(change)));
+        env.store.save(Kind::OldCopy.slot(doc.0), &old);
+        env.store.put_entries(Kind::Stranded.slot(doc.0), entries);
+        self.insert(doc, changes, old.provenance, env.now);
+    }
+
+    fn insert(&mut self, doc: DocId, changes: &[Change], provenance: Provenance, copied_at: Time) {
+        let (ids, changes) = (changes.iter().map(Change::span).collect(), changes.len());
+        self.docs.insert(doc, StrandedDoc { ids, changes, provenance, copied_at, outstanding: Outstanding::Unknown });
+        self.is_disturbed = true;
+    }
+
+    /// Adds a change that was made on the document's old copy.
+    pub fn push(&mut self, store: &mut Store, doc: DocId, change: &Change) {
+        store.push(Kind::Stranded.slot(doc.0), change);
+        let stranded = self.docs.get_mut(&doc).expect("it has an old copy");
+        stranded.ids.insert(change.span());
+        (stranded.changes, stranded.outstanding) = (stranded.changes + 1, Outstanding::Unknown);
+    }
+
+    /// Replaces [`Provenance::conflicts`].
+    pub fn save_conflicts(&mut self, store: &mut Store, doc: DocId, conflicts: Conflicts) {
+        let slot = Kind::OldCopy.slot(doc.0);
+        let (Some(stranded), Some(mut old)) = (self.docs.get_mut(&doc), store.load::<OldCopy>(slot)) else { return };
+        (stranded.provenance.conflicts, old.provenance.conflicts) = (conflicts.clone(), conflicts);
+        store.save(slot, &old);
+    }
+
+    /// For a caller that is about to [`save`](Stranded::save) the document anew.
+    pub fn take_provenance(&mut self, doc: DocId) -> Provenance {
+        self.docs.remove(&doc).map(|stranded| stranded.provenance).unwrap_or_default()
+    }
+
+    /// Lets go of the document's stranded changes and its old copy.
+    pub fn remove(&mut self, store: &mut Store, doc: DocId) {
+        store.delete(Kind::Stranded.slot(doc.0));
+        store.delete(Kind::OldCopy.slot(doc.0));
+        self.docs.remove(&doc);
+    }
+
+    /// None if it has no stranded changes.
+    pub fn get(&self, doc: DocId) -> Option<&StrandedDoc> {
+        self.docs.get(&doc)
+    }
+
+    /// Whether it has an old copy.
+    pub fn contains(&self, doc: DocId) -> bool {
+        self.docs.contains_key(&doc)
+    }
+
+    /// Whether no document has.
+    pub fn is_empty(&self) -> bool {
+        self.docs.is_empty()
+    }
+
+    /// In order of their numbers.
+    pub fn docs(&self) -> impl ExactSizeIterator<Item = DocId> + '_ {
+        self.docs.keys().copied()
+    }
+
+    /// In the same order.
+    pub fn iter(&self) -> impl Iterator<Item = &StrandedDoc> {
+        self.docs.values()
+    }
+
+    /// How many changes are stranded in all.
+    pub fn count(&self) -> usize {
+        self.iter().map(|stranded| stranded.changes).sum()
+    }
+
+    /// Whether this change is stranded, in any document.
+    pub fn touches(&self, ids: Span) -> bool {
+        self.iter().any(|stranded| stranded.ids.touches(ids))
+    }
+
+    /// It is kept until the document is next disturbed.
+    pub fn set_outstanding(&mut self, doc: DocId, outstanding: Outstanding) {
+        self.docs.get_mut(&doc).expect("it has stranded changes").outstanding = outstanding;
+    }
+
+    /// The fleet's copy of this document has changed.
+    pub(super) fn disturb(&mut self, doc: DocId) {
+        if let Some(stranded) = self.docs.get_mut(&doc) {
+            (stranded.outstanding, self.is_disturbed) = (Outstanding::Unknown, true);
+        }
+    }
+
+    /// The ledger, or the checkpoint that is held, has moved on.
+    pub fn disturb_all(&mut self) {
+        self.is_disturbed = !self.is_empty();
+        self.docs.values_mut().for_each(|stranded| stranded.outstanding = Outstanding::Unknown);
+    }
+
+    /// Whether any has been disturbed since this was last asked.
+    pub fn take_disturbed(&mut self) -> bool {
+        std::mem::take(&mut self.is_disturbed)
+    }
+}
+
+impl ops::Index<DocId> for Stranded {
+    type Output = StrandedDoc;
+
+    fn index(&self, doc: DocId) -> &StrandedDoc {
+        &self.docs[&doc]
+    }
+}
+
+/// A document's stranded changes, in the order in which its old copy took them.
+pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
+    store.load_all(Kind::Stranded.slot(doc.0))
+}
+
+/// The old copy of a document that has one, with all its stranded changes. Damage fails the next commit.
+pub fn old_copy(store: &mut Store, doc: DocId) -> Document {
+    let slot = Kind::OldCopy.slot(doc.0);
+    let old = store.load::<OldCopy>(slot).map(|old| (Document::from_own_snapshot(&old.snapshot), old.changes));
+    let Some((Ok(mut document), held)) = old else { return store.fail(store::damaged(slot)) };
+    changes(store, doc).iter().skip(held).for_each(|change| change.apply_to(&mut document));
+    document
+}
+
+/// The old copy as it was saved, without the changes that were made on it since. None if there is none to be read.
+pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
+    let old = store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0)).ok()??;
+    Document::from_own_snapshot(&old.snapshot).ok().filter(|_| old.provenance.fidelity != Fidelity::Missing)
+}

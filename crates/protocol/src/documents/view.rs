@@ -1,0 +1,198 @@
+//! The cache of documents that someone is reading or editing. A watched view is never evicted.
+//!
+//! While a member is away nothing can be purged, and in three days a busy document gathers tens of megabytes of markers.
+//! The base keeps them all. Its view *sheds* them, and is built again whole if a change names one. Such a view is small,
+//! and takes a pass through every marker to make, so it is kept even when nobody is using it.
+
+use super::history::History;
+use crate::api::Revision;
+use crate::change::{DocId, Index};
+use crate::time::Time;
+use driftline_text::{Document, PurgeCursor, Splice};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long after its last use an unwatched view is idle.
+pub const VIEW_IDLE_AFTER: Duration = Duration::from_secs(120);
+/// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
+const SHED_BUDGETS: usize = 2;
+
+/// Whether a view keeps up with the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ViewState {
+    /// It does.
+    Live,
+    /// It had to be built again, but the base is damaged. It answers nobody until that is repaired.
+    Frozen,
+}
+
+/// What a view has done about its markers since it was last whole.
+#[derive(Default)]
+pub struct Shed {
+    /// How many it has dropped.
+    pub markers: u64,
+    /// How many were left the last time.
+    pub(super) left: u64,
+}
+
+/// One document as its user sees it, ready in memory.
+pub struct View {
+    /// Its text and markers.
+    pub document: Document,
+    /// Whether `document` is current.
+    pub state: ViewState,
+    /// How its text has moved lately.
+    pub history: History,
+    /// How many clients are told of each change.
+    pub watchers: u32,
+    pub(super) used: Time,
+    /// Its heap when that was last counted, which takes a walk over the document.
+    pub weight: usize,
+    /// The checkpoint that it was last purged to, and when.
+    pub purged: (Index, Time),
+    /// How far that purge has got, while it is under way.
+    pub purging: Option<PurgeCursor>,
+    /// The markers that are in the base alone.
+    pub shed: Shed,
+}
+
+impl View {
+    pub(super) fn new(document: Document, revision: Revision, purged: Index, now: Time) -> View {
+        View {
+            weight: document.heap_bytes(),
+            document,
+            state: ViewState::Live,
+            history: History::starting_at(revision),
+            watchers: 0,
+            used: now,
+            purged: (purged, now),
+            purging: None,
+            shed: Shed::default(),
+        }
+    }
+
+    /// Including those that it has shed.
+    pub fn markers(&self) -> u64 {
+        self.document.markers() + self.shed.markers
+    }
+
+    /// Whether it may lack a marker that a change names.
+    pub fn has_shed(&self) -> bool {
+        self.shed.left + self.shed.markers > 0
+    }
+
+    /// Whether nobody watches it, or has used it lately.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.watchers == 0 && now - self.used >= VIEW_IDLE_AFTER
+    }
+
+    /// It takes a walk over the document.
+    pub fn heap_bytes(&self) -> usize {
+        self.document.heap_bytes() + self.history.heap_bytes()
+    }
+
+    /// Returns what that does to its text.
+    pub(super) fn replace(&mut self, document: Document) -> Vec<Splice> {
+        let splices = self.document.splices_to(&document);
+        (self.weight, self.document) = (document.heap_bytes(), document);
+        (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::default());
+        splices
+    }
+}
+
+/// All the views, of which the unwatched keep within a budget.
+pub struct Views {
+    open: BTreeMap<DocId, Box<View>>,
+    budget_bytes: usize,
+    /// When one of them may have become idle.
+    review_at: Time,
+}
+
+impl Views {
+    pub(super) fn new(budget_bytes: usize) -> Views {
+        Views { open: BTreeMap::new(), budget_bytes, review_at: Time::NEVER }
+    }
+
+    /// It builds none, and does not count as a use.
+    pub fn get(&self, doc: DocId) -> Option<&View> {
+        self.open.get(&doc).map(|view| &**view)
+    }
+
+    /// Like [`Views::get`].
+    pub fn get_mut(&mut self, doc: DocId) -> Option<&mut View> {
+        self.open.get_mut(&doc).map(|view| &mut **view)
+    }
+
+    /// In order of their documents' numbers.
+    pub fn iter(&self) -> impl Iterator<Item = (DocId, &View)> {
+        self.open.iter().map(|(&doc, view)| (doc, &**view))
+    }
+
+    /// The documents that have one, as a list that may outlive changes to them.
+    pub fn docs(&self) -> Vec<DocId> {
+        self.open.keys().copied().collect()
+    }
+
+    /// Whether a client is told of each change to this document.
+    pub fn is_watched(&self, doc: DocId) -> bool {
+        self.get(doc).is_some_and(|view| view.watchers > 0)
+    }
+
+    /// False if there is no view.
+    pub fn has_shed(&self, doc: DocId) -> bool {
+        self.get(doc).is_some_and(View::has_shed)
+    }
+
+    /// Starts one watch of a view that was just used.
+    pub fn watch(&mut self, doc: DocId) {
+        self.get_mut(doc).expect("it was just used").watchers += 1;
+    }
+
+    /// Drops a view that nobody watches.
+    pub fn evict(&mut self, doc: DocId) {
+        assert!(self.take(doc).is_none_or(|view| view.watchers == 0), "a watched view is never evicted");
+    }
+
+    /// When cleanup should next look for idle views.
+    pub fn review_at(&self) -> Time {
+        self.review_at
+    }
+
+    /// Cleanup is looking now.
+    pub fn note_reviewed(&mut self) {
+        self.review_at = Time::NEVER;
+    }
+
+    /// A view that is not used from `now` on will need a look.
+    pub(super) fn review_later(&mut self, now: Time) {
+        self.review_at = self.review_at.min(now + VIEW_IDLE_AFTER);
+    }
+
+    pub(super) fn insert(&mut self, doc: DocId, view: Box<View>) {
+        self.open.insert(doc, view);
+    }
+
+    pub(super) fn take(&mut self, doc: DocId) -> Option<Box<View>> {
+        self.open.remove(&doc)
+    }
+
+    /// Evicts unwatched views, those longest unused first, until the rest and `bytes` more fit the budget.
+    pub(super) fn make_room_for(&mut self, bytes: usize) {
+        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), |view| !view.has_shed());
+        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, View::has_shed);
+    }
+
+    fn evict_down_to(&mut self, room_bytes: usize, counts: impl Fn(&View) -> bool) {
+        let unwatched = self.iter().filter(|(_, view)| view.watchers == 0 && counts(view));
+        let mut unwatched = Vec::from_iter(unwatched.map(|(doc, view)| (view.used, doc, view.weight)));
+        unwatched.sort_unstable();
+        let mut total = unwatched.iter().map(|&(.., bytes)| bytes).sum::<usize>();
+        for (_, doc, bytes) in unwatched {
+            if total <= room_bytes {
+                break;
+            }
+            total -= bytes;
+            self.evict(doc);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What a peer lends to its parts: the store, the clock, randomness, and a place to leave effects.
+//!
+//! It knows nothing of documents. A part never acts on the world itself: it writes to the store and queues its effects
+//! here, and [`Peer`](crate::Peer) drains them. So outputs can all be held back until the store has committed.
+
+use crate::api::{Output, Witness};
+use crate::change::{Change, DocId};
+use crate::chore::{Chore, Pending};
+use crate::config::{Config, Thresholds};
+use crate::counts::Counts;
+use crate::ledger::Checkpoint;
+use crate::store::Store;
+use crate::time::{Time, Wall};
+use rand::{SeedableRng, rngs::SmallRng};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long after a start the neighbours may take to bring back what a damaged disk has lost.
+const START_GRACE: Duration = Duration::from_secs(60);
+
+/// Room for more than these is given back once a burst is over.
+pub const USUAL_OUTPUTS: usize = 1024;
+const USUAL_EVENTS: usize = 256;
+
+/// The world, as far as the parts of a peer can see it.
+pub struct Env {
+    /// Writes to it are durable together, at the peer's next commit.
+    pub store: Store,
+    /// The time of the poll or request that is under way.
+    pub now: Time,
+    /// The wall clock, as of the last poll.
+    pub wall: Wall,
+    /// Seeded by the driver, so the order of draws is part of what a seed replays.
+    pub rng: SmallRng,
+    /// From the configuration.
+    pub thresholds: Thresholds,
+    /// How often each rare path has run.
+    pub counts: Counts,
+    /// What the peer has yet to pass on.
+    pub effects: Effects,
+    started: Time,
+}
+
+impl Env {
+    /// For a peer that starts `now`.
+    pub fn new(store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Env {
+        let effects = Effects { is_witnessed: config.witness, ..Effects::default() };
+        let (rng, thresholds) = (SmallRng::seed_from_u64(seed), config.thresholds);
+        Env { store, now, wall, rng, thresholds, counts: Counts::default(), effects, started: now }
+    }
+
+    /// Whether it is too soon after the start to say that no neighbour has what was lost here.
+    pub fn has_just_started(&self) -> bool {
+        self.now - self.started < START_GRACE
+    }
+}
+
+/// Something that has happened to the documents, which every link must hear of.
+pub enum DocEvent {
+    /// This change is new in the journal.
+    Change(DocId, Change),
+    /// The document has a new base or preview. Until then it showed this checkpoint.
+    Base(DocId, Checkpoint),
+    /// Someone has begun to want this document before the others.
+    Wanted(DocId),
+    /// Nobody does any longer.
+    Unwanted(DocId),
+    /// A chore is done, and a delta that had to wait can be asked for again.
+    DeltaReady,
+    /// The document's preview has begun to hide changes.
+    Hiding(DocId),
+    /// What this peer last told its neighbours that it holds is no longer so.
+    Retracted,
+}
+
+/// Three queues: outputs for the driver, events for the links, and chores for another thread.
+#[derive(Default)]
+pub struct Effects {
+    outputs: Vec<Output>,
+    events: Vec<DocEvent>,
+    chores: VecDeque<Chore>,
+    is_witnessed: bool,
+    /// Spares the checker a [`Witness::Grew`] for each of many changes in a row to one document.
+    last_grown: Option<DocId>,
+}
+
+impl Effects {
+    /// It leaves the peer after the next commit.
+    pub fn emit(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    /// Tells the checker, if there is one.
+    pub fn witness(&mut self, witness: impl FnOnce() -> Witness) {
+        if self.is_witnessed {
+            self.emit(Output::Witness(witness()));
+        }
+    }
+
+    /// Tells the checker that this document may show more than it did.
+    pub fn witness_growth(&mut self, doc: DocId, name: &Arc<str>) {
+        if self.is_witnessed && self.last_grown.replace(doc) != Some(doc) {
+            self.witness(|| Witness::Grew { doc: name.clone() });
+        }
+    }
+
+    /// Those that wait for the next commit.
+    pub fn outputs(&self) -> &[Output] {
+        &self.outputs
+    }
+
+    /// To be called only after a commit.
+    pub fn drain_outputs(&mut self, take: impl FnMut(Output)) {
+        self.last_grown = None;
+        self.outputs.drain(..).for_each(take);
+        self.outputs.shrink_to(USUAL_OUTPUTS);
+    }
+
+    /// The links hear of it before the peer takes its next input.
+    pub fn raise(&mut self, event: DocEvent) {
+        self.events.push(event);
+    }
+
+    /// Whether the links have yet to hear of something.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Oldest first. Give the list back to [`Effects::reuse`].
+    pub fn take_events(&mut self) -> Vec<DocEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Spares an allocation for each change.
+    pub fn reuse(&mut self, mut events: Vec<DocEvent>) {
+        assert!(self.events.is_empty(), "passing an event on raises no other");
+        events.clear();
+        events.shrink_to(USUAL_EVENTS);
+        self.events = events;
+    }
+
+    /// Has the driver run `work`, which goes through about so many markers.
+    pub fn queue_chore<T: Send + 'static>(
+        &mut self,
+        markers: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Pending<T> {
+        Pending::queue(&mut self.chores, markers, work)
+    }
+
+    /// The oldest.
+    pub fn take_chore(&mut self) -> Option<Chore> {
+        self.chores.pop_front()
+    }
+}

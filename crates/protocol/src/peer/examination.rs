@@ -1,0 +1,117 @@
+//! Reading a disk without running a peer on it: what is damaged, and all the text that is left.
+
+use super::replica::Replica;
+use crate::api::{Lost, Outcome};
+use crate::change::DocId;
+use crate::config::Config;
+use crate::documents::{DOCUMENT_SLOTS, stranded};
+use crate::env::Env;
+use crate::identity::{Key, Profile};
+use crate::repair::readable_text;
+use crate::store::{Disk, DiskError, Kind, Loss, Slot, Store};
+use crate::time::{Time, Wall};
+use std::collections::BTreeMap;
+
+/// What was found on a disk.
+pub struct Examination {
+    /// What the store has lost beyond single slots, if anything.
+    pub loss: Option<Loss>,
+    /// Each with the name of its document, if it has one and that is known.
+    pub damaged: Vec<(Slot, Option<String>)>,
+    /// The bytes of those that hold text, taken before they are mended.
+    remains: Vec<Salvaged>,
+    env: Env,
+    replica: Replica,
+}
+
+/// Something that could be read.
+pub enum Salvaged {
+    /// A document as its user saw it, as nearly as can be.
+    Document {
+        /// The document's.
+        name: String,
+        /// All of it.
+        text: String,
+    },
+    /// Text that is not in that: the fleet's copy of a document with stranded changes, or what a report holds.
+    Loose {
+        /// The document's, perhaps with an ending that says where the text was.
+        name: String,
+        /// All of it.
+        text: String,
+    },
+    /// A damaged slot, among whose bytes there may be text.
+    Raw {
+        /// The document's, or else the slot's.
+        name: String,
+        /// With the store's headers, and with the damage.
+        bytes: Vec<u8>,
+    },
+}
+
+impl Examination {
+    /// It mends as a start does, so the disk should keep its writes to itself.
+    pub fn of(disk: Box<dyn Disk>) -> Result<Examination, DiskError> {
+        let mut store = Store::open(disk)?;
+        let (loss, mut damaged, mut remains) = (store.loss(), Vec::new(), Vec::new());
+        for slot in store.find_damaged() {
+            let stored = DOCUMENT_SLOTS.contains(&slot.kind).then(|| store.try_load(Kind::Entry.slot(slot.number)));
+            let name: Option<String> = stored.and_then(Result::ok).flatten();
+            if slot.kind != Kind::Receipts {
+                let name = name.clone().unwrap_or(format!("{:?} {}", slot.kind, slot.number).to_lowercase());
+                remains.push(Salvaged::Raw { name, bytes: store.read_unchecked(slot)? });
+            }
+            damaged.push((slot, name));
+        }
+        let (name, site) = Default::default();
+        let config = Config::new(Profile { key: Key([0; 32]), name, site, address: None, up_kbit: 1, down_kbit: 1 });
+        let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
+        let replica = Replica::open(&mut env, &config, None);
+        Ok(Examination { loss, damaged, remains, env, replica })
+    }
+
+    /// How many there are.
+    pub fn documents(&self) -> usize {
+        self.replica.documents.catalog.docs().count()
+    }
+
+    /// One document at a time, so that they need not fit in memory together.
+    pub fn salvage(&mut self) -> impl Iterator<Item = Salvaged> {
+        let (docs, reported) = (Vec::from_iter(self.replica.documents.catalog.docs()), self.reported_texts());
+        let remains = std::mem::take(&mut self.remains);
+        docs.into_iter().flat_map(|doc| self.texts_of(doc)).chain(reported).chain(remains)
+    }
+
+    fn texts_of(&mut self, doc: DocId) -> Vec<Salvaged> {
+        let (env, documents) = (&mut self.env, &mut self.replica.documents);
+        let name = documents.name(doc).to_string();
+        let own = documents.stranded.contains(doc).then(|| match stranded::saved_old_copy(&mut env.store, doc) {
+            Some(_) => stranded::old_copy(&mut env.store, doc).text(),
+            None => readable_text(&mut env.store, doc, Vec::new()),
+        });
+        let copy = documents.fleet_copy(env, doc);
+        let fleets = copy.map_or_else(|| readable_text(&mut env.store, doc, Vec::new()), |copy| copy.text());
+        match own {
+            Some(text) if text != fleets => {
+                vec![Salvaged::Document { name: name.clone(), text }, Salvaged::Loose { name, text: fleets }]
+            }
+            _ => vec![Salvaged::Document { name, text: fleets }],
+        }
+    }
+
+    /// The text that is in reports alone.
+    fn reported_texts(&mut self) -> Vec<Salvaged> {
+        let Replica { documents, reports, .. } = &mut self.replica;
+        let all = reports.all(&mut self.env.store, documents).into_iter();
+        let refused = all.filter(|report| report.outcome == Outcome::Refused).map(|report| (report.doc, report.text));
+        let lost = reports.losses.iter(documents).filter_map(|loss| match &loss.what {
+            Lost::Text(text) | Lost::GivenUp(text) => {
+                Some((loss.doc.clone().unwrap_or("nameless".into()), text.clone()))
+            }
+            _ => None,
+        });
+        let mut by_name = BTreeMap::<String, String>::new();
+        refused.chain(lost).for_each(|(name, text)| *by_name.entry(name).or_default() += &text);
+        by_name.into_iter().map(|(name, text)| Salvaged::Loose { name: format!("{name}.reported"), text }).collect()
+    }
+}

@@ -1,0 +1,199 @@
+//! This peer's replica of the fleet's text: the parts that keep it, and the order in which they act.
+//!
+//! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
+//! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
+
+use crate::catch_up::{Installed, Installing, NetChanges, Unfit};
+use crate::change::DocId;
+use crate::cleanup::{Cleanup, LargeBases};
+use crate::config::Config;
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::identity::PeerId;
+use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
+use crate::recovery::{Parent, Recovery};
+use crate::repair::{self, write_off};
+use crate::replication::DocAccess;
+use crate::reports::Reports;
+use crate::store::Kind;
+use crate::time::Time;
+use std::time::Duration;
+
+/// Longer than most gaps between two keystrokes.
+const TYPING_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) struct Replica {
+    pub(super) documents: Documents,
+    pub(super) reports: Reports,
+    pub(super) recovery: Recovery,
+    pub(super) cleanup: Cleanup,
+    pub(super) net_changes: NetChanges,
+}
+
+impl Replica {
+    /// Who this peer is matters only if there is damage to mend.
+    pub(super) fn open(env: &mut Env, config: &Config, me: Option<PeerId>) -> Replica {
+        let mut documents = Documents::open(&mut env.store, me, config.memory_budget_bytes);
+        let (mut reports, mut recovery) = (Reports::open(env), Recovery::open(&mut env.store));
+        let net_changes = NetChanges::open(env);
+        repair::load(env, &mut documents, &mut reports, &mut recovery);
+        Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
+    }
+
+    /// As much of it as a link may touch.
+    pub(super) fn access<'a>(&'a mut self, env: &'a mut Env) -> DocAccess<'a> {
+        DocAccess::new(env, &mut self.documents, &mut self.reports, &mut self.net_changes)
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        self.cleanup.compactor.deadline(&self.documents).min(self.recovery.deadline())
+    }
+
+    /// Must follow every change to the ledger, before anything else is sent or received (`ledger-first`).
+    pub(super) fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
+        let read_in_full = self.documents.read_in_full();
+        self.documents.begin_reading(&mut env.store, ledger, me);
+        self.reports.outcomes.read(ledger, me);
+        self.read_give_ups(env, ledger);
+
+        let Replica { documents, reports, recovery, cleanup, .. } = self;
+        let has_withdrawn = recovery.read_ledger(env, documents, reports, ledger, read_in_full);
+        reports.audit_receipts(env, documents);
+        let me = me.and_then(|me| ledger.roster().get(me));
+        me.into_iter().for_each(|me| reports.read_return(env, documents, ledger, me));
+        let admitted = me.map(|me| me.admitted).unwrap_or_default();
+        if has_withdrawn || admitted > documents.progress.admitted() {
+            cleanup.acknowledger.renew_row();
+        }
+        documents.progress.finish_reading(&mut env.store, ledger.index(), admitted);
+        cleanup.read_ledger(documents);
+        documents.stranded.disturb_all();
+    }
+
+    fn read_give_ups(&mut self, env: &mut Env, ledger: &Ledger) {
+        for (index, claim) in ledger.claims_after(self.documents.progress.read()) {
+            let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
+            self.net_changes.interrupted.note_given_up(index);
+            // Only a peer that has lost its place in the ledger can have a later base.
+            if self.documents.catalog[doc].base.at < index {
+                repair::give_up(env, &mut self.documents, &mut self.reports, &mut self.recovery, doc);
+                self.cleanup.acknowledger.renew_row();
+            }
+        }
+    }
+
+    /// Issues stranded changes again, as far as it may. Returns a claim for the rest, if one is due.
+    pub(super) fn advance_recovery(
+        &mut self,
+        env: &mut Env,
+        ledger: &Ledger,
+        is_fresh: impl Fn(DocId) -> bool,
+        parent: Parent,
+    ) -> Option<Claim> {
+        let advance = self.recovery.advance(env, &mut self.documents, &mut self.reports, ledger, is_fresh, parent);
+        if advance.has_reissued {
+            self.cleanup.acknowledger.renew_row();
+        }
+        advance.claim
+    }
+
+    /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
+    pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
+        if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
+            self.hold(env, newest);
+        }
+        // Reports come before the row, since the markers that they are read from may go once that is sent.
+        let Replica { documents, reports, cleanup, .. } = self;
+        if let Some(me) = documents.me().filter(|_| reports.are_owed()).and_then(|me| ledger.roster().get(me)) {
+            reports.report_survivors(env, documents, me);
+        }
+        reports.judge_stranded(env, documents);
+        cleanup.advance_purge(env, documents, ledger);
+        cleanup.acknowledger.take_row(documents, ledger)
+    }
+
+    /// Every document holds this checkpoint.
+    pub(super) fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
+        let Replica { documents, reports, recovery, .. } = self;
+        if documents.progress.held().index < checkpoint.index && checkpoint.index <= documents.progress.newest().index {
+            write_off::drop_documents(env, documents, reports, recovery, checkpoint.index);
+            self.note_held(env, checkpoint);
+        }
+    }
+
+    /// A neighbour says that it has sent all of this checkpoint. It may not know that some of that was dropped here
+    /// because a preview seemed to have it.
+    pub(super) fn hold_as_told(&mut self, env: &mut Env, checkpoint: Checkpoint) -> Result<(), Unfit> {
+        let documents = &self.documents;
+        if documents.previews.iter().any(|(doc, it)| it.since.max(documents.level(doc).index) < checkpoint.index) {
+            return Err(Unfit);
+        }
+        self.hold(env, checkpoint);
+        Ok(())
+    }
+
+    /// This peer proposed the write-off that made `checkpoint`, and so holds it with whatever it has.
+    pub(super) fn hold_as_it_is(&mut self, env: &mut Env, checkpoint: Checkpoint) {
+        write_off::witness(env, &self.documents, &checkpoint);
+        for doc in Vec::from_iter(self.documents.catalog.docs()) {
+            let installed = write_off::keep_as_it_is(env, &mut self.documents, &mut self.reports, doc, &checkpoint);
+            self.note_installed(env, installed);
+        }
+        self.note_held(env, checkpoint);
+    }
+
+    fn note_held(&mut self, env: &mut Env, checkpoint: Checkpoint) {
+        self.documents.hold(env, checkpoint);
+        self.cleanup.note_held(env, &self.documents);
+    }
+
+    /// Puts a neighbour's base or preview in place.
+    pub(super) fn install(&mut self, env: &mut Env, installing: Installing) -> Result<(), Unfit> {
+        let installed = installing.finish(env, &mut self.documents, &mut self.reports)?;
+        self.note_installed(env, installed);
+        Ok(())
+    }
+
+    fn note_installed(&mut self, env: &mut Env, installed: Installed) {
+        if installed == Installed::Repaired {
+            // No further checkpoint need come to set cleanup going.
+            self.cleanup.compactor.review_soon(env, &self.documents);
+        }
+    }
+
+    /// The background work of one poll.
+    pub(super) fn maintain(&mut self, env: &mut Env, standing: Option<Standing>) {
+        env.store.is_typed_on = self.documents.streams.last_used().is_some_and(|at| env.now < at + TYPING_PAUSE);
+        self.mend_scrubbed(env);
+        let Replica { documents, reports, recovery, cleanup, net_changes } = self;
+        let is_member = standing == Some(Standing::Member);
+        if is_member {
+            recovery.finish_deletes(env, documents, reports);
+        }
+        if cleanup.compactor.review(env, documents, standing) && is_member {
+            reports.expire_receipts(env, documents);
+        }
+        let large = if net_changes.encoder.is_busy() { LargeBases::Postponed } else { LargeBases::Allowed };
+        cleanup.compactor.step(env, documents, reports, large);
+    }
+
+    /// Hands each slot in which the store's slow check has found damage to its owner.
+    fn mend_scrubbed(&mut self, env: &mut Env) {
+        for slot in env.store.take_damaged() {
+            let (doc, catalog) = (DocId(slot.number), &mut self.documents.catalog);
+            match slot.kind {
+                Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
+                Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
+                Kind::Partial => self.net_changes.partial.delete(&mut env.store, slot.number),
+                // That fails the commit, and the start that follows mends it.
+                _ => _ = env.store.read(slot),
+            }
+        }
+    }
+
+    pub(super) fn check_invariants(&self) {
+        self.documents.check_invariants();
+        self.recovery.check_invariants(&self.documents);
+        self.cleanup.check_invariants(&self.documents);
+    }
+}

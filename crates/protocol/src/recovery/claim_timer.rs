@@ -1,0 +1,105 @@
+//! When to claim.
+//!
+//! A claim makes feeds throughout the fleet take stock again, and a vessel's can be a hundred kilobytes on a thin link. So
+//! one holder should make it, and one claim should serve as many documents as can be without keeping a user waiting.
+
+use crate::time::Time;
+use rand::Rng;
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long a peer leaves its site's gateway to claim the same ids: about their way to the council and back.
+const DEFERENCE_PER_SPAN: Duration = Duration::from_millis(10);
+/// Claims are spaced by half the time since the first, up to this.
+const LONGEST_GAP: Duration = Duration::from_secs(120);
+
+/// Hundreds of peers may hold the same dead change, so its author goes first and the others one by one.
+const AUTHORS_WAIT_MILLIS: Range<u64> = 200..1_500;
+const OTHERS_WAIT_MILLIS: Range<u64> = 5_000..40_000;
+/// Long enough for a rival's versions to arrive.
+const RETRY_WAIT_MILLIS: Range<u64> = 5_000..20_000;
+
+/// Where this peer's parent in the tree is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Parent {
+    /// Then it probably holds the same stranded changes, and is nearer to the council.
+    SameSite,
+    /// Or there is none.
+    Elsewhere,
+}
+
+/// What could be claimed now.
+pub(super) struct Claimable {
+    pub(super) spans: usize,
+    pub(super) is_author: bool,
+    pub(super) is_watched: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// There has been something to claim `since` then, and this peer has drawn so long a `wait`.
+    Waiting { since: Time, wait: Duration },
+    /// A claim is before the council.
+    Submitted,
+}
+
+#[derive(Default)]
+pub(super) struct ClaimTimer {
+    stage: Stage,
+    due_at: Option<Time>,
+    /// When it read the first and the last claim on what it has stranded.
+    claims_read: Option<(Time, Time)>,
+}
+
+impl ClaimTimer {
+    pub(super) fn deadline(&self) -> Time {
+        self.due_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Someone has claimed some of what is stranded here.
+    pub(super) fn note_claim(&mut self, now: Time) {
+        self.claims_read = Some((self.claims_read.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Nothing is stranded any longer.
+    pub(super) fn forget_claims(&mut self) {
+        self.claims_read = None;
+    }
+
+    pub(super) fn note_submitted(&mut self) {
+        self.stage = Stage::Submitted;
+    }
+
+    pub(super) fn note_granted(&mut self) {
+        self.stage = Stage::Idle;
+    }
+
+    pub(super) fn note_denied(&mut self, now: Time, rng: &mut impl Rng) {
+        self.stage = Stage::Waiting { since: now, wait: Duration::from_millis(rng.random_range(RETRY_WAIT_MILLIS)) };
+    }
+
+    /// Whether to claim now. If not, [`ClaimTimer::deadline`] says when to ask again.
+    pub(super) fn is_due(&mut self, now: Time, claimable: Claimable, parent: Parent, rng: &mut impl Rng) -> bool {
+        self.due_at = None;
+        let (since, wait) = match self.stage {
+            Stage::Submitted => return false,
+            _ if claimable.spans == 0 => {
+                self.stage = Stage::Idle;
+                return false;
+            }
+            Stage::Waiting { since, wait } => (since, wait),
+            Stage::Idle => {
+                let millis = if claimable.is_author { AUTHORS_WAIT_MILLIS } else { OTHERS_WAIT_MILLIS };
+                (now, Duration::from_millis(rng.random_range(millis)))
+            }
+        };
+        let spaced = self.claims_read.map(|(first, last)| last + ((last - first) / 2).min(LONGEST_GAP));
+        let gathered = spaced.filter(|_| !claimable.is_watched).map_or(since, |spaced| spaced.max(since));
+        let deference = DEFERENCE_PER_SPAN * if parent == Parent::SameSite { claimable.spans as u32 } else { 0 };
+        self.due_at = Some(gathered + wait + deference).filter(|&at| at > now);
+        self.stage = if self.due_at.is_some() { Stage::Waiting { since, wait } } else { Stage::Idle };
+        self.due_at.is_none()
+    }
+}

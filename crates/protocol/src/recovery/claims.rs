@@ -1,0 +1,95 @@
+//! Claims: how one of a dead change's holders gets the sole right to issue it again.
+//!
+//! Only a claim made since this start gives that right, and any later claim on the same ids ends it (`fresh-claim`). So
+//! two live versions of one change never meet.
+
+use super::reanchor::{carrying, reanchor};
+use super::reconstruct::after_gaps;
+use crate::change::DocId;
+use crate::documents::{Documents, stranded};
+use crate::env::Env;
+use crate::identity::PeerId;
+use crate::ledger::Claim;
+use driftline_rules::Rule;
+use driftline_text::{Outcome, Span, Version};
+use rand::Rng;
+use std::sync::Arc;
+
+/// The claims that this peer has made since it started, and what they let it issue.
+#[derive(Default)]
+pub(super) struct Claims {
+    may_issue: Version,
+    /// They tell the claims of this start from those of earlier ones.
+    nonces: Vec<u64>,
+    last_docs: Vec<DocId>,
+}
+
+impl Claims {
+    /// The stranded ids that nobody else can issue: claimed, or never sent.
+    pub(super) fn may_issue(&self) -> &Version {
+        &self.may_issue
+    }
+
+    /// For a change that was stranded from birth. No other version of it can exist, so it needs no claim.
+    pub(super) fn allow(&mut self, ids: Span) {
+        self.may_issue.insert(ids);
+    }
+
+    /// If they die again, they need another claim.
+    pub(super) fn note_issued(&mut self, ids: &Version) {
+        self.may_issue = self.may_issue.without(ids);
+    }
+
+    /// Whether this document was in the last claim.
+    pub(super) fn was_just_claimed(&self, doc: DocId) -> bool {
+        self.last_docs.contains(&doc)
+    }
+
+    /// Nothing is stranded any longer.
+    pub(super) fn forget_last(&mut self) {
+        self.last_docs = Vec::new();
+    }
+
+    /// For each claim in the ledger, in order.
+    pub(super) fn read(&mut self, claim: &Claim, me: Option<PeerId>) {
+        if Some(claim.by) == me && self.nonces.contains(&claim.nonce) {
+            self.may_issue.merge(&claim.ids);
+        } else if Rule::FreshClaim.holds() {
+            self.may_issue = self.may_issue.without(&claim.ids);
+        }
+    }
+
+    /// A claim for these ids of each document. None if every base turns out to be damaged.
+    pub(super) fn make(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        by: PeerId,
+        unclaimed: Vec<(DocId, Arc<Version>)>,
+    ) -> Option<Claim> {
+        let mut claim = Claim::of_nothing(by, env.rng.random(), documents.progress.read());
+        let mut to_rename = Version::default();
+        self.last_docs = unclaimed.iter().map(|&(doc, _)| doc).collect();
+        for (doc, outstanding) in unclaimed {
+            // A trial run, so that authors who return later can read in the claim what became of their edits.
+            let Some(mut copy) = documents.fleet_copy(env, doc) else { continue };
+            let ids = outstanding.without(&self.may_issue);
+            to_rename.merge(&after_gaps(documents, doc, &ids));
+            claim.ids.merge(&ids);
+            let mut changes = stranded::changes(&mut env.store, doc);
+            changes.retain(|change| outstanding.touches(change.span()));
+            let mut carrying = carrying(&mut env.store, documents, doc);
+            let trial = reanchor(&mut env.store, documents, doc, &mut copy, &changes, &mut carrying);
+            for (change, outcome) in trial.changes.iter().filter(|(change, _)| !self.may_issue.covers(change.span())) {
+                match outcome {
+                    Outcome::Moved => claim.moved.insert(change.span()),
+                    Outcome::AlreadyGone => claim.gone.insert(change.span()),
+                    Outcome::Exact => {}
+                }
+            }
+        }
+        claim.rename(to_rename);
+        self.nonces.push(claim.nonce);
+        (!claim.ids.is_empty()).then_some(claim)
+    }
+}

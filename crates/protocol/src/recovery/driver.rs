@@ -1,0 +1,264 @@
+//! Deciding, for each document with stranded changes, which step comes next.
+
+use super::claim_timer::{ClaimTimer, Claimable, Parent};
+use super::claims::Claims;
+use super::reconstruct::restore_old_copy;
+use super::refresh::Refresher;
+use super::reissue::{STEP_CHANGES, reissue};
+use super::unfinished::UnfinishedDeletes;
+use super::withdraw::{Doomed, withdraw};
+use super::{erase, rename, strand};
+use crate::api::{Rejection, Revision};
+use crate::change::{DocId, Index};
+use crate::documents::Documents;
+use crate::documents::stranded::Outstanding;
+use crate::env::Env;
+use crate::ledger::{Claim, Denial, Ledger, Standing};
+use crate::reports::Reports;
+use crate::store::Store;
+use crate::time::Time;
+use driftline_rules::Rule;
+use driftline_text::{Span, Splice, Version};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// After a poll that has issued its share, so that other edits get their turn.
+const PAUSE: Duration = Duration::from_millis(25);
+
+/// Where a peer stands in getting its stranded changes back to the fleet. The changes themselves are in [`Documents`].
+pub struct Recovery {
+    claims: Claims,
+    timer: ClaimTimer,
+    refresher: Refresher,
+    deletes: UnfinishedDeletes,
+    /// When to go on, because one poll had done enough, or to refresh old copies.
+    resume_at: Option<Time>,
+    /// The documents that only wait for a neighbour's word that they are fresh. A link can give that just by being heard.
+    stale: Vec<DocId>,
+    /// The documents that are fetched first because they have stranded changes.
+    prioritised: Vec<DocId>,
+}
+
+/// What came of [`Recovery::advance`].
+#[derive(Default)]
+pub struct Advance {
+    /// To be put to the council.
+    pub claim: Option<Claim>,
+    /// Some document has let go of its stranded changes.
+    pub has_reissued: bool,
+}
+
+impl Recovery {
+    /// A start forgets every claim.
+    pub fn open(store: &mut Store) -> Recovery {
+        let (claims, timer, refresher, stale, prioritised) = Default::default();
+        Recovery {
+            claims,
+            timer,
+            refresher,
+            deletes: UnfinishedDeletes::load(store),
+            resume_at: None,
+            stale,
+            prioritised,
+        }
+    }
+
+    /// When [`Recovery::advance`] has something to do, if nothing happens before.
+    pub fn deadline(&self) -> Time {
+        self.timer.deadline().min(self.resume_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Withdraws what has died since the ledger was last read. Stable was last heeded at `read_in_full`. Returns whether
+    /// anything has.
+    pub fn read_ledger(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        ledger: &Ledger,
+        read_in_full: Index,
+    ) -> bool {
+        self.refresher.postpone(env.now);
+        let mut claimed = Version::default();
+        for (_, claim) in ledger.claims_after(documents.progress.read()) {
+            if Rule::ClaimsRemembered.holds() || !ledger.newest().cut.overlaps(&claim.ids) {
+                claimed.merge(&claim.ids.intersection(documents.have()));
+            }
+            self.claims.read(&claim, documents.me());
+            if documents.stranded.iter().any(|stranded| stranded.ids.overlaps(&claim.ids)) {
+                self.timer.note_claim(env.now);
+            }
+        }
+        let doomed = Doomed::find(documents, ledger, claimed);
+        let has_died = doomed.is_some();
+        if let Some(doomed) = doomed {
+            withdraw(env, documents, reports, &self.claims, ledger, doomed, read_in_full);
+        }
+        rename::read_renames(env, documents, ledger);
+        has_died
+    }
+
+    /// Makes one change of `splices`, which fit the visible text. Every change made here passes this way, because one
+    /// that is dead at birth must be stranded in the same commit.
+    pub fn issue(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+        splices: Vec<Splice>,
+        edit_id: Option<&str>,
+    ) -> Result<(Revision, Span), Rejection> {
+        strand::issue(env, documents, reports, &mut self.claims, doc, splices, edit_id)
+    }
+
+    /// Lets go of what the fleet has again, issues what this peer may, and claims the rest once that is due. A document
+    /// `is_fresh` if a neighbour has nothing more of it to send.
+    pub fn advance(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        ledger: &Ledger,
+        is_fresh: impl Fn(DocId) -> bool,
+        parent: Parent,
+    ) -> Advance {
+        let mut advance = Advance::default();
+        let has_freshened = self.stale.iter().any(|&doc| is_fresh(doc));
+        if !documents.stranded.take_disturbed() && self.deadline() > env.now && !has_freshened {
+            return advance;
+        }
+        self.stale.clear();
+        self.resume_at = None;
+        let Some(me) = documents.me().and_then(|me| ledger.roster().get(me)) else { return advance };
+        let (mut unclaimed, mut issued) = (Vec::new(), 0);
+        for doc in Vec::from_iter(documents.stranded.docs()) {
+            restore_old_copy(env, documents, doc);
+            if me.standing.is_final() {
+                give_back(env, documents, reports, doc);
+                continue;
+            }
+            let Some(ids) = outstanding(documents, ledger, doc) else { continue };
+            let is_current = documents.is_current(doc) && me.is_member();
+            let is_ready = is_current && is_fresh(doc);
+            // A claim makes the feeds start over, but its documents were fresh a moment ago.
+            let was_ready = is_current && self.claims.was_just_claimed(doc);
+            if ids.is_empty() || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
+                if issued < STEP_CHANGES {
+                    issued += documents.stranded[doc].changes;
+                    let Recovery { claims, deletes, .. } = self;
+                    advance.has_reissued |= reissue(env, documents, reports, claims, deletes, doc, &ids);
+                } else {
+                    self.resume_at = Some(env.now + PAUSE);
+                }
+            } else if is_ready {
+                unclaimed.push((doc, ids));
+            } else if is_current {
+                self.stale.push(doc);
+            }
+        }
+        if !me.standing.is_final() {
+            self.resume_at = self.resume_at.or(self.refresher.step(env, documents, reports, &self.claims));
+        }
+        self.prioritise(env, documents);
+        if documents.stranded.is_empty() {
+            self.timer.forget_claims();
+            self.claims.forget_last();
+        }
+        if self.timer.is_due(env.now, claimable(documents, &unclaimed), parent, &mut env.rng) {
+            advance.claim = self.claims.make(env, documents, me.id, unclaimed).inspect(|_| self.timer.note_submitted());
+        }
+        advance
+    }
+
+    /// A claim that was denied is made again later, unless the rival's versions have come by then.
+    pub fn claim_decided(&mut self, env: &mut Env, documents: &mut Documents, decision: Result<(), Denial>) {
+        match decision {
+            Ok(()) => self.timer.note_granted(),
+            Err(_) => self.timer.note_denied(env.now, &mut env.rng),
+        }
+        env.counts.bump(if decision.is_ok() { "claim granted" } else { "claim denied" });
+        documents.stranded.disturb_all();
+    }
+
+    /// Deletes the targets that damage had taken from a re-issued delete, if they have arrived since.
+    pub fn finish_deletes(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
+        self.deletes.finish(env, documents, reports, &mut self.claims);
+    }
+
+    /// Deletes all of a document's slots, and what recovery and reports keep of it. The caller sees to [`Documents`].
+    pub fn erase(&mut self, store: &mut Store, reports: &mut Reports, doc: DocId) {
+        erase::erase(store, reports, &mut self.deletes, doc);
+    }
+
+    /// Makes a document absent if it has neither base nor journal.
+    pub fn erase_if_unwritten(
+        &mut self,
+        store: &mut Store,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        doc: DocId,
+    ) {
+        erase::erase_if_unwritten(store, documents, reports, &mut self.deletes, doc);
+    }
+
+    /// Has a few stranded documents fetched first, the smallest ones. To want hundreds would hold up the open ones.
+    fn prioritise(&mut self, env: &mut Env, Documents { stranded, demand, catalog, .. }: &mut Documents) {
+        let done = self.prioritised.extract_if(.., |doc| !stranded.contains(*doc));
+        done.for_each(|doc| demand.unwant(&mut env.effects, doc));
+        while self.prioritised.len() < env.thresholds.prioritised_docs.min(stranded.docs().len()) {
+            let others = stranded.docs().filter(|doc| !self.prioritised.contains(doc));
+            let doc = others.min_by_key(|&doc| catalog[doc].base.bytes).expect("fewer are prioritised than stranded");
+            demand.want(&mut env.effects, doc);
+            self.prioritised.push(doc);
+        }
+    }
+
+    /// Panics if it contradicts the documents. It is slow, and reads no disk.
+    pub fn check_invariants(&self, documents: &Documents) {
+        let is_wanted = |doc| documents.demand.wanted().any(|wanted| wanted == doc);
+        assert!(self.prioritised.iter().all(|&doc| is_wanted(doc)), "a prioritised document is not wanted");
+    }
+
+    /// As though a claim on these ids had been granted.
+    #[cfg(test)]
+    pub fn allow(&mut self, ids: Span) {
+        self.claims.allow(ids);
+    }
+}
+
+/// For a peer that can never return, and so issues nothing again.
+fn give_back(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
+    let holds_all = || documents.have().includes(&documents.stranded[doc].ids);
+    if documents.is_whole(doc) && !documents.has_stranded_own(doc) && holds_all() {
+        // It was mended just as the peer was shut out, and the old copy has nothing more to show.
+        documents.stranded.remove(&mut env.store, doc);
+        documents.rebuild_view(env, doc);
+    } else {
+        reports.report_refused(env, documents, doc, &documents.progress.newest().cut);
+    }
+}
+
+/// The stranded ids that are still to be issued. None while a version of one is on its way here.
+fn outstanding(documents: &mut Documents, ledger: &Ledger, doc: DocId) -> Option<Arc<Version>> {
+    let stranded = &documents.stranded[doc];
+    if let Outstanding::Unknown = stranded.outstanding {
+        let lacking = stranded.ids.without(documents.have()).without(&documents.level(doc).cut);
+        let is_carried = |span: &Span| ledger.standing_of(span.start.stream) != Some(Standing::Revoked);
+        let is_hidden = stranded.ids.spans().any(|span| documents.previews.hides(doc, span));
+        let found = match is_hidden || ledger.newest().cut.overlaps(&lacking) {
+            true => Outstanding::Arriving,
+            false => Outstanding::Ids(Arc::new(lacking.spans().filter(is_carried).collect())),
+        };
+        documents.stranded.set_outstanding(doc, found);
+    }
+    if let Outstanding::Ids(ids) = &documents.stranded[doc].outstanding { Some(ids.clone()) } else { None }
+}
+
+fn claimable(documents: &Documents, unclaimed: &[(DocId, Arc<Version>)]) -> Claimable {
+    Claimable {
+        spans: unclaimed.iter().flat_map(|(_, ids)| ids.by_stream()).map(|(_, ranges)| ranges.len()).sum(),
+        is_author: unclaimed.iter().any(|&(doc, _)| documents.has_stranded_own(doc)),
+        is_watched: unclaimed.iter().any(|&(doc, _)| documents.views.is_watched(doc)),
+    }
+}

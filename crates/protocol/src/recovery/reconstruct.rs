@@ -1,0 +1,119 @@
+//! Stranding changes when no true old copy can be had.
+//!
+//! Damage can take the base beneath them, the old copy itself, or changes that they name. Such changes are *loose*, and
+//! their old copy is *reconstructed* from whatever can be read. The user sees and edits it. But it does not decide where
+//! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
+
+use crate::change::{Change, DocId};
+use crate::documents::stranded::{self, Fidelity};
+use crate::documents::{Condition, Documents, journal};
+use crate::env::Env;
+use crate::store::Kind;
+use driftline_text::{Document, Edit, Id, Span, Version};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Makes `changes` the document's stranded ones, in place of any that were. The caller sees to the view.
+pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>) {
+    let changes = in_stream_order(changes);
+    let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
+    // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
+    let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
+    let mut provenance = documents.stranded.take_provenance(doc);
+    let (mut copy, guide) = match ground {
+        Some(ground) => {
+            (provenance.others, provenance.level) = (documents.shown_ids(doc), documents.shown(doc).index);
+            (Some(ground), earlier)
+        }
+        None => (earlier, None),
+    };
+    if let Some(copy) = &mut copy {
+        let mut rest = if keeps_keys { apply_those_that_fit(copy, &changes) } else { Vec::from_iter(&changes) };
+        // A user's own text must show, if only at a guess. Another's had better wait for its place.
+        let must_show = |span: Span| documents.me().is_none() || documents.is_ours(span);
+        if keeps_keys {
+            provenance.left_out = rest.iter().map(|change| change.span()).filter(|&span| !must_show(span)).collect();
+        }
+        rest.retain(|change| !provenance.left_out.touches(change.span()));
+        provenance.has_guesses |= keeps_keys && !rest.is_empty();
+        copy.patch_in(rest.into_iter().flat_map(|change| &change.edits), &guide.unwrap_or_default());
+    }
+    env.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
+    provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
+    // The fleet's copy cannot be shown, and this is better than nothing.
+    provenance.has_living |= documents.catalog[doc].condition() == Condition::Incomplete;
+    documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
+}
+
+/// Gives stranded changes an old copy again, if they have none and there is now something to make one of.
+pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: DocId) {
+    if documents.stranded[doc].provenance.fidelity == Fidelity::Missing && !documents.catalog[doc].is_damaged() {
+        let changes = stranded::changes(&mut env.store, doc);
+        strand_loose(env, documents, doc, changes);
+        documents.rebuild_view(env, doc);
+        documents.witness_growth(env, doc);
+    }
+}
+
+/// The part of `ids` that comes after an id of its stream which this peer knows nothing of. Only damage can leave such a
+/// gap within one document, and the missing change may still be on another peer.
+pub(super) fn after_gaps(documents: &Documents, doc: DocId, ids: &Version) -> Version {
+    if documents.stranded[doc].provenance.fidelity == Fidelity::Exact {
+        return Version::default();
+    }
+    let mut known = documents.shown_ids(doc);
+    documents.stranded.iter().for_each(|stranded| known.merge(&stranded.ids));
+    ids.spans().filter(|span| !known.covers(Span::new(span.start.stream, 0..span.end().counter))).collect()
+}
+
+/// An old copy that is true to `copy`: that, with `changes` at their own anchors. Those that cannot be placed are taken out
+/// of `changes`.
+pub(super) fn guess_old_copy(copy: &Document, changes: &mut Vec<&Change>, guide: &Document) -> Document {
+    let mut old = copy.clone();
+    let left_out = old.patch_in(changes.iter().flat_map(|change| &change.edits), guide);
+    changes.retain(|change| !left_out.touches(change.span()));
+    old
+}
+
+/// Base and journal, even if they are known to lack something. None if the base cannot be read.
+fn readable_copy(env: &mut Env, documents: &mut Documents, doc: DocId) -> Option<Document> {
+    if documents.previews.get(doc).is_some() {
+        return documents.fleet_copy(env, doc);
+    }
+    let mut copy = documents.load_base_as_it_is(env, doc)?;
+    journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut copy));
+    Some(copy)
+}
+
+/// Applies each change just as any replica would, unless it names or follows one that is missing. Returns the others.
+fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change]) -> Vec<&'a Change> {
+    let (mut rest, mut held_back) = (Vec::new(), BTreeSet::new());
+    for change in changes {
+        let span = change.span();
+        let is_made_here = |id: Id| id.stream == span.start.stream && id >= span.start;
+        let mut ends = change
+            .edits
+            .iter()
+            .flat_map(Edit::names)
+            .flat_map(|ids| [ids.start, ids.start.plus(ids.len.saturating_sub(1))]);
+        let fits = ends.all(|id| is_made_here(id) || copy.position_of(id).is_some());
+        if held_back.contains(&span.start.stream) || !fits || change.edits.iter().any(|edit| copy.apply(edit).is_err())
+        {
+            held_back.insert(span.start.stream);
+            rest.push(change);
+        }
+    }
+    rest
+}
+
+/// Keeps the first version of each change. Each stream's changes are sorted among the places that they have.
+pub fn in_stream_order(mut changes: Vec<Change>) -> Vec<Change> {
+    let mut seen = BTreeSet::new();
+    changes.retain(|change| seen.insert(change.span().start));
+    let streams: Vec<_> = changes.iter().map(|change| change.span().start.stream).collect();
+    let mut by_id: BTreeMap<_, _> = changes.into_iter().map(|change| (change.span().start, change)).collect();
+    let next = |stream| {
+        let (&first, _) = by_id.range(Id { stream, counter: 0 }..).next()?;
+        by_id.remove(&first)
+    };
+    streams.into_iter().filter_map(next).collect()
+}

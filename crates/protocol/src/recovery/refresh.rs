@@ -1,0 +1,83 @@
+//! Delivery while a claim cannot be had.
+//!
+//! An old copy hides the fleet's edits until a claim is granted, and only the council can do that. So while the council
+//! is silent, the stranded changes are moved onto the fleet's copy now and then, and that becomes the old copy.
+
+use super::claims::Claims;
+use super::reissue::STEP_CHANGES;
+use super::strand::{Dead, strand};
+use crate::change::DocId;
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::reports::Reports;
+use crate::time::Time;
+use std::time::Duration;
+
+/// While anyone types, a council that works is heard from sooner than this.
+const SILENCE: Duration = Duration::from_secs(45);
+const EVERY: Duration = Duration::from_secs(3);
+/// Copying this much of a document costs about as much as moving one change.
+const BYTES_PER_CHANGE: usize = 100;
+
+#[derive(Default)]
+pub(super) struct Refresher {
+    not_before: Time,
+}
+
+impl Refresher {
+    /// The council has been heard from.
+    pub(super) fn postpone(&mut self, now: Time) {
+        self.not_before = now + SILENCE;
+    }
+
+    /// Refreshes a poll's worth of old copies. If it is too soon for that, returns when to call again.
+    pub(super) fn step(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        claims: &Claims,
+    ) -> Option<Time> {
+        if env.now < self.not_before {
+            return (!documents.stranded.is_empty()).then_some(self.not_before);
+        }
+        let mut outdated = Vec::from_iter(documents.stranded.docs().filter(|&doc| is_outdated(documents, doc)));
+        if outdated.is_empty() {
+            return None;
+        }
+        outdated.sort_by_key(|&doc| (!documents.views.is_watched(doc), documents.stranded[doc].copied_at));
+        let mut work = 0;
+        for doc in outdated {
+            if work >= STEP_CHANGES {
+                break;
+            }
+            // One that is more than a step by itself waits that much longer, or the peer would do little else.
+            let cost = cost_in_changes(documents, doc);
+            if env.now - documents.stranded[doc].copied_at < EVERY * (cost / STEP_CHANGES) as u32 {
+                continue;
+            }
+            work += cost;
+            let Some(copy) = documents.fleet_copy(env, doc) else { continue };
+            env.counts.bump("old copy refreshed");
+            strand(env, documents, reports, claims, doc, copy, Dead::default());
+            documents.rebuild_view(env, doc);
+            documents.witness_growth(env, doc);
+        }
+        self.not_before = env.now + EVERY;
+        None
+    }
+}
+
+fn cost_in_changes(documents: &Documents, doc: DocId) -> usize {
+    let (meta, stranded) = (&documents.catalog[doc], &documents.stranded[doc]);
+    let typed_bytes = stranded.ids.spans().map(|span| span.len).sum::<u64>();
+    stranded.changes + (meta.base.bytes + meta.journal.bytes + typed_bytes) as usize / BYTES_PER_CHANGE
+}
+
+/// Whether the user sees an old copy that lacks edits which have come here.
+fn is_outdated(documents: &Documents, doc: DocId) -> bool {
+    let (meta, stranded) = (&documents.catalog[doc], &documents.stranded[doc]);
+    documents.is_current(doc)
+        && documents.shows_old_copy(doc)
+        && (meta.base.changed > stranded.provenance.level || meta.journal.goes_beyond(|tip| stranded.shows(tip.into())))
+}

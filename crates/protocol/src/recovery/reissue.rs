@@ -1,0 +1,88 @@
+//! Issuing a document's stranded changes again, under their own ids, and letting go of its old copy.
+
+use super::claims::Claims;
+use super::erase::erase_if_unwritten;
+use super::reanchor::{Reanchored, carrying, reanchor};
+use super::strand::issue;
+use super::unfinished::UnfinishedDeletes;
+use crate::api::{Lost, Witness};
+use crate::change::{Change, DocId, highest_clock};
+use crate::documents::Documents;
+use crate::documents::stranded::{self, Fidelity};
+use crate::env::{DocEvent, Env};
+use crate::reports::{Losses, Reports, Restored};
+use driftline_text::{Document, Version};
+
+/// How many changes one poll moves onto the fleet's copy, give or take a document.
+pub(super) const STEP_CHANGES: usize = 10_000;
+
+/// Issues what is `outstanding`, reports, and swaps the old copy for the fleet's, all in one commit. Returns false, with
+/// nothing done, if that must wait.
+pub(super) fn reissue(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    claims: &mut Claims,
+    deletes: &mut UnfinishedDeletes,
+    doc: DocId,
+    outstanding: &Version,
+) -> bool {
+    assert!(claims.may_issue().includes(outstanding), "only what is claimed is issued again");
+    let Some(mut copy) = documents.fleet_copy(env, doc) else { return false };
+    let stranded = stranded::changes(&mut env.store, doc);
+    let mut originals = Vec::from_iter(stranded.iter().filter(|change| outstanding.touches(change.span())).cloned());
+    let mut carrying = carrying(&mut env.store, documents, doc);
+    let Reanchored { changes, reordered } =
+        reanchor(&mut env.store, documents, doc, &mut copy, &originals, &mut carrying);
+    let read = documents.progress.read();
+    if copy.clock() > highest_clock(read) {
+        // Nobody would take them before the ledger's next entry, and reading that brings this peer back here.
+        return false;
+    }
+    for (change, outcome) in changes {
+        env.counts.bump(if documents.is_ours(change.span()) { "issued again" } else { "carried for another" });
+        reports.outcomes.note(change.span(), outcome);
+        env.effects.witness(|| Witness::Reissued {
+            doc: documents.name(doc).clone(),
+            change: change.clone(),
+            claim: read,
+        });
+        documents.append(env, doc, &change);
+        env.effects.raise(DocEvent::Change(doc, change));
+    }
+    if documents.stranded[doc].provenance.fidelity != Fidelity::Exact {
+        deletes.note(env, documents, doc, &originals);
+    }
+
+    originals.retain(|change| !documents.holds(doc, change.span()));
+    hand_back(env, &mut reports.losses, documents.name(doc), &originals);
+    let (back, mut dropped): (_, Vec<_>) = stranded.into_iter().partition(|change| documents.holds(doc, change.span()));
+    dropped.retain(|change| !outstanding.touches(change.span()));
+    let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
+    reports.report_restored(env, documents, doc, restored);
+    reports.report_dropped(env, documents, doc, dropped);
+
+    claims.note_issued(outstanding);
+    documents.stranded.remove(&mut env.store, doc);
+    documents.rebuild_view(env, doc);
+    erase_if_unwritten(&mut env.store, documents, reports, deletes, doc);
+    let meta = &documents.catalog[doc];
+    if copy.is_empty() && meta.exists() && meta.journal.is_empty() {
+        // After damage it may rest on an empty base alone, since the change that created it is lost or revoked.
+        // Then nobody else would know of it.
+        let _damaged_again = issue(env, documents, reports, claims, doc, Vec::new(), None);
+    }
+    documents.witness_growth(env, doc);
+    env.store.note_irreplaceable();
+    true
+}
+
+/// Gives the user the text of changes for which no place could be found.
+fn hand_back(env: &mut Env, losses: &mut Losses, doc: &str, changes: &[Change]) {
+    if !changes.is_empty() {
+        env.counts.bump("handed back as text");
+        let mut copy = Document::new();
+        copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
+        losses.report(env, Some(doc), Lost::Text(copy.text()));
+    }
+}

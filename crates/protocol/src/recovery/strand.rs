@@ -1,0 +1,84 @@
+//! Putting dead changes on a document's stranded list, with an old copy that has them all.
+
+use super::claims::Claims;
+use super::reanchor::{Reanchored, carrying, reanchor};
+use crate::api::{Rejection, Revision};
+use crate::change::{Change, DocId};
+use crate::documents::Documents;
+use crate::documents::stranded::{self, Fidelity, Provenance};
+use crate::env::Env;
+use crate::reports::{Reports, Restored};
+use driftline_text::{Carrying, Document, Outcome, Span, Splice};
+
+/// Changes on their way to the stranded list.
+#[derive(Default)]
+pub(super) struct Dead {
+    pub(super) changes: Vec<Change>,
+    /// What is known of them so far.
+    pub(super) provenance: Provenance,
+}
+
+/// Keeps `dead` with `copy`, which is the fleet's copy with them applied. The caller sees to the view.
+pub(super) fn strand(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    claims: &Claims,
+    doc: DocId,
+    mut copy: Document,
+    Dead { mut changes, mut provenance }: Dead,
+) {
+    // A document has one old copy, so what was stranded before moves onto this one.
+    if let Some(earlier) = documents.stranded.get(doc).map(|earlier| &earlier.provenance) {
+        env.counts.bump("stranded twice");
+        provenance.moved.merge(&earlier.moved);
+        provenance.seen.merge(&earlier.seen);
+        provenance.conflicts = earlier.conflicts.clone();
+        provenance.has_living |= earlier.has_living;
+        if earlier.fidelity != Fidelity::Exact {
+            provenance.fidelity = Fidelity::Reconstructed;
+        }
+        let is_back = |span| documents.holds(doc, span) && !documents.previews.hides(doc, span);
+        let (back, waiting): (_, Vec<_>) =
+            stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
+        let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
+        let Reanchored { changes: placed, reordered } =
+            reanchor(&mut env.store, documents, doc, &mut copy, &waiting, &mut carrying);
+        provenance.neighbours = carrying.neighbours;
+        let moved = placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
+        provenance.moved.extend(moved.map(|(change, _)| change.span()));
+        // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
+        changes.extend(waiting);
+        let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
+        reports.report_restored(env, documents, doc, restored);
+    }
+    (provenance.others, provenance.level) = (documents.have().clone(), documents.shown(doc).index);
+    provenance.others.merge(&documents.shown(doc).cut);
+    documents.stranded.save(env, doc, &copy, &changes, provenance);
+}
+
+/// Makes one change of `splices`, and strands it if it is dead at birth.
+pub(super) fn issue(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    claims: &mut Claims,
+    doc: DocId,
+    splices: Vec<Splice>,
+    edit_id: Option<&str>,
+) -> Result<(Revision, Span), Rejection> {
+    let authored = documents.author(env, doc, splices, edit_id)?;
+    if let Some(change) = authored.dead {
+        env.counts.bump("stranded from birth");
+        claims.allow(authored.ids);
+        if documents.shows_old_copy(doc) {
+            documents.stranded.push(&mut env.store, doc, &change);
+        } else {
+            documents.catalog.create(&mut env.store, doc);
+            let copy = documents.views.get(doc).expect("the change was made on it").document.clone();
+            strand(env, documents, reports, claims, doc, copy, Dead { changes: vec![change], ..Dead::default() });
+            documents.rebuild_view(env, doc);
+        }
+    }
+    Ok((authored.revision, authored.ids))
+}

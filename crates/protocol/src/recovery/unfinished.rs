@@ -1,0 +1,78 @@
+//! Deletes whose targets a damaged disk has lost.
+//!
+//! A delete that is issued again can only name what the fleet's copy has. If a target is missing and no cut covers it, it
+//! was not purged: it was lost here, and may yet come from a peer that is away. The rest of the change cannot wait for
+//! that, so this peer remembers the target, and deletes it if it ever arrives.
+
+use super::claims::Claims;
+use super::strand::issue;
+use crate::change::{Change, DocId};
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::reports::Reports;
+use crate::store::{Kind, Slot, Store};
+use driftline_text::{Edit, Splice, Version};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const SLOT: Slot = Kind::Losses.slot(2);
+
+/// The targets, by document, under their first ids.
+pub(super) struct UnfinishedDeletes(BTreeMap<DocId, Version>);
+
+impl UnfinishedDeletes {
+    pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
+        UnfinishedDeletes(store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default())
+    }
+
+    /// After a restart its number may be another document's, or nobody's.
+    pub(super) fn forget(&mut self, store: &mut Store, doc: DocId) {
+        if self.0.remove(&doc).is_some() {
+            store.save(SLOT, &self.0);
+        }
+    }
+
+    /// For changes, as they were made, that have just been issued again.
+    pub(super) fn note(&mut self, env: &mut Env, documents: &Documents, doc: DocId, changes: &[Change]) {
+        let edits = changes.iter().flat_map(|change| &change.edits);
+        let targets: Version = edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
+        let missing = targets.without(&documents.shown_ids(doc));
+        if !missing.is_empty() {
+            env.counts.bump("delete left unfinished");
+            self.0.entry(doc).or_default().merge(&documents.renames.all_original(missing));
+            env.store.save(SLOT, &self.0);
+        }
+    }
+
+    /// Deletes the targets that have arrived.
+    pub(super) fn finish(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        claims: &mut Claims,
+    ) {
+        for doc in Vec::from_iter(self.0.keys().copied()) {
+            let targets = documents.renames.all_current(self.0[&doc].clone());
+            let missing = targets.without(documents.have()).without(&documents.level(doc).cut);
+            let arrived = targets.without(&missing);
+            if arrived.is_empty() || !documents.is_current(doc) || documents.stranded.contains(doc) {
+                continue;
+            }
+            let Ok(view) = documents.view(env, doc) else { continue };
+            let mut live = Vec::from_iter(arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            live.sort_by_key(|stretch| Reverse(stretch.start));
+            let delete = |it: Range<usize>| Splice { position: it.start, deleted: it.len(), inserted: "".into() };
+            let splices = Vec::from_iter(live.into_iter().map(delete));
+            if !splices.is_empty() && issue(env, documents, reports, claims, doc, splices, None).is_ok() {
+                env.counts.bump("delete finished");
+            }
+            match documents.renames.all_original(missing) {
+                rest if rest.is_empty() => self.0.remove(&doc),
+                rest => self.0.insert(doc, rest),
+            };
+            env.store.save(SLOT, &self.0);
+        }
+    }
+}

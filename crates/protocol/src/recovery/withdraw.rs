@@ -1,0 +1,144 @@
+//! Finding the changes that a reading of the ledger has killed, and taking them out of their journals.
+//!
+//! A change dies if its basis is older than stable and no cut has it, if someone has claimed its ids, if its author is
+//! revoked, or if it depends on one that dies. That rests on the ledger alone, so all peers agree on it.
+
+use super::claims::Claims;
+use super::reconstruct::strand_loose;
+use super::strand::{Dead, strand};
+use crate::api::Witness;
+use crate::change::{Change, DocId, Index};
+use crate::documents::stranded::{self, Provenance};
+use crate::documents::{Documents, journal};
+use crate::env::{DocEvent, Env};
+use crate::ledger::{Ledger, Standing};
+use crate::reports::Reports;
+use driftline_rules::Rule;
+use driftline_text::{Document, Edit, Span, Version};
+
+/// The journalled changes that a reading of the ledger kills outright. Their dependents die with them.
+pub(super) struct Doomed {
+    ids: Version,
+    /// Those among them that nobody will issue again.
+    shut_out: Version,
+}
+
+impl Doomed {
+    /// What has died since the ledger was last read, if anything.
+    pub(super) fn find(documents: &mut Documents, ledger: &Ledger, claimed: Version) -> Option<Doomed> {
+        documents.inventory.note_cut(&ledger.newest().cut);
+        // A retired peer's changes live on with whoever else holds them, but it can no longer deliver its own.
+        let is_shut_out = |span: &Span| match ledger.standing_of(span.start.stream) {
+            Some(Standing::Revoked) => Rule::RevokedEditsDie.holds(),
+            Some(Standing::Retired) => documents.is_ours(*span),
+            _ => false,
+        };
+        let (mut ids, mut shut_out) = (claimed, Version::default());
+        for (basis, uncut) in documents.inventory.uncut() {
+            if basis < documents.stability.stable() {
+                ids.merge(uncut);
+            }
+            shut_out.extend(uncut.spans().filter(is_shut_out));
+        }
+        ids.merge(&shut_out);
+        (!ids.is_empty()).then_some(Doomed { ids, shut_out })
+    }
+}
+
+/// Strands all that is `doomed`, with its dependents. Stable was last heeded at `read_in_full`.
+pub(super) fn withdraw(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    claims: &Claims,
+    ledger: &Ledger,
+    doomed: Doomed,
+    read_in_full: Index,
+) {
+    // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
+    let was_away = read_in_full < ledger.stable().index;
+    let (reissued, moved) = earlier_reissues(ledger, documents.progress.read());
+    let mut withdrawn = Vec::new();
+    for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {
+        let journal = journal::changes(&mut env.store, doc);
+        let dead: Version = with_dependents(&journal, &doomed.ids).map(Change::span).collect();
+        if dead.is_empty() {
+            continue;
+        }
+        let copy = documents.fleet_copy(env, doc);
+        let leaning = |copy| typed_before(&dead.without(&doomed.shut_out), &journal, copy, &ledger.newest().cut);
+        let mut given_up = copy.as_ref().map(leaning).unwrap_or_default();
+        env.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
+        let has_living = !dead.includes(&given_up);
+        given_up.merge(&dead);
+        let mut changes = Vec::from_iter(with_dependents(&journal, &given_up).cloned());
+        let ids: Version = changes.iter().map(Change::span).collect();
+        withdrawn.extend(changes.iter().map(Change::span));
+        env.counts.add("changes withdrawn", changes.len() as u64);
+
+        if let Some(mut copy) = copy {
+            place_hidden(documents, doc, &mut copy, &mut changes);
+            let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
+            let seen = changes.iter().map(Change::span).filter(was_seen).collect();
+            let provenance = Provenance { seen, moved: moved.intersection(&ids), has_living, ..Provenance::default() };
+            strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance });
+        } else {
+            changes.extend(stranded::changes(&mut env.store, doc));
+            strand_loose(env, documents, doc, changes);
+        }
+        documents.strike(&mut env.store, doc, &ids);
+        documents.streams.abandon(&ids);
+        documents.rebuild_view(env, doc);
+        env.effects.witness(|| Witness::Withdrawn { doc: documents.name(doc).clone(), ids });
+    }
+    // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
+    documents.inventory.remove(&Version::from(withdrawn));
+    // The journals are rewritten from compactions that are not in the log, so both must reach the disk together.
+    env.store.want_flush();
+    env.effects.raise(DocEvent::Retracted);
+}
+
+/// The ids that were claimed up to `read`, and those of them that lost their place the last time.
+fn earlier_reissues(ledger: &Ledger, read: Index) -> (Version, Version) {
+    let (mut reissued, mut moved) = (Version::default(), Version::default());
+    for (_, claim) in ledger.claims_after(Index(0)).take_while(|&(index, _)| index <= read) {
+        reissued.merge(&claim.ids);
+        moved = moved.without(&claim.ids);
+        moved.merge(&claim.moved);
+    }
+    (reissued, moved)
+}
+
+/// This may be the last disk that has a change which a preview hides, so it is given a place in `copy`. Another peer's
+/// garbage has none, and is dropped from `dead`.
+fn place_hidden(documents: &Documents, doc: DocId, copy: &mut Document, dead: &mut Vec<Change>) {
+    let hidden = Vec::from_iter(dead.iter().filter(|change| documents.previews.hides(doc, change.span())));
+    copy.patch_in(hidden.iter().flat_map(|change| &change.edits), &Document::new());
+    let has_place = |edit: &Edit| matches!(edit, Edit::Delete { .. }) || copy.position_of(edit.id()).is_some();
+    dead.retain(|change| documents.is_ours(change.span()) || change.edits.iter().all(has_place));
+}
+
+/// The uncut changes that may have been typed just before something `dead`.
+///
+/// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are given up
+/// and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any more.
+/// The order of arrival is no guide, since it differs among holders.
+fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
+    let leaning = copy.leaning_on(dead, cut);
+    journal.iter().map(Change::span).filter(|&span| leaning.touches(span)).collect()
+}
+
+/// The changes of one journal that are `doomed`, or depend on one that is.
+fn with_dependents<'a>(journal: &'a [Change], doomed: &'a Version) -> impl Iterator<Item = &'a Change> {
+    let mut dead = Version::default();
+    journal.iter().filter(move |change| {
+        let span = change.span();
+        let follows = dead.has_stream(span.start.stream);
+        let names = change.edits.iter().flat_map(|edit| edit.names()).any(|named| dead.touches(named));
+        let dies = doomed.touches(span) || follows || (names && Rule::DependentsDie.holds());
+        if dies {
+            dead.insert(span);
+        }
+        dies
+    })
+}

@@ -1,0 +1,46 @@
+//! Giving up a document that nobody can supply.
+//!
+//! Cuts name its edits for ever, so a new text under the same name must not be mixed with any copy of the old one that
+//! turns up later. An operator's motion therefore goes into the ledger as a claim. Whoever reads it takes every edit to
+//! that document which it holds to have done nothing, and gets the text that it had as a report. As with any claim, no
+//! change passes and no vote counts between peers until both have read it.
+
+use super::salvage::readable_text;
+use crate::api::{Lost, Witness};
+use crate::change::{Change, DocId, Index};
+use crate::documents::journal::{self, Journal};
+use crate::documents::{BaseInfo, Documents, Fetch};
+use crate::env::{DocEvent, Env};
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use driftline_text::Version;
+
+/// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
+pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery, doc: DocId) {
+    if documents.catalog[doc].exists() {
+        env.counts.bump("document given up");
+        let copy = documents.visible_copy(env, doc);
+        let text = copy.map_or_else(|| readable_text(&mut env.store, doc, Vec::new()), |copy| copy.text());
+        reports.losses.report(env, Some(documents.name(doc)), Lost::GivenUp(text));
+    }
+    // The cut's ids stay held, so no audit would find those edits gone. But a peer that has lost its place in the
+    // ledger may be reading this again, and have receipts for the new text.
+    let cut = &documents.progress.newest().cut;
+    if documents.progress.read() > Index(0) {
+        reports.receipts.cancel(&mut env.store, doc, &documents.renames.all_original(Version::clone(cut)));
+    }
+    let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
+    documents.inventory.remove(&ids);
+    documents.stranded.remove(&mut env.store, doc);
+    documents.previews.remove(&mut env.store, doc);
+    recovery.erase(&mut env.store, reports, doc);
+    let meta = &mut documents.catalog[doc];
+    (meta.base, meta.journal) = (BaseInfo::default(), Journal::default());
+    (meta.fetch, meta.edited) = (Fetch::Difference, env.wall);
+    documents.catalog.save_as_sound(&mut env.store, doc);
+    // Compactions are not in the log, and a crash must not bring one back.
+    env.store.want_flush();
+    documents.rebuild_view(env, doc);
+    env.effects.witness(|| Witness::Withdrawn { doc: documents.name(doc).clone(), ids });
+    env.effects.raise(DocEvent::Retracted);
+}

@@ -1,0 +1,123 @@
+//! Reading whatever changes a damaged store still has.
+
+use crate::change::{Change, DocId};
+use crate::codec::JournalReader;
+use crate::recovery::in_stream_order;
+use crate::store::{Damaged, Kind, Orphan, Store, Write};
+use driftline_text::Document;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
+
+/// The writes that followed a lost commit, with an error in place of each stretch of lost ones.
+pub(super) struct Orphans(Vec<Result<Orphan, Damaged>>);
+
+impl Orphans {
+    pub(super) fn take(store: &mut Store) -> Orphans {
+        Orphans(store.take_orphans())
+    }
+
+    /// The documents that they add changes to, in order.
+    pub(super) fn docs(&self) -> Vec<DocId> {
+        let slots = self.0.iter().flatten().map(|orphan| orphan.slot);
+        let slots = slots.filter(|slot| matches!(slot.kind, Kind::Journal | Kind::Stranded));
+        let mut docs: Vec<_> = slots.map(|slot| DocId(slot.number)).collect();
+        docs.sort_unstable();
+        docs.dedup();
+        docs
+    }
+
+    /// The name of a document whose metadata they write.
+    fn name(&self, doc: DocId) -> Option<String> {
+        let entry = self.0.iter().flatten().find(|it| it.slot == Kind::Entry.slot(doc.0) && it.write == Write::Put)?;
+        values_of(&entry.bytes).next()
+    }
+
+    /// What they write to the slots of one kind, each value with its slot's number.
+    pub(super) fn values<T: DeserializeOwned>(&self, kind: Kind) -> Vec<(u32, T)> {
+        let writes = self.0.iter().flatten().filter(|orphan| orphan.slot.kind == kind);
+        writes.flat_map(|orphan| values_of(&orphan.bytes).map(|value| (orphan.slot.number, value))).collect()
+    }
+
+    /// Every change that they put in a document's journal or strand, in order. Some may come twice.
+    pub(super) fn changes(&self, doc: DocId) -> Vec<Change> {
+        let (mut reader, mut changes) = (JournalReader::default(), Vec::new());
+        for orphan in &self.0 {
+            match orphan {
+                Err(Damaged) => reader = JournalReader::default(),
+                Ok(Orphan { slot, write, bytes }) if *slot == Kind::Journal.slot(doc.0) => {
+                    if *write == Write::Put {
+                        reader = JournalReader::default();
+                    }
+                    changes.extend(entries_of(&mut reader, bytes).into_iter().flatten());
+                }
+                Ok(Orphan { slot, bytes, .. }) if *slot == Kind::Stranded.slot(doc.0) => {
+                    changes.extend(values_of::<Change>(bytes));
+                }
+                Ok(_) => {}
+            }
+        }
+        changes
+    }
+}
+
+/// A whole journal, with an error wherever changes are missing.
+pub(super) fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged>> {
+    let (mut reader, mut changes) = (JournalReader::default(), Vec::new());
+    for entries in store.read_entries(Kind::Journal.slot(doc.0)) {
+        match entries {
+            Ok(bytes) => changes.extend(entries_of(&mut reader, &bytes)),
+            Err(hole) => {
+                reader = JournalReader::default();
+                changes.push(Err(hole));
+            }
+        }
+    }
+    changes
+}
+
+/// All the text that can be read of a document, with `more` changes. It need not be in the catalog.
+pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String {
+    let base = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
+    let mut copy = base.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
+    let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
+    let changes = in_stream_order(kept.flatten().chain(more).collect());
+    copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
+    copy.text()
+}
+
+/// Every change that can be read from a store which no peer is using, leaving out those that are compacted into bases. Each
+/// comes with the name of its document, unless that is lost.
+pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
+    let (orphans, mut all) = (Orphans::take(store), Vec::new());
+    let numbers = [Kind::Journal, Kind::Stranded].into_iter().flat_map(|kind| store.numbers(kind));
+    for doc in BTreeSet::from_iter(numbers.map(DocId).chain(orphans.docs())) {
+        let name = store.try_load(Kind::Entry.slot(doc.0)).ok().and_then(|name| name.or_else(|| orphans.name(doc)));
+        let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
+        all.extend(kept.flatten().chain(orphans.changes(doc)).map(|change| (name.clone(), change)));
+    }
+    all
+}
+
+fn entries_of(reader: &mut JournalReader, mut bytes: &[u8]) -> Vec<Result<Change, Damaged>> {
+    let mut changes = Vec::new();
+    while !bytes.is_empty() {
+        match reader.take(&mut bytes) {
+            // As everywhere, a member's garbage is skipped.
+            Ok(Some(record)) => changes.extend(record.read().ok().map(Ok)),
+            Ok(None) => changes.push(Err(Damaged)),
+            Err(_) => {
+                changes.push(Err(Damaged));
+                break;
+            }
+        }
+    }
+    changes
+}
+
+fn values_of<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(value)
+    })
+}

@@ -1,0 +1,132 @@
+//! Loading the documents at a start, whatever damage the disk has taken.
+//!
+//! All mending begins here. A running peer that meets damage anywhere but in a base fails its commit, and is opened again.
+//!
+//! Every sound piece stays where it is, and a journal is trusted as far as its first hole. The changes beyond that may
+//! follow, or name, what is lost. They are *loose*: they are stranded, so that no neighbour takes them for the whole
+//! story, until the fleet turns out to have them or they are issued again.
+
+use super::salvage::{Orphans, read_journal, readable_text};
+use crate::api::{Lost, Report};
+use crate::change::{Change, DocId, Index};
+use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
+use crate::env::Env;
+use crate::recovery::{Recovery, strand_loose};
+use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
+use crate::store::{Kind, Loss};
+use std::collections::BTreeSet;
+
+/// How much of a journal is known to rest on what its base has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    UpToAHole,
+    Nothing,
+}
+
+/// Reads every document's name, journal and stranded changes, and the receipts. A sound disk is not written to.
+pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery) {
+    let orphans = Orphans::take(&mut env.store);
+    reports.losses.report_own_holes(env);
+    documents.catalog.load(env);
+    for (number, stored) in orphans.values::<StoredMetadata>(Kind::Entry) {
+        documents.catalog.list_orphan(env, DocId(number), stored);
+    }
+    documents.catalog.load_dates(&mut env.store);
+
+    let listed = BTreeSet::from_iter(documents.catalog.docs());
+    let on_disk = BTreeSet::from_iter(DOCUMENT_SLOTS.into_iter().flat_map(|kind| env.store.numbers(kind)).map(DocId));
+    if !on_disk.is_subset(&listed) {
+        // No neighbour can be asked for it by name, so this peer holds no checkpoint.
+        documents.forget_progress(&mut env.store);
+    }
+    for &doc in BTreeSet::from_iter(on_disk.into_iter().chain(orphans.docs())).difference(&listed) {
+        // A document's changes mean nothing to others without its name.
+        env.counts.bump("damage: nameless document");
+        let text = readable_text(&mut env.store, doc, orphans.changes(doc));
+        reports.losses.report(env, None, Lost::Text(text));
+        recovery.erase(&mut env.store, reports, doc);
+    }
+
+    let has_lost_its_place =
+        documents.progress.read() == Index(0) && listed.iter().any(|&doc| !documents.catalog[doc].is_damaged());
+    let is_all_in_doubt = has_lost_its_place || env.store.loss() == Some(Loss::Blobs);
+    if is_all_in_doubt || env.store.loss().is_some() {
+        env.counts.bump(if is_all_in_doubt { "damage: all in doubt" } else { "damage: lost commit" });
+        reports.losses.report(env, None, Lost::Unknown);
+    }
+    let mut to_strand = Vec::new();
+    for doc in listed {
+        let is_in_doubt = documents.previews.load(&mut env.store, doc).is_err() || is_all_in_doubt;
+        let trust = if is_in_doubt { Trust::Nothing } else { Trust::UpToAHole };
+        to_strand.extend(load_changes(env, documents, &mut reports.losses, doc, trust, &orphans).map(|it| (doc, it)));
+    }
+    // Only now, because an old copy notes all that the peer has.
+    for (doc, changes) in to_strand {
+        strand_loose(env, documents, doc, changes);
+    }
+    // Applying its journal shows which changes a preview hides.
+    for doc in Vec::from_iter(documents.previews.iter().map(|(doc, _)| doc)) {
+        documents.fleet_copy(env, doc);
+    }
+    load_records(env, documents, reports, &orphans);
+}
+
+/// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded.
+fn load_changes(
+    env: &mut Env,
+    documents: &mut Documents,
+    losses: &mut Losses,
+    doc: DocId,
+    trust: Trust,
+    orphans: &Orphans,
+) -> Option<Vec<Change>> {
+    let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
+    let has_hole = trust == Trust::UpToAHole && documents.index_journal(env, doc).is_err();
+    let is_broken = has_hole || trust == Trust::Nothing;
+    if is_broken {
+        let journal = read_journal(&mut env.store, doc);
+        let sound = if has_hole { journal.iter().take_while(|change| change.is_ok()).count() } else { 0 };
+        let mut changes = journal.into_iter().flatten();
+        journal::rewrite(&mut env.store, doc, changes.by_ref().take(sound));
+        loose.extend(changes);
+    }
+    if has_hole {
+        env.counts.bump("damage: hole in a journal");
+        losses.report(env, Some(documents.name(doc)), Lost::Unknown);
+    }
+    let level = documents.level(doc).index;
+    let has_lost_its_cut = base.at > level && documents.catalog[doc].condition() != Condition::Incomplete;
+    if is_broken || has_lost_its_cut {
+        // Nothing says whether what is missing was in a cut.
+        documents.catalog.mark_incomplete(&mut env.store, doc, level.max(base.at));
+    }
+
+    let stranded = env.store.load_each::<Change>(Kind::Stranded.slot(doc.0));
+    let is_intact = documents.stranded.load(env, doc, &stranded).is_ok();
+    if stranded.iter().any(Result::is_err) {
+        env.counts.bump("damage: hole among stranded changes");
+        let text = stranded::saved_old_copy(&mut env.store, doc).map(|copy| copy.text());
+        losses.report(env, Some(documents.name(doc)), text.map_or(Lost::Unknown, Lost::Text));
+    }
+    let mut later = orphans.changes(doc);
+    later.retain(|change| !documents.holds(doc, change.span()));
+    let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
+    needs_stranding.then(|| loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect())
+}
+
+/// Receipts and reports. Each stands by itself, so a hole costs only what was in it.
+fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orphans: &Orphans) {
+    let kinds = [Kind::Receipts, Kind::Reports, Kind::Unreported];
+    let slots = kinds.map(|kind| env.store.numbers(kind).into_iter().map(move |number| kind.slot(number)));
+    if slots.into_iter().flatten().filter(|&slot| env.store.close_holes(slot).is_err()).count() > 0 {
+        env.counts.bump("damage: hole in the records");
+        reports.losses.report(env, None, Lost::Records);
+    }
+    for (number, receipt) in orphans.values::<Receipt>(Kind::Receipts) {
+        if documents.catalog.is_listed(receipt.doc) {
+            env.store.push(Kind::Receipts.slot(number), &receipt);
+        }
+    }
+    orphans.values::<Report>(Kind::Reports).iter().for_each(|(_, report)| env.store.push(REPORTS_SLOT, report));
+    reports.receipts.load(&mut env.store);
+}

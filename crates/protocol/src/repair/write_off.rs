@@ -1,0 +1,98 @@
+//! What a [write-off](crate::ledger::WriteOff) means for the documents.
+//!
+//! Its checkpoint has the old cut, but holding those ids no longer means holding the checkpoint: each document is as
+//! the peer that proposed it had it. So every other peer takes every base whole, as after a long absence, and holds the
+//! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
+
+use crate::api::{Kept, Witness};
+use crate::catch_up::{Installed, install_base};
+use crate::change::{Change, DocId, Index};
+use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
+use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
+use crate::recovery::Recovery;
+use crate::reports::Reports;
+use crate::store::Kind;
+use driftline_text::{Document, Edit};
+
+/// For the peer that proposed the write-off which made `checkpoint`: tells the checker what it has.
+pub fn witness(env: &mut Env, documents: &Documents, checkpoint: &Checkpoint) {
+    env.counts.bump("cut written off");
+    let kept = |doc| Kept {
+        checkpoint: documents.shown(doc).index,
+        ids: documents.shown_ids(doc),
+        was_preview: documents.previews.get(doc).is_some(),
+    };
+    env.effects.witness(|| Witness::WrittenOff {
+        checkpoint: checkpoint.index,
+        cut: checkpoint.cut.clone(),
+        docs: documents.catalog.docs().map(|doc| (documents.name(doc).clone(), kept(doc))).collect(),
+    });
+}
+
+/// For the same peer: takes whatever it has of a document to be all of that checkpoint, which every neighbour then lacks.
+pub fn keep_as_it_is(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    checkpoint: &Checkpoint,
+) -> Installed {
+    // A stranded change may have been issued again, and cut, on disks that are gone.
+    if let Some(copy) = documents.shows_old_copy(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
+        reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);
+    }
+    let installed = make_preview_the_base(env, documents, reports, doc, checkpoint);
+    env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
+    installed.unwrap_or(Installed::Nothing)
+}
+
+/// If there is one. Its markers will never come, so the changes that need them can never be placed.
+fn make_preview_the_base(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    at: &Checkpoint,
+) -> Option<Installed> {
+    documents.previews.get(doc)?;
+    // All that was outside the cut has been withdrawn.
+    let (copy, mut text) = (documents.fleet_copy(env, doc)?, String::new());
+    let note = |change: Change| text.extend(change.edits.iter().filter_map(inserted));
+    journal::for_each(&mut env.store, doc, |span| documents.previews.hides(doc, span), note);
+    reports.losses.report_written_off(env, documents.name(doc), text);
+    Some(install_base(env, documents, reports, doc, copy.into_whole(), at, &Checkpoint::default()))
+}
+
+/// For any other peer, on coming to hold `checkpoint`: a document for which no base came was written off altogether.
+pub fn drop_documents(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    recovery: &mut Recovery,
+    checkpoint: Index,
+) {
+    let passed = documents.progress.write_offs(documents.progress.held().index, checkpoint);
+    let Some(index) = passed.last().map(|write_off| write_off.index) else { return };
+    let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
+    for doc in Vec::from_iter(documents.catalog.docs_where(got_no_base)) {
+        reports.losses.compare_across_write_offs(env, documents, doc, &Document::new(), checkpoint);
+        let older = journal::changes(&mut env.store, doc).into_iter().filter(|change| change.basis < index);
+        documents.strike(&mut env.store, doc, &older.map(|change| change.span()).collect());
+        documents.previews.remove(&mut env.store, doc);
+        let meta = &mut documents.catalog[doc];
+        (meta.base, meta.fetch) = (BaseInfo::default(), Fetch::Difference);
+        env.store.delete(Kind::Base.slot(doc.0));
+        documents.catalog.save_as_sound(&mut env.store, doc);
+        // Compactions are not in the log, and a crash must not bring one back.
+        env.store.want_flush();
+        documents.rebuild_view(env, doc);
+        if !documents.stranded.contains(doc) {
+            recovery.erase_if_unwritten(&mut env.store, documents, reports, doc);
+        }
+    }
+}
+
+fn inserted(edit: &Edit) -> Option<&str> {
+    if let Edit::Insert { text, .. } = edit { Some(text) } else { None }
+}

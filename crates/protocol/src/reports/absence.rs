@@ -1,0 +1,56 @@
+//! What the ledger says of this peer's time away: what the fleet had of its edits then, and who was away with it.
+
+use crate::change::{Change, Index};
+use crate::documents::Documents;
+use crate::identity::PeerId;
+use crate::ledger::{Epoch, EpochKind, Ledger};
+use driftline_text::{OwnSide, Span};
+use std::collections::BTreeSet;
+
+/// Worked out afresh at each reading of the ledger.
+#[derive(Default)]
+pub(super) struct Absence {
+    /// This peer's first removal since the last admission that it has heeded. The fleet had least of its edits then.
+    pub(super) first_removal: Option<Epoch>,
+    pub(super) last_removal: Option<Epoch>,
+    /// Those who have been out of the fleet at some time since its last removal.
+    absent: BTreeSet<PeerId>,
+}
+
+impl Absence {
+    pub(super) fn read(&mut self, ledger: &Ledger, me: PeerId, admitted: Index) {
+        let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me));
+        self.last_removal = ours.clone().find(|epoch| epoch.event == EpochKind::Removed).cloned();
+        if let Some(removal) = &self.last_removal {
+            let later = ledger.history().iter().rev().take_while(|epoch| epoch.index >= removal.index);
+            let returned = later.filter(|epoch| epoch.event == EpochKind::Returned).flat_map(|epoch| &epoch.peers);
+            let out = ledger.roster().iter().filter(|peer| !peer.is_member()).map(|peer| &peer.id);
+            self.absent = returned.chain(out).copied().collect();
+        }
+        // A removal may share its entry with the admission before it.
+        let since = ours.take_while(|epoch| epoch.index > admitted || epoch.event == EpochKind::Removed);
+        self.first_removal = since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last().cloned();
+    }
+
+    /// Whether the fleet lacked this change when it last removed this peer.
+    pub(super) fn fleet_lacked(&self, ours: Span) -> bool {
+        self.last_removal.as_ref().is_some_and(|removal| !removal.held.covers(ours))
+    }
+
+    /// The edits among `changes` whose deletes do not count against this peer's: its own, its crew's since `removal`, and
+    /// what no cut has of others who were out of the fleet too. A member's delete is a rival, however it came aboard.
+    pub(super) fn own_side<'a>(
+        &self,
+        documents: &Documents,
+        changes: impl IntoIterator<Item = &'a Change>,
+        removal: Option<&Epoch>,
+    ) -> OwnSide {
+        let was_aboard = |span: Span| {
+            let author = PeerId::author_of(span.start.stream);
+            let is_crews = |it: &Epoch| it.peers.contains(&author) && !it.held.covers(span);
+            let is_absentees = self.absent.contains(&author) && !documents.progress.newest().cut.covers(span);
+            documents.is_ours(span) || removal.is_some_and(is_crews) || is_absentees
+        };
+        changes.into_iter().filter(|change| was_aboard(change.span())).flat_map(|change| &change.edits).collect()
+    }
+}

@@ -1,0 +1,99 @@
+//! The reports on disk. They are only ever added to, and several of one edit are merged when they are read.
+
+use super::outcomes::Outcomes;
+use super::receipts::Receipts;
+use crate::api::{Outcome, Report};
+use crate::change::{Change, DocId};
+use crate::documents::Documents;
+use crate::store::{Kind, Slot, Store};
+use driftline_text::{Document, Edit, Id, Version};
+use rustc_hash::FxHashMap;
+
+/// Where the reports are kept.
+pub const SLOT: Slot = Kind::Reports.slot(0);
+
+/// How many reports there are.
+#[derive(Clone, Copy)]
+pub struct ReportCount {
+    /// One for each edit.
+    pub all: usize,
+    /// Those of a revoked peer's edits, which this peer held.
+    pub dropped: usize,
+}
+
+#[derive(Default)]
+pub(super) struct ReportLog {
+    /// None if more have come since they were counted. Every status asks, and their texts can be megabytes.
+    count: Option<ReportCount>,
+}
+
+impl ReportLog {
+    /// One for each edit, oldest first. An edit that was issued again twice has the later outcome, unless that is `exact`.
+    pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
+        let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
+        for mut report in store.load_all::<Report>(SLOT) {
+            // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
+            let ids = documents.renames.current(report.ids);
+            if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {
+                report.outcome = outcomes.of(ids);
+            }
+            let place = *places.entry(report.ids.start).or_insert(reports.len());
+            let Some(earlier) = reports.get_mut(place) else {
+                reports.push(report);
+                continue;
+            };
+            // The markers that the earlier look saw may have gone.
+            if report.outcome == Outcome::Exact && earlier.outcome != Outcome::Refused {
+                report.outcome = earlier.outcome;
+            }
+            if report.id.is_empty() {
+                report.id = std::mem::take(&mut earlier.id);
+            }
+            *earlier = report;
+        }
+        let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
+        self.count = Some(ReportCount { all: reports.len(), dropped });
+        reports
+    }
+
+    pub(super) fn count(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> ReportCount {
+        if self.count.is_none() {
+            self.read(store, documents, outcomes);
+        }
+        self.count.expect("reading counts them")
+    }
+
+    /// The positions that it reports are those in `copy`.
+    pub(super) fn write(
+        &mut self,
+        store: &mut Store,
+        documents: &Documents,
+        receipts: &Receipts,
+        doc: DocId,
+        changes: Vec<(Change, Outcome)>,
+        copy: &Document,
+    ) {
+        self.count.take_if(|_| !changes.is_empty());
+        let saved_as = |change: &Change| documents.renames.original(change.span());
+        let receipts = receipts.of(store, &changes.iter().map(|(change, _)| saved_as(change)).collect::<Version>());
+        let mut client_ids: FxHashMap<_, _> = receipts.into_iter().map(|receipt| (receipt.ids, receipt.id)).collect();
+        for (change, outcome) in changes {
+            let (ids, mut text, mut place) = (saved_as(&change), String::new(), None);
+            for edit in &change.edits {
+                match edit {
+                    Edit::Insert { id, text: inserted, .. } => {
+                        text.push_str(inserted);
+                        place = place.or(Some(*id));
+                    }
+                    Edit::Delete { targets, .. } => place = place.or(targets.first().map(|target| target.start)),
+                }
+            }
+            // Without a receipt, an empty change only created the document.
+            let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
+            // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
+            let outcome = if place.is_none() && outcome == Outcome::Exact { Outcome::AlreadyGone } else { outcome };
+            let (doc, position) = (documents.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
+            store.push(SLOT, &Report { id, ids, doc, outcome, text, position });
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What damage has cost this peer. Each loss stays on the disk until someone dismisses it.
+
+use super::receipts::Receipts;
+use crate::api::{Loss, Lost};
+use crate::change::{DocId, Index};
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::store::{Kind, Slot, Store};
+use driftline_text::{Document, Span, Version};
+
+const LIST: Slot = Kind::Losses.slot(0);
+const STATE: Slot = Kind::Losses.slot(1);
+
+/// The losses that nobody has dismissed, and the saved edits that are known to be among them.
+pub struct Losses {
+    list: Vec<Loss>,
+    next_number: u64,
+    /// This peer's own edits that it has called saved, and then could not find. They may have come back since.
+    edits: Version,
+    /// There is new damage, and the receipts have yet to be held against what is left.
+    is_unaudited: bool,
+}
+
+impl Losses {
+    pub(super) fn load(store: &mut Store) -> Losses {
+        let state = store.try_load(STATE).inspect_err(|_| store.delete(STATE));
+        let (next_number, edits, is_unaudited) =
+            state.unwrap_or(Some((0, Version::default(), true))).unwrap_or_default();
+        let list: Vec<Loss> = store.load_each(LIST).into_iter().flatten().collect();
+        let next_number = list.iter().map(|loss| loss.number + 1).fold(next_number, u64::max);
+        Losses { list, next_number, edits, is_unaudited }
+    }
+
+    fn save(&self, store: &mut Store) {
+        store.save(STATE, &(self.next_number, &self.edits, self.is_unaudited));
+    }
+
+    /// Oldest first, leaving out the edits that another peer has brought back.
+    pub fn iter<'a>(&'a self, documents: &'a Documents) -> impl Iterator<Item = &'a Loss> {
+        self.list.iter().filter(|loss| match loss.what {
+            Lost::Edit { ids, .. } => {
+                !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), ids)
+            }
+            _ => true,
+        })
+    }
+
+    /// Those up to this number, so that none goes before it has been seen.
+    pub fn dismiss(&mut self, store: &mut Store, through: u64) {
+        self.list.retain(|loss| loss.number > through);
+        store.delete(LIST);
+        self.list.iter().for_each(|loss| store.push(LIST, loss));
+        self.save(store);
+    }
+
+    /// `doc` is None if it may be any document, or if the name is lost too.
+    pub fn report(&mut self, env: &mut Env, doc: Option<&str>, what: Lost) {
+        let loss = Loss { number: self.next_number, at: env.wall, doc: doc.map(String::from), what };
+        env.store.push(LIST, &loss);
+        self.list.push(loss);
+        self.next_number += 1;
+        // The audit waits for a ledger, which may take many starts to come.
+        if !std::mem::replace(&mut self.is_unaudited, true) {
+            self.save(&mut env.store);
+        }
+    }
+
+    /// At a start. A loss whose record is itself lost must not pass for none.
+    pub fn report_own_holes(&mut self, env: &mut Env) {
+        if env.store.close_holes(LIST).is_err() {
+            self.report(env, None, Lost::Unknown);
+        }
+    }
+
+    /// Reports the text that this peer has, and that `newer`, a copy as of checkpoint `at`, lacks through a write-off.
+    pub fn compare_across_write_offs(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        newer: &Document,
+        at: Index,
+    ) {
+        let passed = documents.progress.write_offs(documents.shown(doc).index, at);
+        if passed.is_empty() || !documents.catalog[doc].exists() {
+            return;
+        }
+        let mut ids: Version = passed.iter().flat_map(|write_off| write_off.ids.spans()).collect();
+        let mut text = String::new();
+        let old_copy = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten();
+        for copy in documents.fleet_copy(env, doc).into_iter().chain(old_copy) {
+            let missing = copy.missing_from(newer, &ids);
+            text.extend(missing.iter().map(|(_, text)| text.as_str()));
+            ids = ids.without(&missing.iter().map(|&(span, _)| span).collect());
+        }
+        self.report_written_off(env, documents.name(doc), text);
+    }
+
+    /// Unless there is no text.
+    pub fn report_written_off(&mut self, env: &mut Env, doc: &str, text: String) {
+        if !text.is_empty() {
+            env.counts.bump("written-off text reported");
+            self.report(env, Some(doc), Lost::Text(text));
+        }
+    }
+
+    /// A receipt with no edit proves a loss, and says which. It needs the ledger, since edits may have been renamed.
+    pub(super) fn audit(&mut self, env: &mut Env, documents: &Documents, receipts: &Receipts) {
+        if !self.is_unaudited {
+            return;
+        }
+        let unheld = receipts.ids().without(documents.have()).without(&self.edits);
+        for receipt in receipts.of(&mut env.store, &unheld) {
+            let doc = Some(receipt.doc).filter(|&doc| documents.catalog.is_listed(doc));
+            if !is_anywhere(documents, doc, receipt.ids) {
+                env.counts.bump("saved edit lost");
+                self.edits.insert(receipt.ids);
+                let name = doc.map(|doc| &**documents.name(doc));
+                self.report(env, name, Lost::Edit { id: receipt.id, ids: receipt.ids });
+            }
+        }
+        self.is_unaudited = false;
+        self.save(&mut env.store);
+    }
+
+    /// The first ids of the saved edits that an audit has ever missed.
+    pub(super) fn edits(&self) -> &Version {
+        &self.edits
+    }
+
+    /// Whether an edit that was saved under these ids is gone, so that a retry must take effect.
+    pub(super) fn is_lost(&self, documents: &Documents, doc: DocId, ids: Span) -> bool {
+        self.edits.touches(ids) && !is_anywhere(documents, Some(doc), ids)
+    }
+}
+
+/// What a cut covers is the fleet's, and comes back with its checkpoint.
+fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+    let ids = documents.renames.current(ids);
+    documents.stranded.touches(ids)
+        || documents.progress.newest().cut.touches(ids)
+        || doc.map_or(documents.have().touches(ids), |doc| documents.holds(doc, ids))
+}

@@ -1,0 +1,75 @@
+//! Which of this peer's edits did not keep their place, by the word of whoever issued them again.
+
+use crate::api::Outcome;
+use crate::change::Index;
+use crate::identity::PeerId;
+use crate::ledger::Ledger;
+use driftline_text::{self as text, Span, Version};
+use std::collections::BTreeMap;
+
+/// Gathered from the ledger's claims at each start, and from what this peer has seen since.
+#[derive(Default)]
+pub struct Outcomes {
+    read: Index,
+    /// All that anyone has claimed. No other edit can have changed its place, whatever a rescued copy suggests.
+    claimed: Version,
+    /// By each carrier's last claim. One that claims again may never have acted on its first.
+    moved: BTreeMap<PeerId, Version>,
+    /// As this peer found for itself.
+    moved_here: Version,
+    gone: Version,
+}
+
+impl Outcomes {
+    /// Takes in the ledger's newer claims.
+    pub fn read(&mut self, ledger: &Ledger, me: Option<PeerId>) {
+        let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
+        for (_, claim) in ledger.claims_after(self.read) {
+            self.claimed.extend(claim.ids.spans().filter(is_ours));
+            if claim.ids.spans().any(|span| is_ours(&span)) {
+                let moved = self.moved.entry(claim.by).or_default();
+                *moved = moved.without(&claim.ids);
+                moved.extend(claim.moved.spans().filter(is_ours));
+            }
+            self.gone = self.gone.without(&claim.ids);
+            self.gone.extend(claim.gone.spans().filter(is_ours));
+        }
+        self.read = ledger.index();
+    }
+
+    /// What this peer has found for itself. Once moved, a change stays moved.
+    pub fn note(&mut self, span: Span, outcome: text::Outcome) {
+        match outcome {
+            text::Outcome::Moved => self.moved_here.insert(span),
+            text::Outcome::AlreadyGone => self.gone.insert(span),
+            text::Outcome::Exact if self.gone.touches(span) => {
+                self.gone = self.gone.without(&Version::from_iter([span]))
+            }
+            text::Outcome::Exact => {}
+        }
+    }
+
+    pub(super) fn is_claimed(&self, span: Span) -> bool {
+        self.claimed.touches(span)
+    }
+
+    pub(super) fn of(&self, span: Span) -> Outcome {
+        if self.moved.values().chain([&self.moved_here]).any(|moved| moved.touches(span)) {
+            Outcome::Moved
+        } else if self.gone.touches(span) {
+            Outcome::AlreadyGone
+        } else {
+            Outcome::Exact
+        }
+    }
+}
+
+impl From<text::Outcome> for Outcome {
+    fn from(outcome: text::Outcome) -> Outcome {
+        match outcome {
+            text::Outcome::Exact => Outcome::Exact,
+            text::Outcome::Moved => Outcome::Moved,
+            text::Outcome::AlreadyGone => Outcome::AlreadyGone,
+        }
+    }
+}

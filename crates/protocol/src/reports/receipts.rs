@@ -1,0 +1,179 @@
+//! Which client edits have been saved, so that a retry takes effect once and a report can name its edit.
+//!
+//! Receipts are filed in bundles, and only a four-byte hint of each stays in memory. They age by this peer's running
+//! time, which can only fall short of real time, so a wrong wall clock cannot expire one early.
+
+use crate::api::Revision;
+use crate::change::DocId;
+use crate::store::{Kind, Store};
+use crate::time::Time;
+use driftline_text::{Span, Version};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+const KEEP_SECONDS: u64 = 24 * 3600;
+const BUNDLE_SECONDS: u64 = 2 * 3600;
+const BUNDLE_RECEIPTS: usize = 100_000;
+/// How many are kept at hand on either side of one that was found.
+const NEARBY_RECEIPTS: usize = 1024;
+
+/// What a client was answered when its edit was saved.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The client's own name for the edit.
+    pub id: String,
+    /// The document that it edited.
+    pub doc: DocId,
+    /// The first ids of its change.
+    pub ids: Span,
+    /// Of the text that it led to.
+    pub revision: Revision,
+    running_seconds: u64,
+}
+
+struct Bundle {
+    number: u32,
+    hints: FxHashSet<u32>,
+    ids: Version,
+    first_seconds: u64,
+    last_seconds: u64,
+}
+
+/// The receipts of the last day, and of every edit that may yet need a report.
+pub struct Receipts {
+    bundles: VecDeque<Bundle>,
+    /// A client that reconnects retries all that it was not answered, and a bundle is too large to read for each.
+    at_hand: Vec<Receipt>,
+    /// When this start was, and how long the peer had run before.
+    started: (Time, u64),
+}
+
+fn hint(doc: DocId, id: &str) -> u32 {
+    let hash = FxBuildHasher.hash_one((doc, id));
+    (hash >> 32 ^ hash) as u32
+}
+
+impl Receipts {
+    pub(super) fn new(now: Time) -> Receipts {
+        Receipts { bundles: VecDeque::new(), at_hand: Vec::new(), started: (now, 0) }
+    }
+
+    /// At a start, once their slots have no holes.
+    pub fn load(&mut self, store: &mut Store) {
+        for number in store.numbers(Kind::Receipts) {
+            for receipt in store.load_all::<Receipt>(Kind::Receipts.slot(number)) {
+                self.started.1 = receipt.running_seconds;
+                self.index(number, &receipt);
+            }
+        }
+    }
+
+    /// Those of every edit that has a receipt.
+    pub(super) fn ids(&self) -> Version {
+        self.bundles.iter().flat_map(|bundle| bundle.ids.spans()).collect()
+    }
+
+    /// The newest. There is an older one only if that edit was lost.
+    pub fn find(&mut self, store: &mut Store, doc: DocId, id: &str) -> Option<Receipt> {
+        let (hint, is_it) = (hint(doc, id), |receipt: &Receipt| receipt.doc == doc && receipt.id == id);
+        self.bundles.iter().rev().filter(|bundle| bundle.hints.contains(&hint)).find_map(|bundle| {
+            if !self.at_hand.iter().any(is_it) {
+                let filed = store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number));
+                let from = filed.iter().rposition(is_it)?.saturating_sub(NEARBY_RECEIPTS);
+                self.at_hand = filed[from..filed.len().min(from + 2 * NEARBY_RECEIPTS)].to_vec();
+            }
+            self.at_hand.iter().rfind(|receipt| is_it(receipt)).cloned()
+        })
+    }
+
+    /// The next `find` goes to the disk, where there may be a newer receipt than any at hand.
+    pub(super) fn look_afresh(&mut self) {
+        self.at_hand.clear();
+    }
+
+    /// The receipts for these ids.
+    pub(super) fn of(&self, store: &mut Store, ids: &Version) -> Vec<Receipt> {
+        let likely = self.bundles.iter().filter(|bundle| ids.overlaps(&bundle.ids));
+        let filed = likely.flat_map(|bundle| store.load_all::<Receipt>(Kind::Receipts.slot(bundle.number)));
+        filed.filter(|receipt| ids.touches(receipt.ids)).collect()
+    }
+
+    /// Adds one, in the same commit as its change.
+    pub fn file(&mut self, store: &mut Store, now: Time, id: String, doc: DocId, ids: Span, revision: Revision) {
+        let running_seconds = self.running_seconds(now);
+        let number = self.bundles.back().map_or(0, |last| {
+            let full = last.hints.len() >= BUNDLE_RECEIPTS || running_seconds > last.first_seconds + BUNDLE_SECONDS;
+            last.number + u32::from(full)
+        });
+        let receipt = Receipt { id, doc, ids, revision, running_seconds };
+        store.push(Kind::Receipts.slot(number), &receipt);
+        self.index(number, &receipt);
+    }
+
+    /// Drops one document's receipts for these ids, so that a retry takes effect.
+    pub fn cancel(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
+        let is_void = |receipt: &Receipt| receipt.doc == doc && ids.touches(receipt.ids);
+        self.look_afresh();
+        for slot in self.bundles.iter().map(|bundle| Kind::Receipts.slot(bundle.number)) {
+            let filed = store.load_all::<Receipt>(slot);
+            if filed.iter().any(is_void) {
+                store.delete(slot);
+                filed.iter().filter(|receipt| !is_void(receipt)).for_each(|receipt| store.push(slot, receipt));
+            }
+        }
+    }
+
+    /// Drops those that are a day old and whose edits lie in `cut`, where they can never need a report.
+    pub(super) fn expire(&mut self, store: &mut Store, now: Time, cut: &Version) {
+        let now = self.running_seconds(now);
+        self.at_hand = Vec::new();
+        self.bundles.retain(|bundle| {
+            let expired = bundle.last_seconds + KEEP_SECONDS < now && cut.includes(&bundle.ids);
+            if expired {
+                store.delete(Kind::Receipts.slot(bundle.number));
+            }
+            !expired
+        });
+    }
+
+    fn running_seconds(&self, now: Time) -> u64 {
+        self.started.1 + (now - self.started.0).as_secs()
+    }
+
+    fn index(&mut self, number: u32, receipt: &Receipt) {
+        if self.bundles.back().is_none_or(|last| last.number != number) {
+            let (hints, ids, first_seconds) = (FxHashSet::default(), Version::default(), receipt.running_seconds);
+            self.bundles.push_back(Bundle { number, hints, ids, first_seconds, last_seconds: 0 });
+        }
+        let bundle = self.bundles.back_mut().expect("pushed above");
+        bundle.hints.insert(hint(receipt.doc, &receipt.id));
+        bundle.ids.insert(receipt.ids);
+        bundle.last_seconds = receipt.running_seconds;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::identity::PeerId;
+    use crate::store::MemoryDisk;
+
+    #[test]
+    fn retries_in_a_row_read_their_bundle_once() {
+        let (store, now) = (&mut Store::open(Box::new(MemoryDisk::default())).unwrap(), Time::default());
+        let (mut receipts, doc) = (Receipts::new(now), DocId(0));
+        for number in 0..5000 {
+            let ids = Span::new(PeerId(0).stream(0), number..number + 1);
+            receipts.file(store, now, number.to_string(), doc, ids, Revision(number));
+        }
+        assert_eq!(receipts.find(store, doc, "10").unwrap().revision, Revision(10));
+        assert_eq!(receipts.find(store, doc, "3000").unwrap().revision, Revision(3000));
+        store.delete(Kind::Receipts.slot(0));
+        for number in 3001..4000 {
+            assert_eq!(receipts.find(store, doc, &number.to_string()).unwrap().revision, Revision(number));
+        }
+        assert!(receipts.find(store, DocId(1), "3001").is_none());
+    }
+}

@@ -1,0 +1,106 @@
+//! The parts of [`Reports`], and what clients ask of them.
+
+use super::absence::Absence;
+use super::log::{ReportCount, ReportLog};
+use super::losses::Losses;
+use super::outcomes::Outcomes;
+use super::receipts::{Receipt, Receipts};
+use super::unreported::Unreported;
+use crate::api::Report;
+use crate::change::{DocId, Index};
+use crate::documents::Documents;
+use crate::env::Env;
+use crate::store::Store;
+use driftline_text::Version;
+use rustc_hash::FxHashMap;
+
+/// This peer's account of its own edits.
+pub struct Reports {
+    /// The edits that were called saved.
+    pub receipts: Receipts,
+    /// What damage has cost.
+    pub losses: Losses,
+    /// What claims and re-issues have said of them.
+    pub outcomes: Outcomes,
+    pub(super) log: ReportLog,
+    pub(super) absence: Absence,
+    pub(super) unreported: Unreported,
+    pub(super) done: DoneSinceStart,
+}
+
+/// Work that need not be done again at every checkpoint. Doing it again after a start does no harm.
+#[derive(Default)]
+pub(super) struct DoneSinceStart {
+    /// The admission after which the stranded changes were judged.
+    pub(super) judged_after: Index,
+    /// For a peer that can never return: its ids in a cut, and those outside, that it has reported.
+    pub(super) delivered: Version,
+    pub(super) refused: FxHashMap<DocId, Version>,
+}
+
+impl Reports {
+    /// The receipts come later: [`repair::load`](crate::repair::load) mends their slots first.
+    pub fn open(env: &mut Env) -> Reports {
+        Reports {
+            receipts: Receipts::new(env.now),
+            losses: Losses::load(&mut env.store),
+            outcomes: Outcomes::default(),
+            log: ReportLog::default(),
+            absence: Absence::default(),
+            unreported: Unreported::load(&mut env.store),
+            done: DoneSinceStart::default(),
+        }
+    }
+
+    /// One report for each edit, oldest first.
+    pub fn all(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
+        self.log.read(store, documents, &self.outcomes)
+    }
+
+    /// It reads them only if there are new ones.
+    pub fn count(&mut self, store: &mut Store, documents: &Documents) -> ReportCount {
+        self.log.count(store, documents, &self.outcomes)
+    }
+
+    /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
+    pub fn are_owed(&self) -> bool {
+        self.unreported.docs().next().is_some()
+    }
+
+    /// For a document whose slots are being deleted.
+    pub fn forget(&mut self, doc: DocId) {
+        self.unreported.forget(doc);
+    }
+
+    /// None if no edit of that id was saved, or if it has been lost since.
+    pub fn receipt(&mut self, store: &mut Store, documents: &Documents, doc: DocId, id: &str) -> Option<Receipt> {
+        let mut receipt = self.receipts.find(store, doc, id)?;
+        if self.losses.is_lost(documents, doc, receipt.ids) {
+            self.receipts.look_afresh();
+            receipt = self.receipts.find(store, doc, id)?;
+        }
+        (!self.losses.is_lost(documents, doc, receipt.ids)).then_some(receipt)
+    }
+
+    /// Whether the client's edit of this id is lost, and it is too soon to say that no neighbour has it.
+    pub fn may_get_back(&mut self, env: &mut Env, documents: &Documents, doc: DocId, id: &str) -> bool {
+        !self.losses.edits().is_empty()
+            && env.has_just_started()
+            && self.receipt(&mut env.store, documents, doc, id).is_none()
+            && self.receipts.find(&mut env.store, doc, id).is_some()
+    }
+
+    /// After new damage, reports each saved edit that is gone.
+    pub fn audit_receipts(&mut self, env: &mut Env, documents: &Documents) {
+        self.losses.audit(env, documents, &self.receipts);
+    }
+
+    /// Drops old receipts, unless a report may yet need one to name its edit.
+    pub fn expire_receipts(&mut self, env: &mut Env, documents: &Documents) {
+        if documents.stranded.is_empty() && !self.are_owed() {
+            let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
+            done.merge(self.losses.edits());
+            self.receipts.expire(&mut env.store, env.now, &done);
+        }
+    }
+}

@@ -75,6 +75,25 @@ the council that could let them in. The advice now says that this takes the coun
 One fork was the simulated operator's. It restored a lone voter's copy at once, while a peer that had joined since was cut off.
 The advice says to let the copy catch up first, and now it does. A real operator who skips that step forks the fleet too.
 
+## The long tail
+
+About one seed in 15,000 still failed over a wait. A trace now ends with where each peer stands, whom it could reach and what it
+waits for, which gave most causes at a glance. Each row has a scripted test that failed first.
+
+| Seen | Cause | Now |
+|---|---|---|
+| With every link at 2 kbit/s, two voters take the lead from each other for ever. | A checkpoint of 20 kB took 80 s to reach each voter. The leader's answers waited behind it, so it was deposed, and the next leader sent it again. A relay dropped whatever came while it was congested, and so most votes. | The wait for a silent leader grows by the time that the checkpoint needs. A voter that no longer leads says so, so that wait seldom matters. A link queues no message twice, and is congested for each sender and receiver apart. |
+| Voters 7 s apart keep no leader. | Every timeout was shorter than the round trip. | A measured round trip beyond 2 s counts as lag. A late pre-vote is ignored once the leader has answered. |
+| A voter cannot be removed while refused motions keep coming (three seeds). | Each new entry put off the leader's question to a voter that had lost its place. That voter never counted as able. | Entries do not put it off. |
+| The only voter cannot be removed while the one named to follow it is away (two). | The seat was kept for the named one. | Another member stands in. |
+| A peer that was retired unawares never finds the fleet (three). | Its group looked like the majority, so only the root searched, and the fleet looks for nobody that is out for good. | Every peer searches while its tree lacks the council's quorum. A tree that has a working council has the newest roster. |
+| A removed peer changes sponsors every 22 s, or a newcomer goes between two that never heard of its ticket (three). | A guest left a host outside the majority for any other, and each move began its round of hosts again. | It moves only to a host with the council's quorum or a newer roster, so the moves end. |
+| Not seen, but found by reading: two members can talk, and neither tries. | One was in the fleet. The other was cut off, not its group's root, and had the first as removed. | Every peer of a minority looks for the removed. |
+
+For the first row we weighed doubling the timeouts after each fruitless term, which needs no knowledge of rates. By our reckoning it
+takes five terms to reach the 320 s needed, each of which sends the checkpoint again, so we did not build it. The rate comes from the
+roster; one that is too high brings the old behaviour back for that checkpoint.
+
 ## Wrong guesses
 
 - We timed each cause afresh whenever it appeared. A link that flickered then swapped "no quorum" for "under way" twice a
@@ -89,12 +108,3 @@ A peer sees only its own state. If the voters are in contact and do not decide, 
 them. Sending their reason along would take a message that we have not added. A newcomer that has a parent says only "no contact" of a member
 that has not read of it, though a direct link would not help. The advice to restore a council that is
 out of contact is never followed by the fuzzer, since the old one might be alive.
-
-Three kinds of seed were still open when we stopped, each seen once in some 150,000. They are read from traces, and not yet scripted.
-
-- With every link at 2 kbit/s, two voters take the lead from each other while routed messages are dropped. Then the ledger stands
-  still, even with all in contact, and cleanup and a return wait with no true reason. This is the worst of the three.
-- A removed peer changes every 22 s between two sponsors, neither of which gets a decision. Each drops the request with the link, long before it
-  would show a stall, so "ask them" leads nowhere.
-- A peer that was retired unawares, and is not the root of its group, does not find the fleet when a link to it comes back. It goes on
-  advising that link.

@@ -227,3 +227,17 @@ fn a_removed_peer_stays_with_one_sponsor_unless_another_has_the_council() {
     fleet.settle();
     assert_eq!(fleet.standing(sledge, ship), Some(Standing::Member));
 }
+
+#[test]
+fn a_member_that_is_taken_for_removed_is_found_by_any_peer_of_a_group_that_is_cut_off() {
+    let (mut fleet, [base, hut, camp, ship, mate]) = with_voters([0, 1, 2, 3, 3], &[0]);
+    fleet.isolate(&[camp]);
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.connect(&[base, hut, camp]);
+    fleet.settle();
+    fleet.connect(&[camp, mate]);
+    fleet.settle();
+    assert_eq!(fleet.standing(mate, camp), Some(Standing::Member));
+}

@@ -240,7 +240,7 @@ impl Discovery {
         let is_absent =
             |member: &&RankedMember| !place.branch.contact().contains(member.id) && topology.can_dial(member);
         let members = topology.members();
-        let removed = if is_root { topology.removed() } else { &[] };
+        let removed = if is_root || place.branch.minority_since().is_some() { topology.removed() } else { &[] };
         let is_anyone_absent = place.branch.contact().len() != members.len()
             || topology.strange_contacts().next().is_some()
             || !removed.is_empty();

@@ -1,6 +1,10 @@
 //! How numbers become bytes. The protocol's formats are built on these too.
 
-pub mod range;
+mod coder;
+mod range;
+
+pub use coder::{Coder, FlagModel, MAX_TOTAL, NumberModel};
+pub use range::{Reader, Writer};
 
 /// Seven bits to a byte, lowest first.
 #[inline]

@@ -1,10 +1,11 @@
 //! A range coder: each value narrows a range to its share, and the bytes name a point inside what is left. So a value
-//! costs minus the logarithm of its odds, which can be far less than a bit. The odds are each format's own business.
+//! costs minus the logarithm of its odds, which can be far less than a bit.
+
+use super::Coder;
 
 /// A range is widened again whenever it gets narrower than this.
 const NARROWEST: u64 = 1 << 32;
 
-/// The writing end of a range coder.
 pub struct Writer {
     bytes: Vec<u8>,
     low: u64,
@@ -21,24 +22,6 @@ impl Writer {
     /// About how long the bytes would be if it finished now.
     pub fn size_bytes(&self) -> usize {
         self.bytes.len() + 4
-    }
-
-    /// How wide the interval is that the next choice divides.
-    #[inline(always)]
-    pub fn range(&self) -> u64 {
-        self.range
-    }
-
-    /// Keeps this part of the range, which must not be empty.
-    #[inline(always)]
-    pub fn keep(&mut self, start: u64, range: u64) {
-        self.raise(start);
-        self.range = range;
-        if range < NARROWEST {
-            self.bytes.extend_from_slice(&self.low.to_be_bytes()[..4]);
-            self.low <<= 32;
-            self.range <<= 32;
-        }
     }
 
     /// The shortest bytes that, followed by zeros, lie inside the range. At least one.
@@ -66,6 +49,31 @@ impl Writer {
     }
 }
 
+impl Coder for Writer {
+    const READS: bool = false;
+
+    #[inline(always)]
+    fn range(&self) -> u64 {
+        self.range
+    }
+
+    #[inline(always)]
+    fn point(&self) -> u64 {
+        0
+    }
+
+    #[inline(always)]
+    fn keep(&mut self, start: u64, range: u64) {
+        self.raise(start);
+        self.range = range;
+        if range < NARROWEST {
+            self.bytes.extend_from_slice(&self.low.to_be_bytes()[..4]);
+            self.low <<= 32;
+            self.range <<= 32;
+        }
+    }
+}
+
 /// Any bytes read as something, and past their end come zeros: the caller must bound what it asks for.
 pub struct Reader<'a> {
     bytes: &'a [u8],
@@ -74,7 +82,6 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    /// Any bytes can be read. Garbage gives garbage, and never a panic.
     pub fn new(bytes: &'a [u8]) -> Reader<'a> {
         let mut reader = Reader { bytes, point: 0, range: u64::MAX };
         reader.refill();
@@ -82,33 +89,34 @@ impl<'a> Reader<'a> {
         reader
     }
 
-    /// How wide the interval is that the next choice divides.
     #[inline(always)]
-    pub fn range(&self) -> u64 {
+    fn refill(&mut self) {
+        for _ in 0..4 {
+            self.point = self.point << 8 | u64::from(self.bytes.split_off_first().copied().unwrap_or(0));
+        }
+    }
+}
+
+impl Coder for Reader<'_> {
+    const READS: bool = true;
+
+    #[inline(always)]
+    fn range(&self) -> u64 {
         self.range
     }
 
-    /// Where in the range the bytes lie. Garbage may lie beyond it.
     #[inline(always)]
-    pub fn point(&self) -> u64 {
+    fn point(&self) -> u64 {
         self.point
     }
 
-    /// Keeps the part of the range that the writer kept, which starts at or before the point.
     #[inline(always)]
-    pub fn keep(&mut self, start: u64, range: u64) {
+    fn keep(&mut self, start: u64, range: u64) {
         self.point -= start;
         self.range = range;
         if range < NARROWEST {
             self.range <<= 32;
             self.refill();
-        }
-    }
-
-    #[inline(always)]
-    fn refill(&mut self) {
-        for _ in 0..4 {
-            self.point = self.point << 8 | u64::from(self.bytes.split_off_first().copied().unwrap_or(0));
         }
     }
 }

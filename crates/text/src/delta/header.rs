@@ -1,10 +1,11 @@
 //! What a reader must know before the first step.
 
-use super::coder::{Coder, NumberOdds};
 use super::ids::Ids;
 use super::model::{Model, Shape};
+use super::odds::NumberOdds;
 use super::script::{self, Action, Common, Texts};
 use crate::Version;
+use crate::coding::Coder;
 use crate::outline::Outline;
 use crate::sequence::run::LOWEST;
 

@@ -1,6 +1,7 @@
 //! Ids and keys that have nothing to do with their neighbours, coded against the two versions.
 
-use super::coder::{Coder, NumberOdds, Odds};
+use super::odds::{NumberOdds, Odds};
+use crate::coding::Coder;
 use crate::{Id, StreamId, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -95,7 +96,7 @@ impl Ids {
         self.followed_left = coder.flag(&mut self.follows_left[usize::from(self.followed_left)], closer);
         let key = match self.followed_left {
             true => left.wrapping_add(coder.number(&mut self.key_errors[0], key.wrapping_sub(left))),
-            false => coder.near(&mut self.key_errors[context], guess, key),
+            false => self.key_errors[context].near(coder, guess, key),
         };
         if self.known_keys.len() < MAX_KNOWN_KEYS {
             self.known_keys.insert(id, key);

@@ -1,23 +1,23 @@
 //! A document's net change between two versions, in as few bytes as can be managed.
 //!
-//! [`script`] says what changed, [`model`] and [`text`] predict it, and [`coder`] spends bits on what they did not.
+//! [`script`] says what changed, [`model`] and [`text`] predict it, and the range coder spends bits on what they did not.
 
 mod checksum;
-mod coder;
 mod header;
 mod ids;
 mod model;
+mod odds;
 mod predictor;
 mod script;
 mod text;
 
 use crate::bytes::TRUNCATED;
+use crate::coding::{Coder, Reader, Writer};
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::run::{COUNTER_LIMIT, KEY_LIMIT};
 use crate::{Document, Error, Id, StreamId, Version};
 use checksum::Checksum;
-use coder::{Coder, Reader, Writer};
 use header::Header;
 use model::BLOATED;
 use script::{Action, Common, Step};

@@ -4,10 +4,11 @@
 //! `d` starts two ids past the end of `ab`, which opens a *hole*. The marker then starts the hole, and its delete ends
 //! it. Other people's text nests inside a passage like brackets, so the places where a piece may start form a stack.
 
-use super::coder::{Coder, NumberOdds, Odds};
 use super::ids::Ids;
+use super::odds::{NumberOdds, Odds};
 use super::script::{Action, Step};
 use crate::bytes::zigzag;
+use crate::coding::Coder;
 use crate::document::{FORGOTTEN, GAP};
 use crate::pieces::Piece;
 use crate::sequence::run::LOWEST;
@@ -273,7 +274,7 @@ impl Model {
         if coder.flag(&mut self.key_continues[context], key == guess) {
             return guess;
         }
-        coder.near(&mut self.key_jump, from.key.wrapping_add_signed(jump), key)
+        self.key_jump.near(coder, from.key.wrapping_add_signed(jump), key)
     }
 
     /// A delete that is not a backspace over the piece just typed: a recent one, one near a known id, or any.
@@ -299,10 +300,7 @@ impl Model {
             let Some(landmark) = landmark.filter(|&landmark| landmark != FORGOTTEN) else { continue };
             let near = landmark.stream == delete.stream && landmark.counter.abs_diff(delete.counter) < 100;
             if coder.flag(&mut self.nearby[kind], near) {
-                return Id {
-                    counter: coder.near(&mut self.distance[kind], landmark.counter, delete.counter),
-                    ..landmark
-                };
+                return Id { counter: self.distance[kind].near(coder, landmark.counter, delete.counter), ..landmark };
             }
         }
         self.ids.id(coder, delete)

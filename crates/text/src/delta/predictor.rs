@@ -6,7 +6,7 @@
 //!
 //! Both sides must get the same odds. They do: the only floating-point operations are the four that IEEE 754 fixes.
 
-use super::coder::{Coder, MAX_TOTAL};
+use crate::coding::{Coder, MAX_TOTAL};
 
 const EXPERTS: usize = 6;
 /// For each number of matching bytes, the last expert that hears of it.

@@ -3,9 +3,10 @@
 //! Predicting each byte beats zstd most on short texts, where its tables cost more than they save. Long ones go to
 //! zstd, which is many times faster.
 
-use super::coder::{Coder, NumberOdds, Reader, Writer};
+use super::odds::NumberOdds;
 use super::predictor::Predictor;
 use crate::Error;
+use crate::coding::{Coder, Reader, Writer};
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
 const LONGEST_PREDICTED: usize = 1 << 14;

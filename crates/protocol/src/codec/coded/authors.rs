@@ -5,9 +5,10 @@
 
 use super::caret::Caret;
 use super::letters::Typed;
-use super::range::{Coder, Offsets, Table};
+use super::odds::{Offsets, Table};
 use super::streams::push_sparingly;
 use crate::codec::Malformed;
+use driftline_text::coding::Coder;
 use driftline_text::{Id, StreamId};
 use rustc_hash::FxHashMap;
 
@@ -72,12 +73,12 @@ impl Authors {
             Some(depth) if depth == self.depth => IN_TURN,
             Some(_) => ELSEWHERE,
         };
-        let how = coder.choice(&mut self.how[self.last_how], how);
+        let how = self.how[self.last_how].choice(coder, how);
         let odds = &mut self.elsewhere[usize::from(std::mem::replace(&mut self.last_how, how) == ELSEWHERE)];
         let depth = match how {
             IN_TURN => self.depth,
             AGAIN => 0,
-            ELSEWHERE => coder.offset(odds, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
+            ELSEWHERE => odds.offset(coder, self.depth as u64, depth.unwrap_or(0) as u64) as usize,
             NEWCOMER => return Ok(NextAuthor::Newcomer),
             _ => return Ok(NextAuthor::EndOfBatch),
         };

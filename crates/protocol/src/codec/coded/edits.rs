@@ -5,11 +5,11 @@ use super::caret::NOWHERE;
 use super::context::CodingContext;
 use super::letters::{self, LONG_TEXT_BYTES, Typed};
 use super::places::{Landmark, Origins, PlaceKind};
-use super::range::Coder;
 use crate::change::TARGET_BYTES;
 use crate::codec::bytes::text_of;
 use crate::codec::{Malformed, require};
 use compact_str::CompactString;
+use driftline_text::coding::Coder;
 use driftline_text::{Edit, Id, Span};
 use smallvec::{SmallVec, smallvec};
 
@@ -36,7 +36,7 @@ impl CodingContext {
         let caret = author.caret.at(id.stream);
         let [last, before_last] = author.moves;
         let odds = &mut self.edit_odds.moves[usize::from(last)][usize::from(before_last)];
-        let kind = coder.choice(odds, known.map_or(0, |edit| kind_of(edit, caret)).into()) as u8;
+        let kind = odds.choice(coder, known.map_or(0, |edit| kind_of(edit, caret)).into()) as u8;
         let (edit, ids) = if matches!(kind, BACKSPACE | ERASE_ELSEWHERE | RANGE) {
             let known = if let Some(Edit::Delete { targets, .. }) = known { &targets[..] } else { &[] };
             (Edit::Delete { id, targets: self.delete(coder, author, kind, known)? }, 1)
@@ -141,11 +141,11 @@ impl CodingContext {
             _ => 3,
         };
         let arrived = author.moves.iter().filter(|&&kind| kind == ARRIVED).count();
-        match coder.choice(&mut self.edit_odds.clock[arrived][lag], how) {
+        match self.edit_odds.clock[arrived][lag].choice(coder, how) {
             0 => own,
             1 => doc,
             2 => own.wrapping_add(coder.number(&mut self.edit_odds.clock_from_own, known.wrapping_sub(own))),
-            _ => coder.offset(&mut self.edit_odds.clock_from_doc[arrived.min(1)], doc, known),
+            _ => self.edit_odds.clock_from_doc[arrived.min(1)].offset(coder, doc, known),
         }
     }
 
@@ -170,7 +170,7 @@ impl CodingContext {
             [known.len(), packed.len()].map(|len| coder.number(&mut self.edit_odds.sizes, len as u64));
         self.allowance.spend(len, 1)?;
         require(packed_len <= zstd::zstd_safe::compress_bound(len as usize) as u64)?;
-        let byte = |at| coder.few_bits(packed.get(at).copied().unwrap_or(0).into(), 8) as u8;
+        let byte = |at| coder.bits(packed.get(at).copied().unwrap_or(0).into(), 8) as u8;
         let text = letters::decompress(&(0..packed_len as usize).map(byte).collect::<Vec<u8>>(), len as usize)?;
         let text = text_of(&text)?;
         Ok((text.into(), text.chars().count() as u64))

@@ -3,8 +3,9 @@
 //! A table remembers which byte last followed each run of five, and of three. Only when both guesses are wrong is the
 //! byte spelt out. Nothing is built in, so any language or script is learnt alike.
 
-use super::range::{Coder, Odds, Table};
+use super::odds::{Odds, Table};
 use crate::codec::{Malformed, require};
+use driftline_text::coding::Coder;
 
 /// Beyond this, zstd is ten times as quick and has enough to learn from.
 pub const LONG_TEXT_BYTES: usize = 32 << 10;
@@ -79,7 +80,7 @@ impl Letters {
         } else if short.trust > 0 && !agree && coder.flag(short_odds, known == short.byte) {
             short.byte
         } else {
-            coder.symbol(&mut self.spelt[class(typed.0)], known.into()) as u8
+            self.spelt[class(typed.0)].symbol(coder, known.into()) as u8
         };
         self.learn(long, byte);
         self.learn(short, byte);

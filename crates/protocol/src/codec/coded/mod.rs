@@ -9,12 +9,12 @@ mod caret;
 mod context;
 mod edits;
 mod letters;
+mod odds;
 mod places;
-mod range;
 mod streams;
 
 pub use context::CodingContext;
-pub use range::{Coder, Reader, Writer};
+pub use driftline_text::coding::{Coder, Reader, Writer};
 
 use super::{Malformed, require};
 use crate::change::{Change, EDIT_BYTES, Index, MAX_NAME_BYTES};
@@ -83,7 +83,7 @@ impl CodingContext {
         let slot = self.streams.code(coder, known.map(|known| known.change.edits[0].id().stream))?;
         let (stream, wanted, mut name) = (self.streams.slots[slot], known.map_or(0, |known| known.doc), None);
         let how = [0, self.last_doc, stream.doc].iter().position(|&doc| doc == wanted).unwrap_or(3);
-        let doc = match coder.choice(&mut self.odds.doc, how) {
+        let doc = match self.odds.doc.choice(coder, how) {
             0 => {
                 let known = known.map_or("", |known| known.name);
                 let count = coder.number(&mut self.odds.name_len, known.chars().count() as u64);
@@ -119,17 +119,14 @@ impl CodingContext {
             known.map_or((0, 0, 0), |change| (change.edits[0].id().counter, change.basis.0, change.edits.len() as u64));
         let situation = if author.moves[0] == ARRIVED { 2 } else { usize::from(author.skipped) };
         author.skipped = coder.flag(&mut odds.skips[situation], counter != expected);
-        author.next.counter = if author.skipped {
-            coder.offset(&mut odds.counter[situation], author.next.counter, counter)
-        } else {
-            expected
-        };
+        author.next.counter =
+            if author.skipped { odds.counter[situation].offset(coder, author.next.counter, counter) } else { expected };
         let is_behind = usize::from(author.basis != self.last_basis);
         if coder.flag(&mut odds.is_usual[is_behind], (basis, count) == (author.basis, 1)) {
             return 1;
         }
         if !coder.flag(&mut odds.basis_is_last[is_behind], basis == self.last_basis) {
-            self.last_basis = coder.offset(&mut odds.basis, self.last_basis, basis);
+            self.last_basis = odds.basis.offset(coder, self.last_basis, basis);
         }
         author.basis = self.last_basis;
         coder.number(&mut odds.more_edits, count.wrapping_sub(1)).saturating_add(1)

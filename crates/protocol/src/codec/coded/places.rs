@@ -1,9 +1,10 @@
 //! Where an edit is: at its author's caret if we can guess that, else near something that both ends know.
 
 use super::authors::Author;
-use super::range::{Coder, Magnitudes, Offsets, Table};
+use super::odds::{Magnitudes, Offsets, Table};
 use super::streams::StreamTable;
 use crate::codec::Malformed;
+use driftline_text::coding::Coder;
 use driftline_text::{Id, Span};
 use smallvec::SmallVec;
 
@@ -94,7 +95,7 @@ impl Places {
                 ways.into_iter().chain([(other.saturating_mul(256).min(u64::MAX - 1), OTHER)]).min().expect("four").1
             }
         });
-        let (origin, odds) = match coder.choice(&mut self.how[purpose as usize][situation], how) {
+        let (origin, odds) = match self.how[purpose as usize][situation].choice(coder, how) {
             CARET => return Ok(caret),
             EARLIER => return Ok(author.caret.earlier),
             PASSAGE => return Ok(passage),
@@ -104,7 +105,7 @@ impl Places {
             _ => {
                 let slot = streams.code(coder, known.map(|id| id.stream))?;
                 let other = &mut streams.slots[slot];
-                let counter = coder.offset(&mut self.near_other, other.next, known.map_or(0, |id| id.counter));
+                let counter = self.near_other.offset(coder, other.next, known.map_or(0, |id| id.counter));
                 let id = Id { stream: other.id, counter };
                 if counter.abs_diff(other.next) >= DISTANT {
                     landmarks.old = Landmark::new(slot as u16, counter);
@@ -115,7 +116,7 @@ impl Places {
                 return Ok(id);
             }
         };
-        Ok(Id { counter: coder.offset(odds, origin.counter, known.map_or(0, |id| id.counter)), ..origin })
+        Ok(Id { counter: odds.offset(coder, origin.counter, known.map_or(0, |id| id.counter)), ..origin })
     }
 
     /// The targets of a range. Text that was typed in one go is cut up by corrections and by others' insertions, so
@@ -134,14 +135,14 @@ impl Places {
             let start = known.get(at).map(|target| target.start);
             let nearest = start.and_then(|start| (0..ends.len()).min_by_key(|&end| distance(start, ends[end])));
             let nearest = nearest.filter(|&end| start.is_some_and(|start| distance(start, ends[end]) < 256));
-            let choice = if at == 0 { 4 } else { coder.choice(&mut self.resumes[last_choice], nearest.unwrap_or(4)) };
+            let choice = if at == 0 { 4 } else { self.resumes[last_choice].choice(coder, nearest.unwrap_or(4)) };
             let (start, kind) = if choice < ends.len() {
                 let (end, is_last) = (ends.remove(choice), usize::from(choice == 0));
                 let counter = start.map_or(0, |start| start.counter);
                 let gap = counter.wrapping_sub(end.counter);
                 let odds = &mut self.gap[is_last][usize::from(last_choice == 0)];
-                let counter = match coder.choice(odds, if gap % 2 == 0 { (gap / 2).min(3) as usize } else { 3 }) {
-                    3 => coder.offset(&mut self.resumed[is_last], end.counter, counter),
+                let counter = match odds.choice(coder, if gap % 2 == 0 { (gap / 2).min(3) as usize } else { 3 }) {
+                    3 => self.resumed[is_last].offset(coder, end.counter, counter),
                     corrections => end.counter.wrapping_add(2 * corrections as u64),
                 };
                 (Id { counter, ..end }, is_last)

@@ -1,8 +1,9 @@
 //! The streams that a link has mentioned. Each costs its eight bytes once.
 
-use super::range::{Coder, Odds, Table};
+use super::odds::{Odds, Table};
 use crate::codec::{Malformed, require};
 use driftline_text::StreamId;
+use driftline_text::coding::Coder;
 use rustc_hash::FxHashMap;
 
 /// When they are all taken, slots are reused in turn. A forgotten stream only costs its full name again.
@@ -31,7 +32,7 @@ impl StreamTable {
     pub fn code(&mut self, coder: &mut impl Coder, known: Option<StreamId>) -> Result<usize, Malformed> {
         let slot = known.and_then(|id| self.slot_of.get(&id).copied());
         if !coder.flag(&mut self.is_new, slot.is_none()) {
-            let slot = coder.symbol(&mut self.slot, slot.unwrap_or(0).into());
+            let slot = self.slot.symbol(coder, slot.unwrap_or(0).into());
             return require(slot < self.slots.len()).map(|()| slot);
         }
         let stream = KnownStream { id: StreamId(coder.bits(known.map_or(0, |id| id.0), 64)), next: 0, doc: 0 };

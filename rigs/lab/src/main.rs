@@ -32,7 +32,7 @@ enum Command {
     Fuzz(Fuzz),
     /// Checks a scenario file, and lists what will happen in it.
     Timeline { file: PathBuf },
-    /// Draws the report of a simulated run as SVG: cleanup's lag, markers, memory and disk over time.
+    /// Draws the report of a simulated run as SVG: load, backlog, cleanup's lag, markers, memory and disk over time.
     Plot { report: PathBuf },
     /// Replays an editing trace through the text engine, and reports its memory and speed.
     Trace {

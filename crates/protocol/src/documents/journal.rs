@@ -10,6 +10,9 @@ use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Store};
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashSet;
 
+/// A change may name far more characters than any document has. The count stops here, so that sums of it cannot overflow.
+const MOST_DELETED: u64 = 1 << 40;
+
 /// What stays in memory about a journal.
 #[derive(Default)]
 pub struct Journal {
@@ -38,7 +41,8 @@ impl Journal {
         self.bytes += record.weight();
         for edit in &change.edits {
             if let Edit::Delete { targets, .. } = edit {
-                self.deleted = targets.iter().fold(self.deleted, |sum, target| sum.saturating_add(target.len));
+                self.deleted =
+                    targets.iter().fold(self.deleted, |sum, target| sum.saturating_add(target.len).min(MOST_DELETED));
             }
         }
         let tip = record.span.start.plus(record.span.len - 1);
@@ -201,4 +205,13 @@ pub(super) fn scan_to_a_hole(
         }
         bytes.clear();
     }
+}
+
+#[test]
+fn a_delete_of_more_than_any_document_holds_leaves_a_count_that_can_be_added_to() {
+    let id = Id { stream: driftline_text::StreamId(1), counter: 0 };
+    let edit = Edit::Delete { id, targets: [Span { start: id, len: u64::MAX / 2 }].into() };
+    let (change, mut journal) = (Change { basis: Default::default(), edits: [edit].into() }, Journal::default());
+    journal.note(&change, &Record::of(&change, &mut Vec::new()));
+    assert!(journal.deleted.checked_mul(1 << 16).is_some());
 }

@@ -72,7 +72,7 @@ impl Store {
     }
 
     fn write_blobs(&mut self) -> Result<(), DiskError> {
-        self.wal.generation += 1;
+        self.wal.generation = self.wal.generation.wrapping_add(1);
         self.contents.flush(&self.wal, if self.flush == Flush::Thorough { Settle::All } else { Settle::Share })
     }
 }

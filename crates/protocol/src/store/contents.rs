@@ -283,7 +283,7 @@ impl Contents {
 }
 
 /// What a flush writes for one changed slot.
-fn with_spare(key: u64, change: SlotChange<Entries>) -> impl Iterator<Item = (u64, SlotChange<Vec<u8>>)> {
+pub(super) fn with_spare(key: u64, change: SlotChange<Entries>) -> impl Iterator<Item = (u64, SlotChange<Vec<u8>>)> {
     let spare = is_kept_twice(key).then(|| (spare_of(key), change.clone()));
     spare.into_iter().chain([(key, change)]).map(|(key, change)| (key, change.map(|all| all.into_blocks(key))))
 }

@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 const LAYERS: u64 = if cfg!(test) { 3 } else { 8 };
 /// A layer is cut into blobs of this size, since a blob is read whole. It leaves room for a disk's own header.
 const SHEET_BYTES: usize = if cfg!(test) { 16 } else { (16 << 10) - 32 };
+/// Those would take 16 GiB, where a flush writes a few megabytes.
+const MOST_SHEETS: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct LayerPiece {
@@ -54,6 +56,14 @@ impl Layers {
         Layers { newest: layer, ..Layers::default() }
     }
 
+    /// Whether what was read from a disk is within the bounds that keep reading and flushing from running away.
+    pub fn is_plausible(&self) -> bool {
+        let fits =
+            |piece: &LayerPiece| (piece.len as usize) < SHEET_BYTES && piece.start.checked_add(piece.len).is_some();
+        self.sheets.values().copied().fold(0, u64::saturating_add) <= MOST_SHEETS
+            && self.pieces.values().all(|pieces| !pieces.is_empty() && pieces.iter().all(fits))
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = u64> + '_ {
         self.pieces.keys().copied()
     }
@@ -86,7 +96,7 @@ impl Layers {
         mut unflushed: BTreeMap<u64, SlotChange<Vec<u8>>>,
         settle: Settle,
     ) -> Result<Writes, DiskError> {
-        self.newest += 1;
+        self.newest = self.newest.wrapping_add(1);
         let newest = self.newest;
         let is_due = |key: u64| settle == Settle::All || key % LAYERS == u64::from(newest) % LAYERS;
         for key in self.keys().filter(|&key| is_due(key)) {
@@ -113,6 +123,7 @@ impl Layers {
     }
 
     pub fn check_invariants(&self) {
+        assert!(self.is_plausible(), "the next start would believe it");
         for (&key, pieces) in &self.pieces {
             assert!(!pieces.is_empty() && !is_kept_twice(key), "a slot that has a spare is never in a layer");
             assert!(pieces.is_sorted_by(|one, next| one.layer < next.layer), "a slot's pieces are oldest first");

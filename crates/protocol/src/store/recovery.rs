@@ -62,7 +62,8 @@ impl Recovery {
         if let Some(found) = postcard::from_bytes(&bytes).ok().filter(|&format| format != FORMAT) {
             return Err(DiskError::Format { found, expected: FORMAT });
         }
-        let Ok((head, layers)) = postcard::from_bytes::<(Superblock, Layers)>(&bytes) else {
+        let found = postcard::from_bytes::<(Superblock, Layers)>(&bytes).ok();
+        let Some((head, layers)) = found.filter(|(_, layers)| layers.is_plausible()) else {
             return self.do_without_head();
         };
         (self.wal.generation, self.wal.log, self.contents.layers) = (head.generation, head.log % 2, layers);
@@ -90,7 +91,7 @@ impl Recovery {
     fn replay_logs(&mut self) -> Result<bool, DiskError> {
         let (first, mut is_torn) = (self.wal.log, false);
         let mut written = FxHashSet::default();
-        for (log, expected) in [(first, self.wal.generation), (1 - first, self.wal.generation + 1)] {
+        for (log, expected) in [(first, self.wal.generation), (1 - first, self.wal.generation.wrapping_add(1))] {
             let found = self.read_log(log)?;
             let generation = found.generation().unwrap_or(expected);
             if generation > expected {

@@ -6,6 +6,7 @@ use super::Coder;
 /// A range is widened again whenever it gets narrower than this.
 const NARROWEST: u64 = 1 << 32;
 
+/// The writing end of a range coder.
 pub struct Writer {
     bytes: Vec<u8>,
     low: u64,
@@ -82,6 +83,7 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    /// Any bytes can be read. Garbage gives garbage, and never a panic.
     pub fn new(bytes: &'a [u8]) -> Reader<'a> {
         let mut reader = Reader { bytes, point: 0, range: u64::MAX };
         reader.refill();

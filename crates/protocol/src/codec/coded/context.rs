@@ -2,8 +2,8 @@
 
 use super::authors::Authors;
 use super::letters::Letters;
+use super::odds::{Magnitudes, Odds, Offsets, Table};
 use super::places::{Landmarks, Places};
-use super::range::{Magnitudes, Odds, Offsets, Table};
 use super::streams::StreamTable;
 use crate::codec::Allowance;
 

@@ -1,4 +1,5 @@
 mod damage;
+mod forged;
 
 use super::log::Frame;
 use super::*;

@@ -10,7 +10,7 @@ use driftline_text::{Edit, Span, Version};
 #[derive(Clone, Default)]
 pub struct Damage {
     pub is_any: bool,
-    /// The changes that could be read before, and not after.
+    /// The changes that could be read before, and not after. One that a later blow found readable again is not among them.
     pub spoilt: Version,
     /// Those that can still be read, but the name of their document cannot.
     pub nameless: Version,
@@ -35,7 +35,8 @@ impl Damage {
             Lost::Unknown | Lost::Text(_) => loss.doc.as_ref().is_none_or(|it| it == doc),
             Lost::Records | Lost::GivenUp(_) => false,
         };
-        is_about_it && self.blows.iter().any(|(spoilt, least)| spoilt.covers(ids) && loss.number >= *least)
+        let last_blow = self.blows.iter().rfind(|(spoilt, _)| spoilt.covers(ids));
+        is_about_it && last_blow.is_some_and(|&(_, least)| loss.number >= least)
     }
 }
 

@@ -55,9 +55,9 @@ impl FleetRecord {
         FleetRecord { founding, agreed: Mutex::default(), discards: (0..SHARDS).map(|_| Mutex::default()).collect() }
     }
 
-    /// The ids of each document's first text.
-    pub fn founding_ids(&self) -> impl Iterator<Item = (&Arc<str>, Span)> {
-        self.founding.iter().map(|(doc, edit)| (doc, edit.span()))
+    /// Each document's first text.
+    pub fn founding_edits(&self) -> impl Iterator<Item = (&Arc<str>, &Edit)> {
+        self.founding.iter()
     }
 
     /// A peer has read that these are the members of `epoch`, each with its newest admission.

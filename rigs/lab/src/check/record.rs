@@ -285,6 +285,8 @@ impl Record {
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
         self.damage.is_any = true;
         self.damage.blows.push((self.renames.first_ids(spoilt).into_owned(), next_loss));
+        // What an earlier blow had spoilt may have come back since, and must then be handed back like the rest.
+        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(nameless));
         self.damage.spoilt.merge(&self.renames.first_ids(spoilt));
         self.damage.nameless.merge(&self.renames.first_ids(nameless));
         let excused = self.damage.excused();

@@ -144,9 +144,9 @@ impl Fleet {
             match witness {
                 Witness::Issued { doc, change, .. } => {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
-                    self.anchors.issued(change);
+                    self.versions.add(doc, &change.edits, false);
                 }
-                Witness::Reissued { change, .. } => self.anchors.reissued(change),
+                Witness::Reissued { doc, change, .. } => self.versions.add(doc, &change.edits, true),
                 Witness::Grew { doc } | Witness::Discarded { doc, .. } => _ = changed.insert(doc),
                 Witness::Withdrawn { doc, ids } => {
                     changed.insert(doc);

@@ -4,13 +4,13 @@
 //! order in which they were given. Time passes only in [`Fleet::run_for`] and in the calls that say that they wait.
 
 mod after_poll;
-mod anchors;
 mod client;
 mod damage;
 mod faults;
 mod settings;
 mod trace;
 mod verdict;
+mod versions;
 mod waits;
 
 pub use client::Reading;
@@ -126,7 +126,7 @@ pub struct Fleet {
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
     vanished: Version,
-    pub(crate) anchors: anchors::Anchors,
+    pub(crate) versions: versions::Versions,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
     /// Every text that a peer would have shown, by document.
@@ -188,8 +188,8 @@ impl Fleet {
             polls: 0,
             epochs_read: 0,
             vanished: Version::default(),
-            anchors: anchors::Anchors::default(),
-            changes: setup.fleet_record.founding_ids().map(|(doc, ids)| (doc.clone(), vec![ids])).collect(),
+            versions: versions::Versions::new(&setup.fleet_record),
+            changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
             texts: BTreeMap::new(),
             setup,
             plan,

@@ -82,11 +82,14 @@ impl Places {
         });
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
-        moved.retain(|report| !fleet.anchors.has_lost_one(report.ids));
+        moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
         // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         let has_patchwork = fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
-        let idle =
-            moved.iter().filter(|report| !has_patchwork && !has_moved(report, &fleet.texts[&*report.doc], is_gone));
+        let idle = moved.iter().filter(|_| !has_patchwork).filter(|report| {
+            let mut texts = fleet.texts[&*report.doc].clone();
+            texts.insert(fleet.versions.text_on_arrival(&report.doc, report.ids));
+            !has_moved(report, &texts, is_gone)
+        });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| it.leads_in || !has_patchwork) {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);

@@ -1,10 +1,12 @@
 //! The checker can fail: each way of breaking a promise is written into the evidence of a sound run, and is found.
 
+use crate::damage;
 use driftline_lab::check::{Ask, Assurance, Digest, FleetRecord, LastLook, Record};
 use driftline_lab::fleet::Fleet;
-use driftline_lab::host::Order;
-use driftline_protocol::api::{Outcome, Reach, Rejection, Witness};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::{Lost, Outcome, Reach, Rejection, Witness};
 use driftline_protocol::change::{Change, Index};
+use driftline_protocol::store::{Harm, Kind, Place};
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, StreamId, Version};
 
@@ -149,4 +151,28 @@ fn each_edit_that_the_fleet_lacked_has_one_true_report() {
 fn a_write_off_with_no_cause_is_found() {
     let write_off = Witness::WrittenOff { checkpoint: Index(999), cut: Default::default(), docs: Default::default() };
     assert!(failures(|case| case.witness(write_off)).contains("though no disk was lost"));
+}
+
+/// A mate brings the edit back after the first blow, and has lost its own disk by the second.
+#[test]
+fn an_edit_that_was_once_spoilt_must_be_handed_back_if_it_can_be_read_when_its_document_loses_its_name() {
+    let failures = |hands_it_back: bool| {
+        let mut fleet = damage::at_sea("Day 1.\n");
+        fleet.append(damage::SHIP, "Man overboard.\n");
+        fleet.settle();
+        fleet.flip_a_bit(damage::SHIP, "Man overboard");
+        fleet.start(damage::SHIP);
+        fleet.settle();
+        fleet.restore(damage::MATE, &Backup::default());
+        fleet.stop(damage::SHIP);
+        assert!(fleet.damage(damage::SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
+        fleet.peers().for_each(|peer| fleet.start(peer));
+        let report = fleet.judge_after(|_, _, looks| {
+            let losses = &mut looks[damage::SHIP].as_mut().unwrap().losses;
+            losses.retain(|loss| hands_it_back || !matches!(loss.what, Lost::Text(_)));
+        });
+        report.failures.join("\n")
+    };
+    assert_eq!(failures(true), "");
+    assert!(failures(false).contains("did not hand it back"));
 }

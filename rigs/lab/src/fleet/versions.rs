@@ -1,0 +1,59 @@
+//! Every version of every edit. A peer takes many changes in one poll, so its texts do not show all that they did.
+
+use crate::check::FleetRecord;
+use driftline_protocol::identity::PeerId;
+use driftline_text::{Edit, Id, Span, Version};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// By document, in the order of issue, each with whether it is a re-issue.
+pub struct Versions(BTreeMap<Arc<str>, Vec<(Edit, bool)>>);
+
+impl Versions {
+    pub(super) fn new(record: &FleetRecord) -> Versions {
+        Versions(record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![(edit.clone(), false)])).collect())
+    }
+
+    pub(super) fn add(&mut self, doc: &Arc<str>, edits: &[Edit], is_reissue: bool) {
+        self.0.entry(doc.clone()).or_default().extend(edits.iter().map(|edit| (edit.clone(), is_reissue)));
+    }
+
+    /// Whether another peer has deleted an anchor that this change was issued again with.
+    pub fn has_lost_an_anchor(&self, doc: &str, ids: Span) -> bool {
+        let is_others = |edit: &&Edit| PeerId::author_of(edit.id().stream) != PeerId::author_of(ids.start.stream);
+        let deleted = targets(self.0[doc].iter().map(|(edit, _)| edit).filter(is_others));
+        self.0[doc].iter().any(|(edit, is_reissue)| match edit {
+            Edit::Insert { id, anchor: Some(anchor), .. } => {
+                *is_reissue && is_in(ids, *id) && deleted.contains(*anchor)
+            }
+            _ => false,
+        })
+    }
+
+    /// What a client saw that was told of each change singly, just after the last version of this one.
+    pub fn text_on_arrival(&self, doc: &str, ids: Span) -> String {
+        let newest = BTreeMap::from_iter(self.0[doc].iter().enumerate().map(|(at, (edit, _))| (edit.id(), (at, edit))));
+        let arrival = newest.range(ids.start..ids.end()).map(|(_, &(at, _))| at).max();
+        let mut edits = Vec::from_iter(newest.values().filter(|&&(at, _)| Some(at) <= arrival).map(|&(_, edit)| edit));
+        // Taken in order of their keys, inserts go straight after their anchors.
+        edits.sort_by_key(|edit| if let Edit::Insert { clock, id, .. } = edit { Some((*clock, *id)) } else { None });
+        let mut characters = Vec::<(Id, char)>::new();
+        for edit in &edits {
+            let Edit::Insert { id, anchor, text, .. } = edit else { continue };
+            let after = |anchor| characters.iter().position(|&(id, _)| id == anchor).map(|at| at + 1);
+            if let Some(at) = anchor.map_or(Some(0), after) {
+                characters.splice(at..at, (0..).map(|offset| id.plus(offset)).zip(text.chars()));
+            }
+        }
+        let deleted = targets(edits.into_iter());
+        characters.into_iter().filter(|&(id, _)| !deleted.contains(id)).map(|(_, character)| character).collect()
+    }
+}
+
+fn targets<'a>(edits: impl Iterator<Item = &'a Edit>) -> Version {
+    edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect()
+}
+
+fn is_in(span: Span, id: Id) -> bool {
+    (span.start..span.end()).contains(&id)
+}

@@ -9,7 +9,7 @@ use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::identity::{Invitation, PeerId};
-use driftline_protocol::ledger::{Ledger, Motion};
+use driftline_protocol::ledger::{Ledger, Motion, Standing};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -138,7 +138,8 @@ pub(super) async fn revoke(
 async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) -> Motion) -> Answer<Expelled> {
     let Expel { names, sites, reason, preview } = it;
     let foreseen = app.engine.inspect(move |node| {
-        let peers = find(node.ledger()?, &names, &sites)?;
+        let is_revoking = matches!(motion(Vec::new(), String::new()), Motion::Revoke { .. });
+        let peers = find(node.ledger()?, &names, &sites, is_revoking)?;
         if peers.is_empty() {
             return Err(Code::Malformed.because("name a member or a site"));
         }
@@ -169,7 +170,8 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
     }
 }
 
-fn find(ledger: &Ledger, names: &[String], sites: &[String]) -> Result<Vec<PeerId>, Problem> {
+/// A site's retired keys count if `with_retired`. Their tickets work and their edits are carried, until they are revoked.
+fn find(ledger: &Ledger, names: &[String], sites: &[String], with_retired: bool) -> Result<Vec<PeerId>, Problem> {
     let unknown =
         |what, name| Code::NoSuchMember.because(format!("there is no {what} {name:?}; see `driftline members`"));
     let mut peers = Vec::new();
@@ -179,7 +181,8 @@ fn find(ledger: &Ledger, names: &[String], sites: &[String]) -> Result<Vec<PeerI
         peers.push(by_key().or(ledger.roster().by_name(name)).ok_or_else(|| unknown("member", name))?.id);
     }
     for site in sites {
-        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && !it.standing.is_final());
+        let counts = |standing: Standing| !standing.is_final() || with_retired && standing == Standing::Retired;
+        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && counts(it.standing));
         let mut there = there.map(|member| member.id).peekable();
         there.peek().ok_or_else(|| unknown("site", site))?;
         peers.extend(there);
@@ -205,7 +208,7 @@ pub(super) async fn set_voters(
     Query(wait): Query<Wait>,
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
-    let voters = app.engine.inspect(move |node| find(node.ledger()?, &it.names, &[])).await?;
+    let voters = app.engine.inspect(move |node| find(node.ledger()?, &it.names, &[], false)).await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
 }
 

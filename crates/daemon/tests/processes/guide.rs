@@ -75,3 +75,13 @@ async fn a_retired_laptop_is_revoked_by_its_key_once_another_has_its_name() {
     let standings = Vec::from_iter(members.iter().filter(|it| it.name == "old").map(|it| it.standing));
     assert_eq!(standings, [Standing::Revoked, Standing::Member]);
 }
+
+#[tokio::test]
+async fn revoking_a_site_revokes_its_retired_keys() {
+    let [ada, _bo, _cy, mut old] = fleet(["ada", "bo", "cy", "old"], "one").await;
+    old.stop();
+    ada.says("retire old");
+    ada.says("revoke --site old");
+    let Fleet { members, .. } = ada.client().get("/v1/fleet").await.unwrap();
+    assert!(members.iter().any(|it| it.name == "old" && it.standing == Standing::Revoked));
+}

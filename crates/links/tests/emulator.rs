@@ -1,3 +1,5 @@
+//! The emulator carries real packets as the model says.
+
 use driftline_links::{Emulator, Fabric, LinkSpec};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};

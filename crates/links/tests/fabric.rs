@@ -1,3 +1,5 @@
+//! The link model's rates, delays, losses and cuts.
+
 use driftline_links::{Fabric, Hop, LinkSpec};
 use std::time::Duration;
 

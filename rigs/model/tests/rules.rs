@@ -1,3 +1,5 @@
+//! The model holds with every rule, and fails without any one of them.
+
 use driftline_model::{Bounds, Rule, World};
 
 const SMALL: Bounds = Bounds { peers: 2, edits: 2, records: 3, epochs: 3, old_disks: 0, revocations: 0 };

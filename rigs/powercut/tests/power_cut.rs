@@ -1,3 +1,5 @@
+//! A power cut takes back the writes that were not synced, and no others.
+
 #![cfg(target_os = "linux")]
 
 use driftline_powercut::Watch;

@@ -1,4 +1,4 @@
-//! `losses` and `give-up`.
+//! `losses` shows what damage to the disk has cost, and `give-up` empties a document that nobody can supply.
 
 use super::fleet::Wait;
 use super::words::{count, date, harmless, list};

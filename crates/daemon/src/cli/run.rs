@@ -1,4 +1,4 @@
-//! `run`.
+//! `run`: the node's engine and the HTTP server on one thread, until a signal stops both.
 
 use crate::http::{self, Guard, Limits};
 use anyhow::{Context, Result, ensure};

@@ -1,4 +1,4 @@
-//! `init` and `join`.
+//! `init` and `join`, which make a peer's folder. Neither needs a network.
 
 use super::say;
 use anyhow::{Result, anyhow, ensure};

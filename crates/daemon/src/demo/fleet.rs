@@ -74,7 +74,7 @@ impl Fleet {
     pub async fn start(clock_scale: f64, origin: &str) -> Result<(Fleet, (Vec<Process>, Scratch))> {
         let scratch = Scratch::new(&std::env::temp_dir(), "driftline-demo-")?;
         let emulator = Emulator::start(Fabric::new(u64::from_le_bytes(driftline_node::random())), clock_scale, 1)?;
-        let members = seat_members(&emulator, scratch.path(), origin)?;
+        let members = place_members(&emulator, scratch.path(), origin)?;
         found_fleet(&members, samples::documents(), Policy::NEVER_REMOVE)?;
         let program = std::env::current_exe()?;
         let start = |(folder, ..): &(PathBuf, _, _)| {
@@ -160,7 +160,7 @@ impl Fleet {
 }
 
 /// Puts each peer on its site's link. All are operators.
-fn seat_members(emulator: &Emulator, folder: &Path, origin: &str) -> Result<Vec<(PathBuf, Settings, bool)>> {
+fn place_members(emulator: &Emulator, folder: &Path, origin: &str) -> Result<Vec<(PathBuf, Settings, bool)>> {
     // These keep each port free until all are chosen.
     let (mut placeholders, mut members) = (Vec::new(), Vec::new());
     for (site_name, link, crew) in SITES {

@@ -1,4 +1,4 @@
-//! The demo's prompt.
+//! The demo's prompt, at which its links are cut and mended.
 
 use super::fleet::{Fleet, PeerView, Verb};
 use std::io::Write;

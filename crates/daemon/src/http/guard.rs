@@ -1,7 +1,7 @@
 //! Who may ask. The token keeps out other users of this machine; the checks of Host and Origin keep out other web pages.
 
 use super::proof::{CHALLENGE, Ends, PROOF, proof};
-use super::server::Seat;
+use super::server::Permit;
 use super::sign_in::Codes;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -97,7 +97,7 @@ impl Guard {
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
         } else if path.starts_with("/v1") || path == "/metrics" {
             self.check_token(request.headers())?;
-            request.extensions().get::<Seat>().inspect(|seat| seat.vouch());
+            request.extensions().get::<Permit>().inspect(|permit| permit.vouch());
         }
         Ok(next.run(request).await)
     }

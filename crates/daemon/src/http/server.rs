@@ -1,7 +1,7 @@
 //! Accepts connections, and bounds how many there are and how long a stranger may keep one.
 //!
 //! A connection is a stranger's until a request on it has shown the token. However slowly a stranger sends or reads, it
-//! has a short while in all, and it gives up its seat to any newcomer. So strangers cannot lock the owner out.
+//! has a short while in all, and it gives up its permit to any newcomer. So strangers cannot lock the owner out.
 
 use super::proof::Ends;
 use axum::Router;
@@ -38,9 +38,9 @@ impl Limits {
 
 /// A connection's place among the limited number. Each request carries it, and it is free once nobody holds it.
 #[derive(Clone, Default)]
-pub struct Seat(Arc<AtomicBool>);
+pub struct Permit(Arc<AtomicBool>);
 
-impl Seat {
+impl Permit {
     /// A request has shown the token.
     pub fn vouch(&self) {
         self.0.store(true, Ordering::Relaxed);
@@ -49,42 +49,42 @@ impl Seat {
 
 pub async fn serve(listener: TcpListener, router: Router, limits: Limits) {
     // Oldest first.
-    let mut seats: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
+    let mut permits: Vec<(Weak<AtomicBool>, AbortHandle)> = Vec::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
-        seats.retain(|(seat, _)| seat.strong_count() > 0);
-        if seats.len() >= limits.connections {
-            let Some(stranger) = seats.iter().position(|(seat, _)| is_a_strangers(seat)) else {
+        permits.retain(|(permit, _)| permit.strong_count() > 0);
+        if permits.len() >= limits.connections {
+            let Some(stranger) = permits.iter().position(|(permit, _)| is_a_strangers(permit)) else {
                 turn_away(stream);
                 continue;
             };
-            seats.remove(stranger).1.abort();
+            permits.remove(stranger).1.abort();
             // Lets that socket close, and the last newcomers show their tokens, however fast a flood comes.
             tokio::task::yield_now().await;
         }
-        let seat = Seat::default();
-        seats.push((
-            Arc::downgrade(&seat.0),
-            tokio::spawn(converse(stream, router.clone(), seat, limits)).abort_handle(),
+        let permit = Permit::default();
+        permits.push((
+            Arc::downgrade(&permit.0),
+            tokio::spawn(converse(stream, router.clone(), permit, limits)).abort_handle(),
         ));
     }
 }
 
-fn is_a_strangers(seat: &Weak<AtomicBool>) -> bool {
-    seat.upgrade().is_none_or(|is_vouched| !is_vouched.load(Ordering::Relaxed))
+fn is_a_strangers(permit: &Weak<AtomicBool>) -> bool {
+    permit.upgrade().is_none_or(|is_vouched| !is_vouched.load(Ordering::Relaxed))
 }
 
-async fn converse(stream: TcpStream, router: Router, seat: Seat, limits: Limits) {
-    // The keepalive frees the seat of a WebSocket whose other end has vanished.
+async fn converse(stream: TcpStream, router: Router, permit: Permit, limits: Limits) {
+    // The keepalive frees the permit of a WebSocket whose other end has vanished.
     let _ = (stream.set_nodelay(true), rustix::net::sockopt::set_socket_keepalive(&stream, true));
-    let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&seat.0));
+    let (router, watched) = (TowerToHyperService::new(router), Arc::downgrade(&permit.0));
     let (Ok(client), Ok(server)) = (stream.peer_addr(), stream.local_addr()) else { return };
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(Ends { client, server });
-        request.extensions_mut().insert(seat.clone());
+        request.extensions_mut().insert(permit.clone());
         router.call(request)
     });
     let mut http = http1::Builder::new();
@@ -127,7 +127,7 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
-        let router = Router::new().route("/owner", get(async |Extension(seat): Extension<Seat>| seat.vouch()));
+        let router = Router::new().route("/owner", get(async |Extension(permit): Extension<Permit>| permit.vouch()));
         std::thread::spawn(move || runtime.block_on(serve(listener, router, limits)));
         address
     }

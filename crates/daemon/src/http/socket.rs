@@ -1,7 +1,7 @@
 //! Live WebSockets. They only carry messages: the engine knows who follows what.
 
 use super::documents::Named;
-use super::server::Seat;
+use super::server::Permit;
 use super::{App, MAX_REQUEST_BYTES};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{Extension, Path, Query, State};
@@ -36,25 +36,30 @@ pub(super) async fn follow_one(
     State(app): State<App>,
     Path(Named { name }): Path<Named>,
     Query(WatchOptions { open, runs }): Query<WatchOptions>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
     // So that a document that is not there is refused with a status, like any other request for it.
     app.engine.request(Request::Read { doc: name.clone() }).await?;
-    Ok(accept(upgrade, seat, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
+    Ok(accept(upgrade, permit, app.engine, Some((name, LiveRequest::Watch { open, runs, expects: None }))))
 }
 
 /// Follow, edit and await any documents, over a WebSocket
 #[utoipa::path(get, path = "/v1/live", responses((status = SWITCHING_PROTOCOLS)))]
 pub(super) async fn follow_any(
     State(app): State<App>,
-    Extension(seat): Extension<Seat>,
+    Extension(permit): Extension<Permit>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    accept(upgrade, seat, app.engine, None)
+    accept(upgrade, permit, app.engine, None)
 }
 
-fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(Arc<str>, LiveRequest)>) -> Response {
+fn accept(
+    upgrade: WebSocketUpgrade,
+    permit: Permit,
+    engine: Handle,
+    first: Option<(Arc<str>, LiveRequest)>,
+) -> Response {
     let upgrade = upgrade.protocols(["driftline"]).read_buffer_size(4096).write_buffer_size(16 << 10);
     upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async move |socket| {
         let (outbox, Inbox { mut messages, dismissal }) = Outbox::new();
@@ -67,7 +72,7 @@ fn accept(upgrade: WebSocketUpgrade, seat: Seat, engine: Handle, first: Option<(
         }
         drop(messages);
         let _ = timeout(TIME_TO_LEAVE, sink.close()).await;
-        drop(seat);
+        drop(permit);
     })
 }
 

@@ -1,4 +1,4 @@
-//! One `driftline run`.
+//! Starts one `driftline run`, and stops, freezes or kills it.
 
 use crate::Client;
 use anyhow::{Context, Result, ensure};

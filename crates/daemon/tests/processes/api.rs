@@ -1,3 +1,5 @@
+//! The HTTP API and its WebSockets answer as the manual says.
+
 use crate::station::{Station, code, fleet};
 use driftline::http::documents::{Authors, Saved};
 use driftline_node::ids::Ids;

@@ -1,3 +1,5 @@
+//! Nothing that was confirmed as saved is lost to a kill or a power cut.
+
 use crate::station::{Station, fleet};
 use driftline::Client;
 use driftline::http::documents::Saved;

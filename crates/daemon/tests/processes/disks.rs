@@ -1,3 +1,5 @@
+//! A peer on a disk that is full, failing, or of another format.
+
 use crate::station::{code, fleet, until};
 use driftline::http::documents::Saved;
 use driftline_node::problem::Code;

@@ -1,3 +1,5 @@
+//! `doctor` finds damage, and takes the text out of a folder that cannot run.
+
 use crate::damage::{flip, places_of};
 use crate::station::{Station, fleet, found};
 use std::collections::BTreeMap;

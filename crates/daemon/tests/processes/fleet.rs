@@ -1,3 +1,5 @@
+//! Peers join, edit, leave and return, as real processes.
+
 use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::{Report, Saved};
 use driftline::http::fleet::Fleet;

@@ -1,3 +1,5 @@
+//! Strangers and greedy clients cannot stop a peer.
+
 use crate::api::Socket;
 use crate::station::{Station, fleet};
 use driftline_node::transport::{Event, Secret, Transport, WIRE_FORMAT};

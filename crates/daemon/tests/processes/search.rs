@@ -1,3 +1,5 @@
+//! Full-text search, through the API and the command line.
+
 use crate::station::{Station, code, found, until};
 use driftline::http::documents::{Progress, Saved};
 use driftline::http::search::Found;

@@ -1,4 +1,4 @@
-//! Blobs in a redb file.
+//! The table of blobs, in a redb file. A write takes effect whole or not at all.
 //!
 //! redb rounds a large value up to a power of two, so a blob is cut into pieces that each fill one, and a tail that
 //! shares a page with other tails. The pieces are as large as can be, since each is one write to the disk.

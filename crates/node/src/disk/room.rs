@@ -1,4 +1,4 @@
-//! Free space.
+//! Whether the disk has free space, and giving some back when it has not.
 //!
 //! To purge markers a peer must sync and write. One that had filled its volume with them could do neither, and would stay
 //! full for good. So it stops taking edits a little before that.

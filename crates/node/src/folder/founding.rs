@@ -1,4 +1,4 @@
-//! Founding a fleet.
+//! Founding a fleet: one first disk is written, and every founding member starts from a copy of it.
 
 use super::{Contacts, Folder, Settings};
 use crate::disk::FileDisk;

@@ -1,4 +1,4 @@
-//! `config.toml`.
+//! `config.toml`: reading it, checking it, and writing it with its comments.
 
 use super::guess_address;
 use anyhow::{Result, ensure};

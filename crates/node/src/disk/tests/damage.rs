@@ -1,3 +1,5 @@
+//! Damage to the files, and what their copies and parity mend of it.
+
 use super::*;
 use crate::disk::parity::{PAGE_BYTES, STRIPES};
 use crate::disk::protected::parity_of;

@@ -1,3 +1,5 @@
+//! The disk on real files keeps what the protocol asks of a disk.
+
 mod damage;
 
 use super::*;

@@ -10,6 +10,7 @@ demo: toolchain page
 lint: toolchain page
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/promises/planted/bugs.patch
 
 # The quick part of `make test`.
 check: lint

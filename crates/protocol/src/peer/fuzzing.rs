@@ -12,7 +12,7 @@ pub enum Heard {
 #[doc(hidden)]
 impl Peer {
     pub fn has_link(&self) -> bool {
-        !self.links.is_empty()
+        self.links.iter().next().is_some()
     }
 
     /// Hears what has come so far, as a poll would, but stops once there is a link.
@@ -40,7 +40,7 @@ impl Peer {
 
     /// Hears a message as if from its first neighbour.
     pub fn inject(&mut self, kind: Heard, bytes: &[u8]) {
-        let Some((link, key)) = self.links.first().map(|link| (link.id(), link.key)) else { return };
+        let Some((link, key)) = self.links.iter().next().map(|link| (link.id(), link.key)) else { return };
         let member = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).map(|member| member.id);
         match (kind, member) {
             (Heard::OnLink, _) => self.handle_event(Event::Message { link, bytes: bytes.to_vec() }),

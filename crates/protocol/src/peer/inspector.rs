@@ -1,6 +1,6 @@
 //! Looking at a peer between polls.
 
-use super::{Peer, freshness};
+use super::Peer;
 use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
 use crate::change::Index;
 use crate::clients::{Transcript, read};
@@ -9,11 +9,20 @@ use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing};
 use crate::network::Network;
+use crate::store::DiskError;
 use driftline_text::{Document, Id, Span, Version};
 use std::sync::Arc;
 
 /// A peer whose disk has everything that it would show.
 pub struct Inspector<'a>(pub(super) &'a mut Peer);
+
+impl Peer {
+    /// Syncs first, so that nothing is shown that a crash could take back. Right after a poll that is free.
+    pub fn inspect(&mut self) -> Result<Inspector<'_>, DiskError> {
+        self.commit()?;
+        Ok(Inspector(self))
+    }
+}
 
 impl Inspector<'_> {
     pub fn ledger(&self) -> Option<&Ledger> {
@@ -74,8 +83,8 @@ impl Inspector<'_> {
     /// It weighs every view, so it is not for every turn.
     pub fn health(&self) -> Health {
         let (peer, documents, store) = (&*self.0, &self.0.replica.documents, &self.0.env.store);
-        let freshness = freshness(&peer.links, &peer.network);
-        let parent = peer.links.iter().find(|link| link.upward);
+        let freshness = peer.links.freshness(&peer.network);
+        let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
         let ours = documents.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);

@@ -9,6 +9,9 @@ use crate::identity::{Invitation, PeerId};
 use crate::ledger::tests::{expel, profile};
 use crate::ledger::{Motion, Policy, Position};
 use crate::store::MemoryDisk;
+use crate::store::Store;
+use crate::time::Wall;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
 const ROGUE: usize = 2;
@@ -74,7 +77,7 @@ impl Site {
     fn babble(&mut self, rng: &mut SmallRng) {
         for _ in 0..40 {
             let Peer { links, network, .. } = &mut self.peers[ROGUE];
-            for link in links {
+            for link in links.iter() {
                 let kind = if rng.random_bool(0.2) { 0xff } else { rng.random_range(0..13) };
                 let (len, most) = (rng.random_range(0..40), [1, 3, 0x7f, 0xff][rng.random_range(0..4)]);
                 let body = (0..len).map(|_| rng.random_range(0..=most));
@@ -114,7 +117,7 @@ fn a_revoked_key_cannot_forge_the_ledger() {
     let Peer { council, links, env, replica, network, .. } = &mut site.peers[ROGUE];
     let mut forged = council.ledger().unwrap().clone();
     forged.apply(Position { index: Index(forged.index().0 + 1000), ..forged.position() }, None);
-    assert!(!links.is_empty());
+    assert!(links.iter().next().is_some());
     let mut cx = Surroundings::new(replica.access(env), network);
     links.iter_mut().for_each(|link| link.tell_ledger(&forged, &mut cx));
     site.run_for(Duration::from_secs(5));
@@ -148,10 +151,10 @@ fn a_strangers_subscription_is_never_decoded() {
     site.run_for(Duration::from_secs(5));
     let Peer { links, network, .. } = &mut site.peers[stranger];
     // Decoding this would show that it is garbage, and end the link.
-    let (link, subscription) = (links[0].id(), vec![5, 0xff, 0xff, 0xff]);
+    let (link, subscription) = (links.iter().next().unwrap().id(), vec![5, 0xff, 0xff, 0xff]);
     network.send(link, subscription);
     site.run_for(Duration::from_secs(5));
-    assert_eq!(site.peers[stranger].links[0].id(), link);
+    assert_eq!(site.peers[stranger].links.iter().next().unwrap().id(), link);
 }
 
 #[test]
@@ -188,7 +191,7 @@ fn a_revoked_key_that_keeps_asking_to_return_adds_nothing_to_the_ledger() {
     for _ in 0..20 {
         let Peer { links, network, .. } = &mut site.peers[ROGUE];
         let request_to_return = vec![2];
-        network.send(links[0].id(), request_to_return);
+        network.send(links.iter().next().unwrap().id(), request_to_return);
         site.run_for(Duration::from_secs(1));
     }
     assert_eq!(site.peers[0].replica.documents.progress.read(), before);

@@ -1,7 +1,7 @@
 //! What this peer is waiting for. Each kind of work is judged by its outcome, and then must be given a reason.
 
+use super::Inspector;
 use super::replica::Replica;
-use super::{Inspector, freshness};
 use crate::api::State;
 use crate::change::Index;
 use crate::documents::Metadata;
@@ -67,7 +67,7 @@ impl Inspector<'_> {
     /// Why it does not hold the newest checkpoint.
     fn why_behind(&self, ledger: &Ledger) -> Reason {
         let peer = &*self.0;
-        if freshness(&peer.links, &peer.network).is_none() {
+        if peer.links.freshness(&peer.network).is_none() {
             let alive = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
             let unaware = alive.filter(|link| link.obstacle(ledger.index()) == Some(Cause::UnknownToNeighbour));
             let reason = Some(Cause::UnknownToNeighbour.about(unaware.map(|link| link.key)));
@@ -159,14 +159,14 @@ impl Inspector<'_> {
     }
 
     fn catching_up(&self) -> Option<Reason> {
-        let documents = freshness(&self.0.links, &self.0.network)?.behind();
+        let documents = self.0.links.freshness(&self.0.network)?.behind();
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
     }
 
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
     fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
         let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
-        for link in &self.0.links {
+        for link in self.0.links.iter() {
             // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
             let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
             let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index()).is_none();

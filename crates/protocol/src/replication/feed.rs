@@ -4,15 +4,16 @@
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
 //! from the store as the link has room, the wanted ones first, and are then live again.
 
+use super::context::Surroundings;
+use super::freshness::Freshness;
 use super::message::Message;
 use super::outbox::Outbox;
-use super::tell::Told;
-use super::transfer::{Cargo, Transfer};
-use super::{Freshness, Surroundings};
-use crate::catch_up::{Fingerprint, cost};
+use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
+use crate::documents::journal::Replay;
 use crate::ledger::Checkpoint;
+use crate::time::Time;
 use driftline_text::{Id, Span, Version};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -38,6 +39,30 @@ pub struct Preview {
     pub whole: Checkpoint,
 }
 
+/// What one transfer has still to send.
+pub enum Cargo {
+    Base { change: Box<NetChange>, fingerprint: Option<Fingerprint>, sent: usize, began: Time },
+    Changes(Replay),
+}
+
+/// One owed document on its way.
+pub struct Transfer {
+    pub doc: DocId,
+    pub cargo: Cargo,
+    /// What the neighbour's copy will show once this has arrived.
+    pub level: Checkpoint,
+}
+
+/// What the neighbour was last told of its progress.
+#[derive(Default)]
+pub struct Told {
+    /// The checkpoint that this peer held when it last looked for one to tell of.
+    pub looked: Index,
+    pub owed: Option<(u32, Vec<DocId>)>,
+    pub progress_at: Time,
+}
+
+/// The sending end of the documents that pass one way over a link.
 #[derive(Default)]
 pub struct Feed {
     pub serial: u32,
@@ -82,7 +107,7 @@ impl Feed {
         // A document that this peer has never heard of is empty at every checkpoint that it holds.
         for doc in documents.catalog.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
             if feed.lacks_any_of(doc, documents) {
-                feed.owe(doc, &nothing, wanted.contains(&doc));
+                feed.owe(doc, &nothing, wanted);
             }
         }
         feed
@@ -104,8 +129,8 @@ impl Feed {
     }
 
     /// The neighbour has this base, or has been sent it.
-    pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, preview: bool) {
-        let whole = self.whole_level(doc).clone();
+    pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, form: Form) {
+        let (whole, preview) = (self.whole_level(doc).clone(), form.is_preview());
         if at.index > self.level(doc).index {
             self.hiding.remove(&doc);
         }
@@ -134,10 +159,10 @@ impl Feed {
     }
 
     /// The neighbour lacks something of this document, but shows `level` of it.
-    pub fn owe(&mut self, doc: DocId, level: &Checkpoint, wanted: bool) {
+    pub fn owe(&mut self, doc: DocId, level: &Checkpoint, wanted: &BTreeSet<DocId>) {
         if let Entry::Vacant(debt) = self.owed.entry(doc) {
             debt.insert(level.clone());
-            if wanted { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
+            if wanted.contains(&doc) { self.wanted_queue.push(doc) } else { self.queue.push_back(doc) }
         }
     }
 
@@ -169,21 +194,18 @@ impl Feed {
         queued > 0 || self.transfers.iter().any(Option::is_some)
     }
 
-    pub fn take_turn(&mut self, turn: &mut Turn) {
-        if !std::mem::replace(&mut self.announced, true) {
-            turn.send(&Message::Feeding { serial: self.serial });
+    pub fn check_invariants(&self) {
+        let under_way = self.transfers.iter().flatten().map(|transfer| &transfer.doc);
+        let listed =
+            BTreeSet::from_iter(self.wanted_queue.iter().chain(&self.queue).chain(&self.parked).chain(under_way));
+        assert!(
+            self.owed.keys().all(|doc| listed.contains(doc)),
+            "every owed document is on a list, and so gets its turn"
+        );
+        for (doc, preview) in &self.theirs.previews {
+            assert!(preview.whole.index < preview.at, "a preview is ahead of its markers");
+            assert!(listed.contains(doc) || self.marker_queue.contains(doc), "every preview's markers will follow");
         }
-        self.hiding.retain(|doc| self.theirs.previews.contains_key(doc));
-        for doc in self.hiding.iter().copied().filter(|&doc| self.can_unhide(doc, turn)).collect::<Vec<_>>() {
-            self.owe(doc, &Checkpoint::default(), true);
-        }
-        if self.has_backlog() {
-            // Back from an outage, the neighbour should know that it is stale before anything else.
-            self.tell_progress(turn);
-            self.pay_off(turn);
-        }
-        self.tell_holds(turn);
-        self.tell_progress(turn);
     }
 
     /// The newest checkpoint that the neighbour's copy is sure to show.

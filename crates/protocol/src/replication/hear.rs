@@ -3,30 +3,20 @@
 //! All that a trusted neighbour says is decoded, even when it is ignored, to keep the codecs in step. A few bytes can
 //! take long to decode, so of any other only the greeting and the request to join or return are.
 
-use super::Link;
 use super::access::DocAccess;
 use super::feed::{Feed, Holdings, Preview};
 use super::intake::Stage;
-use super::message::{CHANGES, Lane, Mention, Message, Subscription};
+use super::link::Link;
+use super::message::{CHANGES, Garbage, Lane, Mention, Message, Subscription, Wish};
 use super::repeat::LastIgnored;
 use crate::catch_up::NetChange;
 use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
-use crate::codec::{Malformed, decode_version};
+use crate::codec::decode_version;
 use crate::documents::Arrival;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 
 const MAX_WANTED: usize = 20_000;
-
-/// The neighbour said something that no sound peer says. The link is dropped.
-#[derive(Debug)]
-pub struct Garbage;
-
-impl From<Malformed> for Garbage {
-    fn from(_: Malformed) -> Garbage {
-        Garbage
-    }
-}
 
 /// What a neighbour says that a link cannot act on by itself.
 pub(crate) enum Ask {
@@ -43,7 +33,7 @@ pub(crate) enum Ask {
 
 impl Link {
     pub(crate) fn hear(&mut self, bytes: &[u8], docs: &mut DocAccess) -> Result<Option<Ask>, Garbage> {
-        if (!self.trusted || self.is_out_of_step) && !Message::is_introduction(bytes) {
+        if (!self.trust.is_believed() || self.is_out_of_step) && !Message::is_introduction(bytes) {
             self.is_out_of_step = true;
             return Ok(None);
         }
@@ -55,7 +45,7 @@ impl Link {
             Message::Hello { read, term } => {
                 self.first_read = Some(read);
                 self.note_read(read);
-                return Ok(self.trusted.then_some(Ask::Compare(Position { term, index: read })));
+                return Ok(self.trust.is_believed().then_some(Ask::Compare(Position { term, index: read })));
             }
             Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
             Message::Join { profile, invitation } => return Ok(Some(Ask::Admit(Motion::Join { profile, invitation }))),
@@ -71,7 +61,14 @@ impl Link {
                 self.hear_subscription(subscription, docs)?;
                 return Ok(Some(Ask::Stable(stable)));
             }
-            Message::Want { doc, wanted } => self.hear_wish(doc, wanted, docs)?,
+            Message::Want { .. } if self.upward => {}
+            Message::Want { doc, wish: Wish::Wanted } => self.hear_wanted(doc, docs)?,
+            Message::Want { doc, wish: Wish::Unwanted } => docs
+                .catalog
+                .find(doc)
+                .filter(|doc| self.wanted.remove(doc))
+                .into_iter()
+                .for_each(|doc| docs.unwant(doc)),
             Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(docs.catalog.find(doc))),
             Message::Feeding { serial } => {
                 if (serial, Stage::Asked) == (self.intake.serial, self.intake.stage) {
@@ -179,7 +176,7 @@ impl Link {
             if !change.is_within(&docs.thresholds().limits) {
                 return Err(Garbage);
             }
-            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form.is_preview()));
+            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
             self.intake.install(doc, change, docs);
         }
         Ok(())
@@ -205,21 +202,13 @@ impl Link {
         Ok(())
     }
 
-    fn hear_wish(&mut self, name: &str, wanted: bool, docs: &mut DocAccess) -> Result<(), Garbage> {
-        if self.upward || (wanted && self.wanted.len() >= MAX_WANTED) {
-            return Ok(());
-        }
-        let Some(doc) = (if wanted { Some(intern(docs, name)?) } else { docs.catalog.find(name) }) else {
-            return Ok(());
-        };
-        let is_news = if wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
-        if is_news {
-            if wanted {
-                docs.want(doc)
-            } else {
-                docs.unwant(doc)
+    fn hear_wanted(&mut self, name: &str, docs: &mut DocAccess) -> Result<(), Garbage> {
+        if self.wanted.len() < MAX_WANTED {
+            let doc = intern(docs, name)?;
+            if self.wanted.insert(doc) {
+                docs.want(doc);
+                self.feed.iter_mut().for_each(|feed| feed.promote(doc));
             }
-            self.feed.iter_mut().filter(|_| wanted).for_each(|feed| feed.promote(doc));
         }
         Ok(())
     }

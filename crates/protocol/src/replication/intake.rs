@@ -1,13 +1,13 @@
 //! The receiving end of a feed.
 
-use super::Garbage;
 use super::access::DocAccess;
-use super::message::{Lane, Resumable};
+use super::freshness::Freshness;
+use super::message::{Garbage, Lane, Resumable};
 use super::repeat::LastIgnored;
 use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
 use crate::change::DocId;
 use crate::time::Time;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,33 +21,6 @@ const MAX_UNHEARD_BYTES: usize = 16 << 20;
 const PROMPT_REFUSALS: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 12;
-
-/// How far this peer is behind a neighbour, by that neighbour's word.
-#[derive(Clone, Debug, Default)]
-pub struct Freshness {
-    /// None until the neighbour has said.
-    owed: Option<u32>,
-    most_owed: u32,
-    fresh: BTreeSet<DocId>,
-}
-
-impl Freshness {
-    pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
-        *self = Freshness { owed: Some(owed), most_owed: if owed == 0 { 0 } else { self.most_owed.max(owed) }, fresh };
-    }
-
-    pub fn behind(&self) -> u32 {
-        self.owed.unwrap_or(1).min(u32::MAX / 2)
-    }
-
-    pub fn behind_at_first(&self) -> u32 {
-        self.most_owed.max(self.behind())
-    }
-
-    pub fn is_fresh(&self, doc: DocId) -> bool {
-        self.behind() == 0 || self.fresh.contains(&doc)
-    }
-}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stage {
@@ -88,8 +61,7 @@ impl Intake {
     pub fn reset(&mut self) {
         (self.stage, self.arriving) = (Stage::Unsubscribed, [None, None]);
         self.installing = None;
-        self.freshness.owed = None;
-        self.freshness.fresh.clear();
+        self.freshness.forget();
     }
 
     /// Then the neighbour has read as far as this peer, and found no fork.
@@ -139,6 +111,13 @@ impl Intake {
 
     pub fn keeps_refusing(&self) -> bool {
         self.refusals >= PROMPT_REFUSALS && self.stage != Stage::Fed
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.unheard.iter().map(Vec::len).sum::<usize>(), self.unheard_bytes, "what waits is counted");
+        let has_base = self.installing.is_some() || self.arriving.iter().any(Option::is_some);
+        assert!(self.is_fed() || !has_base, "a base is taken only in answer to the current subscription");
+        assert!(self.stage == Stage::Unsubscribed || self.serial > 0, "a subscription has a number");
     }
 
     fn refuse_base(&mut self, docs: &mut DocAccess) {

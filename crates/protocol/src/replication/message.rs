@@ -1,8 +1,9 @@
 //! The messages of one link. They arrive in order and exactly once, so later ones may lean on earlier ones.
 
-use super::Backlog;
+use super::backlog::Backlog;
 use crate::catch_up::{Fingerprint, Form};
 use crate::change::Index;
+use crate::codec::Malformed;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
 use driftline_text::Span;
@@ -11,6 +12,16 @@ use std::collections::BTreeMap;
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
 pub const CHANGES: u8 = 0xff;
+
+/// The neighbour said something that no sound peer says. The link is dropped.
+#[derive(Debug)]
+pub struct Garbage;
+
+impl From<Malformed> for Garbage {
+    fn from(_: Malformed) -> Garbage {
+        Garbage
+    }
+}
 
 /// A checkpoint, as a link mentions it.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +36,13 @@ pub enum Mention {
 pub enum Lane {
     Wanted,
     Ordinary,
+}
+
+/// Whether a document should be sent ahead of the others.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    Unwanted,
+    Wanted,
 }
 
 /// Said of a base that is worth keeping as it arrives.
@@ -62,7 +80,7 @@ pub enum Message<'a> {
     /// The sender, or a peer beneath it, now wants this document first, or no longer does.
     Want {
         doc: &'a str,
-        wanted: bool,
+        wish: Wish,
     },
     /// The sender's preview of this document lacks a marker that a change needs.
     Hiding {

@@ -1,7 +1,7 @@
 //! The sending end of a link: its codecs, and the batch of changes that is gathering.
 
-use super::Surroundings;
 use super::backlog::{Backlog, BacklogWarning};
+use super::context::Surroundings;
 use super::dates::{CLOSELY, DateWriter, ROUGHLY};
 use super::message::{CHANGES, Mention, Message};
 use super::repeat::LastSent;
@@ -40,11 +40,26 @@ const SIDING_CAPACITIES: usize = 10;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 const FAST_LINK_KBIT: u32 = 5_000;
 
+/// What a link runs over, which decides how much time is worth spending to save bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Medium {
+    /// The site's own network.
+    Local,
+    /// A fast link to another site.
+    Fast,
+    /// A slow one, where every byte counts.
+    Thin,
+}
+
+impl Medium {
+    pub fn between_sites(rate_kbit: u32) -> Medium {
+        if rate_kbit < FAST_LINK_KBIT { Medium::Thin } else { Medium::Fast }
+    }
+}
+
 pub struct Outbox {
     pub link: LinkId,
-    /// Whether bytes are dear here, and worth spending time to save.
-    pub thin: bool,
-    pub local: bool,
+    pub medium: Medium,
     thresholds: Thresholds,
     changes: ChangeEncoder,
     last_large: LastSent,
@@ -60,14 +75,14 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(now: Time, link: LinkId, local: bool, rate_kbit: u32, thresholds: Thresholds) -> Outbox {
-        let (changes, cuts) =
-            (ChangeEncoder::new(if local { Coding::Plain } else { Coding::Entropy }), VersionEncoder::new());
-        let thin = !local && rate_kbit < FAST_LINK_KBIT;
+    pub fn new(now: Time, link: LinkId, medium: Medium, thresholds: Thresholds) -> Outbox {
+        let (changes, cuts) = (
+            ChangeEncoder::new(if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
+            VersionEncoder::new(),
+        );
         Outbox {
             link,
-            thin,
-            local,
+            medium,
             thresholds,
             changes,
             last_large: LastSent::default(),
@@ -90,7 +105,7 @@ impl Outbox {
         if self.changes.is_empty() && self.siding.is_none() {
             self.dates.tick_if_due(cx.now);
         }
-        self.dates.note(doc, &cx.docs, if self.thin { ROUGHLY } else { CLOSELY });
+        self.dates.note(doc, &cx.docs, if self.is_thin() { ROUGHLY } else { CLOSELY });
     }
 
     /// On a busy link it leaves with the next batch, since a packet of its own would cost thirty times as much.
@@ -124,12 +139,18 @@ impl Outbox {
         self.changes.push(doc, name, change);
     }
 
-    /// Whether this document's next change must go by the siding, or may if nobody is waiting for it.
-    pub fn sidetracks(&self, doc: DocId, may_wait: bool) -> bool {
-        match &self.siding {
-            Some(siding) => may_wait || siding.has_had(doc),
-            None => may_wait && self.thin && self.batch_bytes() >= self.thresholds.siding_bytes,
-        }
+    pub fn is_thin(&self) -> bool {
+        self.medium == Medium::Thin
+    }
+
+    /// Whether so much has gathered that changes which nobody is waiting for should let the others pass.
+    pub fn is_sidetracking(&self) -> bool {
+        self.siding.is_some() || (self.is_thin() && self.batch_bytes() >= self.thresholds.siding_bytes)
+    }
+
+    /// Whether a change to this document has been put aside, so that its next must follow the same way.
+    pub fn has_sidetracked(&self, doc: DocId) -> bool {
+        self.siding.as_ref().is_some_and(|siding| siding.has_had(doc))
     }
 
     pub fn has_room_in_siding(&self, network: &Network) -> bool {
@@ -146,7 +167,7 @@ impl Outbox {
 
     /// The size at which a batch leaves without waiting for its time.
     pub fn full_batch(&self) -> usize {
-        if self.thin { self.thresholds.batch_bytes } else { self.thresholds.batch_bytes * FAST_LINK_BATCHES }
+        if self.is_thin() { self.thresholds.batch_bytes } else { self.thresholds.batch_bytes * FAST_LINK_BATCHES }
     }
 
     /// How much may gather before documents become owed: about a second's worth.
@@ -155,7 +176,7 @@ impl Outbox {
     /// journals for each, would hold it up for longer.
     pub fn capacity(&self, network: &Network) -> usize {
         let batches = (network.rate_kbit(self.link) / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
-        if self.thin { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
+        if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 
     pub fn hurry(&mut self) {
@@ -164,14 +185,14 @@ impl Outbox {
 
     pub fn batch_due(&self) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
-        match (self.thin, self.is_hurried) {
+        match self.medium {
             _ if self.siding.is_some() => self.last_batch,
             _ if self.changes.is_empty() => Time::NEVER,
-            (true, true) if fills_a_packet => self.last_batch,
-            (true, _) => self.last_batch + THIN_LINK_PACE,
-            (false, true) => self.last_batch + HURRIED_PACE,
-            (false, false) if self.local => self.last_batch + LOCAL_PACE,
-            (false, false) => self.last_batch + FAST_LINK_PACE,
+            Medium::Thin if self.is_hurried && fills_a_packet => self.last_batch,
+            Medium::Thin => self.last_batch + THIN_LINK_PACE,
+            _ if self.is_hurried => self.last_batch + HURRIED_PACE,
+            Medium::Local => self.last_batch + LOCAL_PACE,
+            Medium::Fast => self.last_batch + FAST_LINK_PACE,
         }
     }
 

@@ -1,21 +1,13 @@
 //! Telling a neighbour how far it has come: the checkpoint that it now holds, and what is still owed.
 
-use super::Freshness;
 use super::feed::{Feed, Turn};
+use super::freshness::Freshness;
 use super::message::Message;
-use crate::change::{DocId, Index};
+use crate::change::DocId;
 use crate::time::Time;
 use std::time::Duration;
 
 const PROGRESS_PACE: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct Told {
-    /// The checkpoint that this peer held when it last looked for one to tell of.
-    looked: Index,
-    owed: Option<(u32, Vec<DocId>)>,
-    progress_at: Time,
-}
 
 impl Feed {
     pub fn deadline(&self) -> Time {

@@ -1,11 +1,11 @@
 //! Paying off owed documents, a piece at a time.
 
 use super::access::DocAccess;
-use super::feed::{Feed, Turn};
+use super::feed::{Cargo, Feed, Transfer, Turn};
 use super::message::{Lane, Message, Resumable};
+use super::outbox::Medium;
 use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};
-use crate::documents::journal::Replay;
 use crate::ledger::Checkpoint;
 use crate::time::Time;
 use std::cmp::Reverse;
@@ -15,23 +15,11 @@ const DOCS_PER_TURN: usize = 32;
 /// How many times longer a replay may be, if a base would show nobody anything sooner.
 const PATIENCE: usize = 30;
 
-pub enum Cargo {
-    Base { change: Box<NetChange>, fingerprint: Option<Fingerprint>, sent: usize, began: Time },
-    Changes(Replay),
-}
-
-pub struct Transfer {
-    pub doc: DocId,
-    pub cargo: Cargo,
-    /// What the neighbour's copy will show once this has arrived.
-    level: Checkpoint,
-}
-
 impl Turn<'_, '_> {
     /// In the form that suits the link.
     fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
         let docs = &mut self.cx.docs;
-        if self.outbox.local {
+        if self.outbox.medium == Medium::Local {
             return docs.image(doc);
         }
         let delta = docs.delta(doc, recipient)?;
@@ -44,6 +32,24 @@ impl Turn<'_, '_> {
 }
 
 impl Feed {
+    /// Sends what the link has room for, and tells the neighbour how far that has brought it.
+    pub fn take_turn(&mut self, turn: &mut Turn) {
+        if !std::mem::replace(&mut self.announced, true) {
+            turn.send(&Message::Feeding { serial: self.serial });
+        }
+        self.hiding.retain(|doc| self.theirs.previews.contains_key(doc));
+        for doc in self.hiding.iter().copied().filter(|&doc| self.can_unhide(doc, turn)).collect::<Vec<_>>() {
+            self.owe(doc, &Checkpoint::default(), turn.wanted);
+        }
+        if self.has_backlog() {
+            // Back from an outage, the neighbour should know that it is stale before anything else.
+            self.tell_progress(turn);
+            self.pay_off(turn);
+        }
+        self.tell_holds(turn);
+        self.tell_progress(turn);
+    }
+
     /// When the oldest base that is not all sent began to go. A replay loses nothing by being cut short.
     pub fn sending_since(&self) -> Option<Time> {
         let began = |transfer: &Transfer| match transfer.cargo {
@@ -81,7 +87,7 @@ impl Feed {
         interrupted.or_else(|| turn.net_change(doc, Recipient { level, have: &self.theirs.have, priority }))
     }
 
-    pub(super) fn pay_off(&mut self, turn: &mut Turn) {
+    fn pay_off(&mut self, turn: &mut Turn) {
         // A document's replay must not pass its earlier changes.
         turn.outbox.clear_siding(turn.cx.now, turn.cx.network);
         let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
@@ -154,7 +160,8 @@ impl Feed {
             let replay = docs.replay(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
-            let is_awaited = turn.outbox.thin && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
+            let is_awaited =
+                turn.outbox.is_thin() && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
             let most =
                 cost::most_replayed(docs, doc, docs.thresholds()).max(patience * docs.thresholds().replay_changes);
@@ -163,7 +170,7 @@ impl Feed {
                 return Some(Transfer { doc, cargo: Cargo::Changes(replay), level });
             }
         }
-        let priority = match (turn.outbox.thin, turn.wanted.contains(&doc)) {
+        let priority = match (turn.outbox.is_thin(), turn.wanted.contains(&doc)) {
             (false, _) => Priority::Low,
             (true, false) => Priority::Normal,
             (true, true) => Priority::High,
@@ -200,7 +207,7 @@ impl Feed {
             [&change.since, &change.at, &change.purged].map(|checkpoint| turn.outbox.mention(checkpoint));
         let name = turn.cx.docs.name(doc).clone();
         let (form, level, len) = (change.form, change.at.clone(), change.bytes.len() as u32);
-        let is_long = turn.outbox.thin && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
+        let is_long = turn.outbox.is_thin() && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
         let fingerprint = is_long.then(|| Fingerprint::of(&change.bytes));
         let skipped = fingerprint.and_then(|it| self.theirs.partial.remove(&it)).filter(|&it| it < len).unwrap_or(0);
         let resumable = fingerprint.map(|fingerprint| Resumable { fingerprint, skipped });
@@ -222,7 +229,7 @@ impl Feed {
                     if change.form != Form::Missing {
                         self.theirs.lost.remove(&doc);
                     }
-                    self.note_base(doc, &transfer.level, change.form.is_preview());
+                    self.note_base(doc, &transfer.level, change.form);
                     return Some(doc);
                 }
             }

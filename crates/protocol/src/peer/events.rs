@@ -1,0 +1,155 @@
+//! What a peer does when the network brings something, and when its ledger has changed.
+
+use super::Peer;
+use crate::change::Index;
+use crate::identity::Key;
+use crate::ledger::{BadUpdate, Ledger, Member};
+use crate::network::{Event, LinkId};
+use crate::replication::{Ask, Garbage, Link, NewLink, Surroundings};
+
+impl Peer {
+    pub(super) fn handle_event(&mut self, event: Event) {
+        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        match event {
+            Event::Up { link, key, local, upward } => {
+                let term = self.council.ledger().map_or(0, |ledger| ledger.position().term);
+                let mut link = Link::open(NewLink { id: link, key, local, upward }, term, &mut cx);
+                link.admit(self.council.ledger(), &self.config, &mut cx);
+                self.links.add(link);
+                if self.has_twin() {
+                    self.keep_profile_current();
+                }
+            }
+            Event::Down { link } => self.close_link(link),
+            Event::Message { link, bytes } => {
+                if let Some(link) = self.links.get_mut(link) {
+                    link.intake.push_message(bytes);
+                }
+                self.hear_all(link);
+            }
+            Event::Routed { from, bytes } => self.council.handle(cx.now, from, &bytes),
+        }
+        self.spread_events();
+    }
+
+    fn close_link(&mut self, id: LinkId) {
+        if let Some(link) = self.links.remove(id) {
+            link.close(&mut self.replica.access(&mut self.env));
+            self.motions.forget_guest(&mut self.council, id);
+        }
+    }
+
+    /// Hears what has come on a link, as far as a base that is still being decoded.
+    fn hear_all(&mut self, id: LinkId) {
+        while let Some(link) = self.links.get_mut(id) {
+            if let Some(base) = link.intake.take_decoded() {
+                let result = self.replica.install(&mut self.env, base);
+                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
+            }
+            let bytes = link.intake.next_message();
+            self.spread_events();
+            let Some(bytes) = bytes else { return };
+            if self.hear(id, &bytes).is_err() {
+                self.env.counts.bump("garbage on a link");
+                self.network.drop_link(self.env.now, id);
+                self.close_link(id);
+            }
+            self.spread_events();
+        }
+    }
+
+    /// Carries on with whatever was waiting for a chore.
+    pub(super) fn resume(&mut self) {
+        self.replica.net_changes.review(&mut self.env, &self.replica.documents);
+        while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
+            self.hear_all(id);
+        }
+    }
+
+    fn hear(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Garbage> {
+        let Some(link) = self.links.get_mut(id) else { return Ok(()) };
+        let key = link.key;
+        match link.hear(bytes, &mut self.replica.access(&mut self.env))? {
+            // Two ledgers that are equally long never meet in an update.
+            Some(Ask::Compare(theirs)) => {
+                let ours = self.council.ledger().map(Ledger::position);
+                if ours.is_some_and(|ours| ours.index == theirs.index && ours.term != theirs.term) {
+                    return Err(self.refuse(key, BadUpdate::Fork));
+                }
+                // The link stays until the neighbour has been sent this ledger, and so knows it too.
+                if self.council.ledger().is_some_and(|ledger| ledger.leapt_over(theirs.index)) {
+                    self.forked_from.insert(key);
+                }
+            }
+            Some(Ask::Learn(update)) => {
+                let before = self.council.ledger().map(Ledger::index);
+                if let Err(why) = self.council.learn(&mut self.env.store, update) {
+                    return Err(self.refuse(key, why));
+                }
+                if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
+                    link.note_read(index);
+                    self.read_ledger(Some(id));
+                }
+            }
+            Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
+            Some(Ask::Stable(stable)) => self.hear_stable(stable),
+            Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
+            Some(Ask::Hold(checkpoint)) => match self.replica.hold_as_told(&mut self.env, checkpoint) {
+                Ok(()) => _ = self.forked_from.remove(&key),
+                Err(_unfit) => link.intake.reset(),
+            },
+            None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn hear_stable(&mut self, stable: Index) {
+        if self.replica.documents.stability.agree_with_crewmate(&mut self.env, stable) {
+            self.read_ledger(None);
+        }
+    }
+
+    fn refuse(&mut self, key: Key, why: BadUpdate) -> Garbage {
+        if why == BadUpdate::Fork {
+            self.env.counts.bump("fork refused");
+            self.forked_from.insert(key);
+        }
+        Garbage
+    }
+
+    /// Follows every change to the ledger: withdraws what is dead, and only then tells the neighbours.
+    pub(super) fn read_ledger(&mut self, told_by: Option<LinkId>) {
+        let write_off = self.council.take_write_off();
+        let Some(ledger) = self.council.ledger() else { return };
+        let me = ledger.roster().by_key(&self.config.profile.key).map(|me| me.id);
+        self.replica.read_ledger(&mut self.env, ledger, me);
+        write_off.into_iter().for_each(|checkpoint| self.replica.hold_as_it_is(&mut self.env, checkpoint));
+        let roster_changed = std::mem::replace(&mut self.roster_index, ledger.roster_index()) != self.roster_index;
+        let claimed = std::mem::replace(&mut self.newest_claim, ledger.newest_claim()) != self.newest_claim;
+        if roster_changed {
+            self.replica.cleanup.acknowledger.renew_row();
+        }
+        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        cx.network.set_tickets(ledger.tickets());
+        cx.network.set_voters(ledger.voters());
+        if roster_changed {
+            cx.network.set_roster(cx.now, ledger.roster());
+            self.forked_from.retain(|key| ledger.roster().by_key(key).is_none_or(Member::is_member));
+        }
+        for link in self.links.iter_mut() {
+            if roster_changed {
+                link.admit(Some(ledger), &self.config, &mut cx);
+            }
+            if claimed {
+                link.read_claim(told_by);
+            }
+            link.tell_ledger(ledger, &mut cx);
+        }
+        if roster_changed {
+            self.keep_profile_current();
+        }
+        self.review_applicants();
+        self.spread_events();
+    }
+}

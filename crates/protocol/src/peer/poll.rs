@@ -1,0 +1,189 @@
+//! A peer's life: its start, each poll, and its end.
+//!
+//! A poll hears what has come, advances recovery, cleanup and the council until the ledger stands still, has the links
+//! speak, commits, and only then lets anything out.
+
+use super::Peer;
+use super::motions::{Motions, Purpose};
+use super::profile::OwnProfile;
+use super::replica::Replica;
+use super::sleep::LastPoll;
+use crate::api::Output;
+use crate::change::Index;
+use crate::config::Config;
+use crate::council::{Context, Council};
+use crate::documents::Progress;
+use crate::env::{Env, USUAL_OUTPUTS};
+use crate::ledger::{Member, Motion};
+use crate::network::Network;
+use crate::recovery::Parent;
+use crate::replication::{Links, Surroundings};
+use crate::store::{Disk, DiskError, Store};
+use crate::time::{Time, Wall};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeSet, VecDeque};
+
+impl Peer {
+    /// Recovers from `disk`, or begins to join if it is empty. `seed` must be fresh at each start.
+    pub fn open(config: Config, disk: Box<dyn Disk>, seed: u64, now: Time, wall: Wall) -> Result<Peer, DiskError> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut store = Store::open(disk)?;
+        store.flush_after(config.thresholds.flush_bytes, rng.random());
+        let read = Progress::read_on(&mut store);
+        Council::drop_ledger_before(&mut store, read);
+        let council = Council::open(&mut store, &config, rng.random(), now);
+        let me = council.ledger().and_then(|ledger| ledger.roster().by_key(&config.profile.key)).map(|me| me.id);
+        if council.ledger().is_none() {
+            Progress::forget(&mut store);
+        }
+        let mut env = Env::new(store, &config, rng.random(), now, wall);
+        let mut peer = Peer {
+            replica: Replica::open(&mut env, &config, me),
+            env,
+            network: Network::new(&config, rng.random(), now),
+            council,
+            config,
+            links: Links::default(),
+            motions: Motions::default(),
+            own_profile: OwnProfile::default(),
+            roster_index: Index(0),
+            newest_claim: Index(0),
+            confirmed: false,
+            denied: None,
+            forked_from: BTreeSet::new(),
+            awaited: VecDeque::new(),
+            last_poll: LastPoll(now, wall),
+            links_deadline: now,
+            synced: Vec::new(),
+            witness_sink: None,
+        };
+        peer.env.store.check()?;
+        peer.read_ledger(None);
+        peer.env.store.check()?;
+        Ok(peer)
+    }
+
+    /// Does all that is due, commits, and hands over what may now leave. Call it after each batch of inputs, and at the
+    /// deadline. After an error the peer must be dropped; `out` then has only the witnesses of what may be on disk.
+    pub fn poll(&mut self, now: Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        self.poll_by(|| now, wall, out)
+    }
+
+    /// [`Peer::poll`], for a disk that takes time. Packets are stamped after the commit, because a slow sync that
+    /// counted towards the round trip would pass for a queue on the link, and slow the link down.
+    pub fn poll_by(&mut self, clock: impl Fn() -> Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
+        let now = clock();
+        (self.env.now, self.env.wall) = (now, wall);
+        if self.last_poll.has_slept(now, wall, self.network.lag()) {
+            // No document is fresh until a neighbour has answered a new subscription.
+            self.links.iter_mut().for_each(|link| link.intake.reset());
+        }
+        self.network.advance(now);
+        while let Some(event) = self.network.next_event() {
+            self.handle_event(event);
+        }
+        self.env.store.is_cut_off = !self.links.iter().any(|link| self.network.is_alive(link.id()));
+        self.env.store.scrub(now);
+        self.resume();
+        self.advance_fleet();
+        self.speak();
+        let committed = self.commit();
+        out.append(&mut self.synced);
+        self.synced.shrink_to(USUAL_OUTPUTS);
+        committed?;
+        self.network.transmit(clock(), |to, bytes| out.push(Output::Packet { to, bytes }));
+        Ok(())
+    }
+
+    /// Stops cleanly: leaves nothing in the log to replay, and says goodbye.
+    pub fn close(mut self) -> Result<Vec<Output>, DiskError> {
+        self.replica.documents.catalog.save_dates(&mut self.env.store);
+        self.env.store.want_flush();
+        self.commit()?;
+        self.network.close(|to, bytes| self.synced.push(Output::Packet { to, bytes }));
+        Ok(self.synced)
+    }
+
+    /// Rows, claims and the council, until the ledger stands still.
+    fn advance_fleet(&mut self) {
+        while let Some(ledger) = self.council.ledger() {
+            let (now, wall, read) = (self.env.now, self.env.wall, ledger.index());
+            let (links, network, alone) = (&self.links, &self.network, self.is_alone());
+            // The only voter holds every cut, so it need not wait for a silent member to say that it has caught up.
+            let decides_alone = self.replica.documents.me().is_some_and(|me| ledger.voters() == [me]);
+            let is_fresh = |doc| alone || links.freshness(network).map_or(decides_alone, |it| it.is_fresh(doc));
+            let is_local = links.iter().any(|link| link.upward && link.local);
+            let parent = if is_local { Parent::SameSite } else { Parent::Elsewhere };
+            let claim = self.replica.advance_recovery(&mut self.env, ledger, is_fresh, parent);
+            // A re-issued change must be offered before a checkpoint can be taken to cover it.
+            self.spread_events();
+            if let Some(row) =
+                self.council.ledger().and_then(|ledger| self.replica.advance_cleanup(&mut self.env, ledger))
+            {
+                self.council.acknowledge(now, row);
+            }
+            claim.into_iter().for_each(|claim| {
+                self.motions.submit(now, &mut self.council, Purpose::Claim, claim.by, Motion::Claim(claim))
+            });
+
+            let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
+            let read_in_full = self.replica.documents.read_in_full();
+            let (store, have) = (&mut self.env.store, self.replica.documents.have());
+            let (parent, contact, lag) = (self.network.parent(), self.network.contact(), self.network.lag());
+            self.council.advance(
+                now,
+                Context { store, wall, have, read: read_in_full, held, lacks_in_vain, parent, contact, lag },
+            );
+            while let Some((to, bytes)) = self.council.next_message() {
+                self.network.route(to, bytes);
+            }
+            let moved = self.council.ledger().is_some_and(|ledger| ledger.index() != read);
+            if moved {
+                // What a lone voter decides is agreed only once it is on this disk. A failure fails the poll too.
+                if self.commit().is_err() {
+                    return;
+                }
+                self.read_ledger(None);
+            }
+            if !self.hear_decisions() && !moved {
+                break;
+            }
+        }
+        let standing = self.me().map(|me| me.standing);
+        self.replica.maintain(&mut self.env, standing);
+        self.spread_events();
+        if !self.confirmed {
+            self.confirm();
+        }
+    }
+
+    /// It lacks part of the newest cut, and no link has anything left to carry.
+    fn lacks_in_vain(&self) -> bool {
+        self.council.ledger().is_some_and(|ledger| self.replica.documents.progress.held().index < ledger.newest().index)
+            && self.me().is_some_and(Member::is_member)
+            && !self.replica.net_changes.encoder.is_busy()
+            && self.links.iter().all(|link| link.freshness(&self.network).is_none() || link.is_idle())
+    }
+
+    fn confirm(&mut self) {
+        let caught_up = self.links.freshness(&self.network).is_some_and(|freshness| freshness.behind() == 0);
+        if caught_up {
+            self.replica.documents.progress.note_caught_up(&mut self.env.store);
+        }
+        let documents = &self.replica.documents;
+        let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
+        self.confirmed = (caught_up || self.is_alone()) && !self.knows_it_is_behind() && !shows_old_copy;
+        if self.confirmed {
+            self.awaited.drain(..).for_each(|doc| self.replica.documents.demand.unwant(&mut self.env.effects, doc));
+            self.spread_events();
+        }
+    }
+
+    fn speak(&mut self) {
+        self.links_deadline = Time::NEVER;
+        let Some(ledger) = self.council.ledger() else { return };
+        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let due = self.links.speak(ledger, &mut cx);
+        self.links_deadline = if self.env.effects.has_events() { self.env.now } else { due };
+    }
+}

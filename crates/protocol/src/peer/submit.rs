@@ -1,0 +1,126 @@
+//! Putting motions to the council, and acting on its decisions: for a client, for a guest that wants to be let in, and to keep
+//! this peer's own profile current.
+
+use super::Peer;
+use super::motions::{Applicant, Purpose};
+use crate::api::{Output, RequestId};
+use crate::identity::Key;
+use crate::ledger::{Denial, Member, Motion};
+use crate::network::LinkId;
+use crate::replication::Surroundings;
+use crate::time::Time;
+
+impl Peer {
+    /// Answered by [`Output::Decided`] once the council has agreed or refused, which takes a quorum.
+    pub fn submit(&mut self, now: Time, id: RequestId, motion: Motion) {
+        self.env.now = now;
+        match self.replica.documents.me() {
+            Some(me) => self.motions.submit(self.env.now, &mut self.council, Purpose::Client(id), me, motion),
+            None => self.env.effects.emit(Output::Decided { id, result: Err(Denial::NotMember) }),
+        }
+    }
+
+    /// Stops asking. The council may have heard already, and may still agree.
+    pub fn retract(&mut self, id: RequestId) {
+        self.motions.retract(&mut self.council, Purpose::Client(id));
+    }
+
+    /// `motion` is a join or a return.
+    pub(super) fn hear_applicant(&mut self, link: LinkId, key: Key, motion: Motion) {
+        self.sponsor(link, Applicant { key, motion, tried: None });
+    }
+
+    pub(super) fn review_applicants(&mut self) {
+        std::mem::take(&mut self.motions.applicants).into_iter().for_each(|(link, it)| self.sponsor(link, it));
+    }
+
+    /// Passes a guest's request on, or keeps it until the ledger has changed: this peer may be the one that is behind.
+    fn sponsor(&mut self, link: LinkId, mut applicant: Applicant) {
+        let me = self.me().filter(|me| me.is_member()).map(|me| me.id);
+        if let Some((me, ledger)) = me.zip(self.council.ledger()) {
+            let tickets = Some(ledger.tickets_index());
+            match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
+                // The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
+                (Motion::Return, Some(_)) if self.motions.is_pending(Purpose::Guest(link)) => return,
+                (Motion::Return, Some(&Member { id: guest, .. })) => {
+                    return self.motions.submit(
+                        self.env.now,
+                        &mut self.council,
+                        Purpose::Guest(link),
+                        guest,
+                        Motion::Return,
+                    );
+                }
+                // A stranger must not be able to fill the council's log.
+                (Motion::Join { invitation, .. }, None) if !ledger.has_ticket(invitation) => {
+                    self.deny(link, Denial::BadTicket);
+                }
+                (Motion::Join { .. }, None)
+                    if applicant.tried == tickets || self.motions.is_pending(Purpose::Guest(link)) => {}
+                (Motion::Join { .. }, None) => {
+                    applicant.tried = tickets;
+                    self.motions.submit(
+                        self.env.now,
+                        &mut self.council,
+                        Purpose::Guest(link),
+                        me,
+                        applicant.motion.clone(),
+                    );
+                }
+                (_, None) => {}
+                (_, Some(_)) => return,
+            }
+        }
+        self.motions.applicants.insert(link, applicant);
+    }
+
+    /// This peer can now be dialled there.
+    pub fn set_address(&mut self, address: String) {
+        self.config.profile.address = Some(address);
+        self.keep_profile_current();
+    }
+
+    pub(super) fn keep_profile_current(&mut self) {
+        // Each copy overwrites the council's answer to the other, so both would ask again for ever.
+        if self.has_twin() {
+            return self.motions.retract(&mut self.council, Purpose::Profile);
+        }
+        let Some(ledger) = self.council.ledger().filter(|_| !self.motions.is_pending(Purpose::Profile)) else { return };
+        let Some(me) = ledger.roster().by_key(&self.config.profile.key).filter(|me| me.is_member()) else { return };
+        if let Some(profile) = self.own_profile.correction(&self.config, me, ledger.roster(), ledger.roster_index()) {
+            let me = me.id;
+            self.motions.submit(self.env.now, &mut self.council, Purpose::Profile, me, Motion::SetProfile(profile));
+        }
+    }
+
+    /// Returns whether there were any.
+    pub(super) fn hear_decisions(&mut self) -> bool {
+        let mut any = false;
+        while let Some((id, result)) = self.council.next_decision() {
+            any = true;
+            match (self.motions.take(id), result) {
+                (Some(Purpose::Client(id)), _) => self.env.effects.emit(Output::Decided { id, result }),
+                (Some(Purpose::Claim), _) => {
+                    self.replica.recovery.claim_decided(&mut self.env, &mut self.replica.documents, result)
+                }
+                (Some(Purpose::Profile), _) => {
+                    result.into_iter().for_each(|()| self.own_profile.note_agreed());
+                    self.keep_profile_current();
+                }
+                // The fault is this peer's, so the guest had better look for another.
+                (Some(Purpose::Guest(id)), Err(Denial::NotMember)) => self.network.drop_link(self.env.now, id),
+                (Some(Purpose::Guest(id)), Err(denial)) => {
+                    self.deny(id, denial);
+                    self.review_applicants();
+                }
+                _ => {}
+            }
+        }
+        any
+    }
+
+    fn deny(&mut self, guest: LinkId, denial: Denial) {
+        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        self.links.iter_mut().filter(|link| link.id() == guest).for_each(|link| link.deny(denial, &mut cx));
+    }
+}

@@ -1,0 +1,19 @@
+//! What a link is lent for one call.
+
+use super::access::DocAccess;
+use crate::network::Network;
+use crate::time::Time;
+
+/// The documents, the network and the time.
+pub struct Surroundings<'a> {
+    pub now: Time,
+    pub docs: DocAccess<'a>,
+    pub network: &'a mut Network,
+}
+
+impl<'a> Surroundings<'a> {
+    /// For one call.
+    pub fn new(docs: DocAccess<'a>, network: &'a mut Network) -> Surroundings<'a> {
+        Surroundings { now: docs.now(), docs, network }
+    }
+}

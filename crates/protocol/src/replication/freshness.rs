@@ -1,0 +1,38 @@
+//! How far this peer is behind a neighbour.
+
+use crate::change::DocId;
+use std::collections::BTreeSet;
+
+/// How far this peer is behind a neighbour, by that neighbour's word.
+#[derive(Clone, Debug, Default)]
+pub struct Freshness {
+    /// None until the neighbour has said.
+    owed: Option<u32>,
+    most_owed: u32,
+    fresh: BTreeSet<DocId>,
+}
+
+impl Freshness {
+    pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
+        *self = Freshness { owed: Some(owed), most_owed: if owed == 0 { 0 } else { self.most_owed.max(owed) }, fresh };
+    }
+
+    /// The neighbour's word no longer holds.
+    pub fn forget(&mut self) {
+        self.owed = None;
+        self.fresh.clear();
+    }
+
+    /// In documents. One until the neighbour has said.
+    pub fn behind(&self) -> u32 {
+        self.owed.unwrap_or(1).min(u32::MAX / 2)
+    }
+
+    pub fn behind_at_first(&self) -> u32 {
+        self.most_owed.max(self.behind())
+    }
+
+    pub fn is_fresh(&self, doc: DocId) -> bool {
+        self.behind() == 0 || self.fresh.contains(&doc)
+    }
+}

@@ -1,0 +1,82 @@
+//! All of a peer's links together: whose word counts on how far behind it is, and what each hears of the others.
+
+use super::backlog::Backlog;
+use super::context::Surroundings;
+use super::freshness::Freshness;
+use super::link::Link;
+use crate::ledger::Ledger;
+use crate::network::{CatchUp, LinkId, Network};
+use crate::time::Time;
+
+/// Others would rather not have a parent that is owed more documents than this.
+const FAR_BEHIND_DOCS: u32 = 20;
+
+/// In the order that they came up, which is that of their ids.
+#[derive(Default)]
+pub struct Links(Vec<Link>);
+
+impl Links {
+    pub fn add(&mut self, link: Link) {
+        assert!(self.0.last().is_none_or(|last| last.id() < link.id()), "the network never reuses a link's id");
+        self.0.push(link);
+    }
+
+    pub fn remove(&mut self, id: LinkId) -> Option<Link> {
+        Some(self.0.remove(self.iter().position(|link| link.id() == id)?))
+    }
+
+    pub fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.iter_mut().find(|link| link.id() == id)
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, Link> {
+        self.0.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> std::slice::IterMut<'_, Link> {
+        self.0.iter_mut()
+    }
+
+    pub fn parent(&self) -> Option<&Link> {
+        self.iter().find(|link| link.upward)
+    }
+
+    /// The word that counts on how far behind this peer is: its parent's, or failing that the neighbour's that owes least.
+    pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
+        let heard = self.iter().filter_map(|link| Some((link.upward, link.freshness(network)?)));
+        heard.min_by_key(|&(upward, freshness)| (!upward, freshness.behind())).map(|(_, freshness)| freshness)
+    }
+
+    /// Has each link say what is due. Returns when to call again, if nothing happens before.
+    pub fn speak(&mut self, ledger: &Ledger, cx: &mut Surroundings) -> Time {
+        let upstream = self.parent().and_then(|link| link.freshness(cx.network)).filter(|up| up.behind() > 0).cloned();
+        let is_far_behind = upstream.as_ref().is_some_and(|upstream| upstream.behind() > FAR_BEHIND_DOCS);
+        cx.network.set_catch_up(if is_far_behind { CatchUp::FarBehind } else { CatchUp::Done });
+        let mut deadline = Time::NEVER;
+        for link in self.iter_mut() {
+            deadline = deadline.min(link.speak(ledger, upstream.as_ref().filter(|_| !link.upward), cx));
+        }
+        self.relay_backlogs(cx.now, cx.network);
+        deadline
+    }
+
+    /// Tells each neighbour of the backlogs that this peer is waiting for from the others.
+    fn relay_backlogs(&mut self, now: Time, network: &mut Network) {
+        let is_source = |link: &Link, network: &Network| {
+            let backlog = link.backlog(network);
+            let owes_much = || link.freshness(network).is_some_and(|freshness| freshness.behind() > FAR_BEHIND_DOCS);
+            backlog.elsewhere || (!link.upward && (backlog.documents > 0 || owes_much()))
+        };
+        let sources = self.iter().filter(|link| is_source(link, network)).count();
+        let from_above = self.parent().map_or(0, |up| up.backlog(network).documents);
+        for link in self.iter_mut() {
+            let elsewhere = sources > usize::from(sources > 0 && is_source(link, network));
+            link.relay(now, Backlog { documents: if link.upward { 0 } else { from_above }, elsewhere }, network);
+        }
+    }
+
+    /// Panics if any link contradicts itself. It is slow, and meant for tests.
+    pub fn check_invariants(&self) {
+        self.iter().for_each(Link::check_invariants);
+    }
+}

@@ -1,0 +1,188 @@
+//! What a link says, and when.
+//!
+//! The ledger goes first: no change is sent until the neighbour has read as far as this peer, so both have withdrawn the
+//! same dead edits. A change that the link has no room for is not queued. Its document becomes owed instead.
+
+use super::context::Surroundings;
+use super::feed::{Feed, Turn};
+use super::freshness::Freshness;
+use super::intake::Stage;
+use super::link::Link;
+use super::message::{Mention, Message, Subscription, Wish};
+use super::trust::Trust;
+use crate::change::{Change, DocId};
+use crate::codec::encode_version;
+use crate::documents::{Documents, Fetch};
+use crate::env::DocEvent;
+use crate::ledger::{Checkpoint, Ledger};
+use crate::network::Network;
+use crate::store;
+use crate::time::Time;
+use driftline_rules::Rule;
+use std::collections::BTreeMap;
+
+impl Link {
+    /// Tells the neighbour what has happened to the documents, or notes that it is owed.
+    pub fn pass_on(&mut self, event: &DocEvent, cx: &mut Surroundings) {
+        match event {
+            DocEvent::Change(doc, change) => self.offer(*doc, change, cx),
+            DocEvent::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
+                feed.owe(*doc, level, &self.wanted);
+                feed.unpark();
+            }),
+            DocEvent::Wanted(doc) => self.tell_wanted(*doc, Wish::Wanted, cx),
+            DocEvent::Unwanted(doc) => self.tell_wanted(*doc, Wish::Unwanted, cx),
+            DocEvent::DeltaReady => self.feed.iter_mut().for_each(|feed| {
+                feed.unpark();
+                self.wanted.iter().for_each(|&doc| feed.promote(doc));
+            }),
+            DocEvent::Hiding(doc) => self.tell_hiding(*doc, cx),
+            DocEvent::Retracted => self.start_over(),
+        }
+    }
+
+    fn offer(&mut self, doc: DocId, change: &Change, cx: &mut Surroundings) {
+        let span = change.span();
+        if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
+            return;
+        }
+        let is_wanted = self.wanted.contains(&doc);
+        let may_wait = !is_wanted && !self.upward && self.feed.as_ref().is_some_and(|feed| !feed.has_backlog());
+        let sidetracks = self.outbox.has_sidetracked(doc) || (may_wait && self.outbox.is_sidetracking());
+        let (batched, full) = (self.outbox.batch_bytes(), self.outbox.full_batch());
+        let has_room = if sidetracks {
+            self.outbox.has_room_in_siding(cx.network)
+        } else {
+            batched < full || batched < self.outbox.capacity(cx.network) + if is_wanted { full } else { 0 }
+        };
+        let flows = has_room && self.may_feed(cx);
+        let Some(feed) = &mut self.feed else { return };
+        if !flows || !feed.announced {
+            return feed.owe(doc, cx.docs.shown(doc), &self.wanted);
+        }
+        feed.note_change(span);
+        self.outbox.date(doc, cx);
+        if sidetracks {
+            cx.docs.counts().bump("change sidetracked");
+            return self.outbox.sidetrack(doc, cx.docs.name(doc), change);
+        }
+        self.outbox.push(cx.network, doc, cx.docs.name(doc), change);
+        if self.upward || is_wanted {
+            self.outbox.hurry();
+        }
+        if self.outbox.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
+            self.outbox.send_batch(cx.now, cx.network);
+        }
+    }
+
+    /// `ledger-first`: each end has read as far as the other before a change is sent.
+    fn may_feed(&self, cx: &Surroundings) -> bool {
+        let read = cx.docs.progress.read();
+        let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
+        self.trust.passes_documents() && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
+    }
+
+    /// Whether to say now what could as well be said later, and then only once.
+    fn is_listening(&self, network: &Network) -> bool {
+        network.is_alive(self.id()) && !network.is_congested(self.id())
+    }
+
+    /// A link that is down or congested is told nothing, so that it gets one update for however long that lasted.
+    pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut Surroundings) {
+        let behind = self.their_read.filter(|&read| read < ledger.index() && self.trust != Trust::Stranger);
+        let Some(read) = behind.filter(|_| self.is_listening(cx.network)) else { return };
+        let update = ledger.update_since(read);
+        let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.outbox.mention(checkpoint));
+        let bytes = self.outbox.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
+        cx.docs.counts().add("stability-bytes", if self.local { 0 } else { bytes as u64 });
+        self.outbox.share(&update.newest);
+        self.their_read = Some(ledger.index());
+    }
+
+    /// Says whatever is due. Returns when to call again, if nothing happens before.
+    pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
+        self.tell_ledger(ledger, cx);
+        let mut ask_at = Time::NEVER;
+        if self.trust.passes_documents() && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
+            if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
+        }
+        while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
+            self.outbox.send_batch(cx.now, cx.network);
+        }
+        let (mut deadline, mut backlog) = (self.tell_custody(cx).min(ask_at), false);
+        if self.may_feed(cx)
+            && let Some(feed) = &mut self.feed
+        {
+            feed.take_turn(&mut Turn {
+                cx,
+                outbox: &mut self.outbox,
+                wanted: &self.wanted,
+                upward: self.upward,
+                upstream,
+            });
+            (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
+        }
+        let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
+        cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());
+        let batch_due = self.outbox.batch_due();
+        if !backlog && batch_due > cx.now {
+            deadline.min(batch_due)
+        } else if cx.network.room(self.id()) > 0 {
+            cx.now
+        } else {
+            cx.network.wake_on_room(self.id());
+            deadline
+        }
+    }
+
+    /// It leans on no other message, so it goes past the outbox, which would send all that it has gathered first.
+    fn tell_custody(&mut self, cx: &mut Surroundings) -> Time {
+        if self.local || self.trust != Trust::Member || !cx.network.is_alive(self.id()) {
+            return Time::NEVER;
+        }
+        if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.docs.have()) {
+            cx.network.send(self.id(), store::encode(&Message::Custody(ids)));
+        }
+        self.custody.deadline()
+    }
+
+    fn subscribe(&mut self, cx: &mut Surroundings) {
+        let docs = &cx.docs;
+        let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
+        self.custody.subscribed(self.neighbour, docs.have());
+        self.intake.serial += 1;
+        self.intake.stage = Stage::Asked;
+        let subscription = Subscription {
+            serial: self.intake.serial,
+            read: docs.progress.read(),
+            stable: docs.stability.stable(),
+            held: self.outbox.mention(docs.progress.held()),
+            have: encode_version(docs.have(), &docs.progress.held().cut),
+            ahead: self.by_checkpoint(docs, Documents::ahead),
+            previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
+            lost: lost.map(|(_, meta)| (meta.name.to_string(), meta.least_base())).collect(),
+            partial: docs.partial_bases(),
+        };
+        self.send(&Message::Subscribe(subscription), cx);
+        cx.docs.previews.hiding().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
+    }
+
+    fn by_checkpoint(
+        &mut self,
+        documents: &Documents,
+        of: fn(&Documents, DocId) -> Option<&Checkpoint>,
+    ) -> Vec<(Mention, Vec<String>)> {
+        let mut groups = BTreeMap::new();
+        for (doc, at) in documents.catalog.docs().filter_map(|doc| Some((doc, of(documents, doc)?))) {
+            groups.entry(at.index).or_insert((at, Vec::new())).1.push(documents.name(doc).to_string());
+        }
+        groups.into_values().map(|(at, names)| (self.outbox.mention(at), names)).collect()
+    }
+
+    fn tell_hiding(&mut self, doc: DocId, cx: &mut Surroundings) {
+        if self.upward && self.outbox.is_thin() {
+            let name = cx.docs.name(doc).clone();
+            self.send(&Message::Hiding { doc: &name }, cx);
+        }
+    }
+}

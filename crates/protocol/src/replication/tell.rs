@@ -27,7 +27,9 @@ impl Feed {
         }
         let levels = self.owed.keys().chain(self.theirs.previews.keys()).map(|&doc| self.whole_level(doc));
         let least = levels.fold(held, |least, level| if level.index < least.index { level } else { least }).clone();
-        if least.index > self.theirs.held.index {
+        // From before a write-off, this peer may not even know of all the documents that the checkpoint had.
+        let is_written_off = !turn.cx.docs.progress.write_offs(least.index, held.index).is_empty();
+        if least.index > self.theirs.held.index && !is_written_off {
             let mention = turn.outbox.mention(&least);
             turn.send(&Message::Holds(mention));
             self.note_held(&least);

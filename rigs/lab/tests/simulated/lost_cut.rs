@@ -80,3 +80,27 @@ fn an_operator_gives_a_cut_up_and_the_ship_that_had_it_gets_its_text_as_a_report
     assert_eq!(losses, Some(vec![Lost::Text(readings())]));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn nobody_is_told_that_it_holds_a_lost_cut_because_it_has_one_document_of_it() {
+    let (mut fleet, [base, hut, camp]) = Fleet::with_text([0, 1, 3], "wind");
+    fleet.agree(base, Order::SetVoters(vec![base, hut]));
+    fleet.isolate(&[camp]);
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.append(base, &readings());
+    fleet.create(base, "ice");
+    let ice = fleet.read(base, "ice").unwrap();
+    fleet.append_to(base, &ice, &readings());
+    fleet.settle();
+    fleet.toggle_watch(camp, Fleet::LOG, true);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.text(camp) != "wind");
+    fleet.isolate(&[camp]);
+    [base, hut].into_iter().for_each(|voter| fleet.restore(voter, &Backup::default()));
+    [base, hut].into_iter().for_each(|voter| fleet.start(voter));
+    fleet.run_for(Duration::from_secs(1));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(write_offs(&mut fleet, hut), Some(1));
+    fleet.assert_promises_kept();
+}

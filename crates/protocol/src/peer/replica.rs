@@ -34,9 +34,9 @@ impl Replica {
     /// Who this peer is matters only if there is damage to mend.
     pub(super) fn open(env: &mut Env, config: &Config, me: Option<PeerId>) -> Replica {
         let mut documents = Documents::open(&mut env.store, me, config.memory_budget_bytes);
-        let (mut reports, mut recovery) = (Reports::open(env), Recovery::open(&mut env.store));
+        let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
-        repair::load(env, &mut documents, &mut reports, &mut recovery);
+        repair::load(env, &mut documents, &mut reports);
         Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
     }
 
@@ -76,7 +76,7 @@ impl Replica {
             self.net_changes.interrupted.note_given_up(index);
             // Only a peer that has lost its place in the ledger can have a later base.
             if self.documents.catalog[doc].base.at < index {
-                repair::give_up(env, &mut self.documents, &mut self.reports, &mut self.recovery, doc);
+                repair::give_up(env, &mut self.documents, &mut self.reports, doc);
                 self.cleanup.acknowledger.renew_row();
             }
         }
@@ -114,9 +114,9 @@ impl Replica {
 
     /// Every document holds this checkpoint.
     pub(super) fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
-        let Replica { documents, reports, recovery, .. } = self;
+        let Replica { documents, reports, .. } = self;
         if documents.progress.held().index < checkpoint.index && checkpoint.index <= documents.progress.newest().index {
-            write_off::drop_documents(env, documents, reports, recovery, checkpoint.index);
+            write_off::drop_documents(env, documents, reports, checkpoint.index);
             self.note_held(env, checkpoint);
         }
     }

@@ -7,7 +7,7 @@ use super::refresh::Refresher;
 use super::reissue::{STEP_CHANGES, reissue};
 use super::unfinished::UnfinishedDeletes;
 use super::withdraw::{Doomed, withdraw};
-use super::{erase, rename, strand};
+use super::{rename, strand};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -184,22 +184,6 @@ impl Recovery {
     /// Deletes the targets that damage had taken from a re-issued delete, if they have arrived since.
     pub fn finish_deletes(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         self.deletes.finish(env, documents, reports, &mut self.claims);
-    }
-
-    /// Deletes all of a document's slots, and what recovery and reports keep of it. The caller sees to [`Documents`].
-    pub fn erase(&mut self, store: &mut Store, reports: &mut Reports, doc: DocId) {
-        erase::erase(store, reports, &mut self.deletes, doc);
-    }
-
-    /// Makes a document absent if it has neither base nor journal.
-    pub fn erase_if_unwritten(
-        &mut self,
-        store: &mut Store,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        doc: DocId,
-    ) {
-        erase::erase_if_unwritten(store, documents, reports, &mut self.deletes, doc);
     }
 
     /// Has a few stranded documents fetched first, the smallest ones. To want hundreds would hold up the open ones.

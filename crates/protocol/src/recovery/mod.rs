@@ -28,4 +28,5 @@ mod withdraw;
 
 pub use claim_timer::Parent;
 pub use driver::Recovery;
+pub use erase::{erase, erase_if_unwritten};
 pub use reconstruct::{in_stream_order, strand_loose};

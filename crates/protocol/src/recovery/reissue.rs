@@ -65,7 +65,7 @@ pub(super) fn reissue(
     claims.note_issued(outstanding);
     documents.stranded.remove(&mut env.store, doc);
     documents.rebuild_view(env, doc);
-    erase_if_unwritten(&mut env.store, documents, reports, deletes, doc);
+    erase_if_unwritten(&mut env.store, documents, reports, doc);
     let meta = &documents.catalog[doc];
     if copy.is_empty() && meta.exists() && meta.journal.is_empty() {
         // After damage it may rest on an empty base alone, since the change that created it is lost or revoked.

@@ -18,19 +18,13 @@ use std::ops::Range;
 
 const SLOT: Slot = Kind::Losses.slot(2);
 
-/// The targets, by document, under their first ids.
-pub(super) struct UnfinishedDeletes(BTreeMap<DocId, Version>);
+/// The targets under their first ids, by the name of their document. More damage may erase that document here, and it then
+/// comes back under another number.
+pub(super) struct UnfinishedDeletes(BTreeMap<String, Version>);
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
         UnfinishedDeletes(store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default())
-    }
-
-    /// After a restart its number may be another document's, or nobody's.
-    pub(super) fn forget(&mut self, store: &mut Store, doc: DocId) {
-        if self.0.remove(&doc).is_some() {
-            store.save(SLOT, &self.0);
-        }
     }
 
     /// For changes, as they were made, that have just been issued again.
@@ -40,7 +34,7 @@ impl UnfinishedDeletes {
         let missing = targets.without(&documents.shown_ids(doc));
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
-            self.0.entry(doc).or_default().merge(&documents.renames.all_original(missing));
+            self.0.entry(documents.name(doc).to_string()).or_default().merge(&documents.renames.all_original(missing));
             env.store.save(SLOT, &self.0);
         }
     }
@@ -53,8 +47,11 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
-        for doc in Vec::from_iter(self.0.keys().copied()) {
-            let targets = documents.renames.all_current(self.0[&doc].clone());
+        for name in Vec::from_iter(self.0.keys().cloned()) {
+            let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
+                continue;
+            };
+            let targets = documents.renames.all_current(self.0[&name].clone());
             let missing = targets.without(documents.have()).without(&documents.level(doc).cut);
             let arrived = targets.without(&missing);
             if arrived.is_empty() || !documents.is_current(doc) || documents.stranded.contains(doc) {
@@ -69,8 +66,8 @@ impl UnfinishedDeletes {
                 env.counts.bump("delete finished");
             }
             match documents.renames.all_original(missing) {
-                rest if rest.is_empty() => self.0.remove(&doc),
-                rest => self.0.insert(doc, rest),
+                rest if rest.is_empty() => self.0.remove(&name),
+                rest => self.0.insert(name, rest),
             };
             env.store.save(SLOT, &self.0);
         }

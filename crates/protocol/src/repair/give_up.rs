@@ -11,12 +11,12 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::journal::{self, Journal};
 use crate::documents::{BaseInfo, Documents, Fetch};
 use crate::env::{DocEvent, Env};
-use crate::recovery::Recovery;
+use crate::recovery::erase;
 use crate::reports::Reports;
 use driftline_text::Version;
 
 /// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
-pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery, doc: DocId) {
+pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
     if documents.catalog[doc].exists() {
         env.counts.bump("document given up");
         let copy = documents.visible_copy(env, doc);
@@ -33,7 +33,7 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
     documents.inventory.remove(&ids);
     documents.stranded.remove(&mut env.store, doc);
     documents.previews.remove(&mut env.store, doc);
-    recovery.erase(&mut env.store, reports, doc);
+    erase(&mut env.store, reports, doc);
     let meta = &mut documents.catalog[doc];
     (meta.base, meta.journal) = (BaseInfo::default(), Journal::default());
     (meta.fetch, meta.edited) = (Fetch::Difference, env.wall);

@@ -11,7 +11,7 @@ use crate::api::{Lost, Report};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
 use crate::env::Env;
-use crate::recovery::{Recovery, strand_loose};
+use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
 use crate::store::{Kind, Loss};
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ enum Trust {
 }
 
 /// Reads every document's name, journal and stranded changes, and the receipts. A sound disk is not written to.
-pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports, recovery: &mut Recovery) {
+pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     let orphans = Orphans::take(&mut env.store);
     reports.losses.report_own_holes(env);
     documents.catalog.load(env);
@@ -44,7 +44,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports, rec
         env.counts.bump("damage: nameless document");
         let text = readable_text(&mut env.store, doc, orphans.changes(doc));
         reports.losses.report(env, None, Lost::Text(text));
-        recovery.erase(&mut env.store, reports, doc);
+        erase(&mut env.store, reports, doc);
     }
 
     let has_lost_its_place =

@@ -10,7 +10,7 @@ use crate::change::{Change, DocId, Index};
 use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
-use crate::recovery::Recovery;
+use crate::recovery::erase_if_unwritten;
 use crate::reports::Reports;
 use crate::store::Kind;
 use driftline_text::{Document, Edit};
@@ -65,13 +65,7 @@ fn make_preview_the_base(
 }
 
 /// For any other peer, on coming to hold `checkpoint`: a document for which no base came was written off altogether.
-pub fn drop_documents(
-    env: &mut Env,
-    documents: &mut Documents,
-    reports: &mut Reports,
-    recovery: &mut Recovery,
-    checkpoint: Index,
-) {
+pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Reports, checkpoint: Index) {
     let passed = documents.progress.write_offs(documents.progress.held().index, checkpoint);
     let Some(index) = passed.last().map(|write_off| write_off.index) else { return };
     let got_no_base = |meta: &Metadata| meta.condition() == Condition::Sound && meta.base.at < index;
@@ -88,7 +82,7 @@ pub fn drop_documents(
         env.store.want_flush();
         documents.rebuild_view(env, doc);
         if !documents.stranded.contains(doc) {
-            recovery.erase_if_unwritten(&mut env.store, documents, reports, doc);
+            erase_if_unwritten(&mut env.store, documents, reports, doc);
         }
     }
 }

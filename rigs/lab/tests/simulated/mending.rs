@@ -77,7 +77,7 @@ fn a_lost_edit_is_named_though_the_peer_restarts_before_it_has_a_ledger_again() 
 }
 
 #[test]
-fn an_unfinished_delete_goes_with_its_document() {
+fn an_unfinished_delete_outlasts_the_name_of_its_document() {
     let mut fleet = at_sea("Day 1.\n");
     fleet.append(MATE, "Route is safe.\n");
     fleet.run_for(MOMENT);
@@ -89,7 +89,9 @@ fn an_unfinished_delete_goes_with_its_document() {
     fleet.stop(SHIP);
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
     come_home(&mut fleet, SHIP);
+    come_home(&mut fleet, MATE);
     assert_eq!(fleet.text(SHIP), "Day 1.\n");
+    fleet.assert_promises_kept();
 }
 
 #[test]

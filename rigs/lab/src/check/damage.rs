@@ -18,6 +18,8 @@ pub struct Damage {
     pub unreportable: Version,
     /// What each blow has spoilt, and the least number that a report of it can have. An older report is about something else.
     pub blows: Vec<(Version, u64)>,
+    /// What the disk answered for at the first blow since its peer last started.
+    pub had_when_struck: Option<Version>,
 }
 
 impl Damage {

@@ -284,6 +284,7 @@ impl Record {
     /// report of a loss will have at least the number `next_loss`.
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
         self.damage.is_any = true;
+        self.damage.had_when_struck.get_or_insert_with(|| self.entrusted.clone());
         self.damage.blows.push((self.renames.first_ids(spoilt).into_owned(), next_loss));
         // What an earlier blow had spoilt may have come back since, and must then be handed back like the rest.
         self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(nameless));
@@ -292,6 +293,11 @@ impl Record {
         let excused = self.damage.excused();
         self.ever_spoilt.merge(&excused);
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
+    }
+
+    /// The others' changes that it has taken in since a blow. None if there has been none since the last call.
+    pub fn take_arrivals_since_damage(&mut self) -> Option<Version> {
+        Some(self.entrusted.without(&self.damage.had_when_struck.take()?).without(&self.saved))
     }
 
     /// Damage has taken reports of earlier losses, and with them any text that was handed back.

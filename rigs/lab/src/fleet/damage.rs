@@ -26,6 +26,8 @@ struct Survey {
     changes: Vec<Span>,
     /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
     stranded: Version,
+    /// The documents whose journals have a hole.
+    holed: Vec<String>,
 }
 
 impl Survey {
@@ -36,7 +38,10 @@ impl Survey {
             disk.read_log().unwrap_or_default()
         });
         let mut store = Store::open(Box::new(disk)).expect("no damage keeps a store from opening");
-        let (has_loss, damaged) = (store.loss().is_some(), store.find_damaged().iter().map(|slot| slot.kind).collect());
+        let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
+        let damaged = slots.iter().map(|slot| slot.kind).collect();
+        let journals = slots.iter().filter(|slot| slot.kind == Kind::Journal);
+        let holed = journals.filter_map(|slot| store.try_load(Kind::Entry.slot(slot.number)).ok()?).collect();
         let (mut changes, mut nameless) = (Vec::new(), Version::default());
         for (doc, change) in readable_changes(&mut store) {
             if doc.is_some() { changes.push(change.span()) } else { nameless.insert(change.span()) }
@@ -47,7 +52,11 @@ impl Survey {
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
         let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
         let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded }
+        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded, holed }
+    }
+
+    fn next_loss(&self) -> u64 {
+        self.losses.last().map_or(0, |loss| loss.number + 1)
     }
 
     fn may_lack_reports(&self) -> bool {
@@ -98,7 +107,7 @@ impl Fleet {
         if own > places.len() && harm == Harm::FlipBit && !after.has_loss {
             record.fail(self.now, format!("cannot read {own} of its own edits, for {} flipped bits", places.len()));
         }
-        let next_loss = after.losses.last().map_or(0, |loss| loss.number + 1);
+        let next_loss = after.next_loss();
         if after.losses != before.losses {
             record.lose_earlier_losses(next_loss);
         }
@@ -111,6 +120,19 @@ impl Fleet {
         }
         record.damaged(&spoilt, &after.nameless, next_loss);
         true
+    }
+
+    /// Before a start. Others' changes that a running peer journalled behind a hole may lean on what was in it.
+    pub(super) fn note_changes_behind_holes(&mut self, peer: usize) {
+        let host = &mut self.machines[peer].host;
+        let Some(arrived) = host.record.take_arrivals_since_damage() else { return };
+        let survey = Survey::of(&host.disk);
+        let journalled = survey.holed.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten();
+        let spoilt = arrived.intersection(&journalled.copied().collect()).without(&survey.named);
+        if !spoilt.is_empty() {
+            host.record.damaged(&spoilt, &Version::default(), survey.next_loss());
+            self.say(format_args!("that has also spoilt [{}], which came later", ids(&spoilt)));
+        }
     }
 
     /// Flips a bit in the base of the peer's document with this number, if that has reached the disk.

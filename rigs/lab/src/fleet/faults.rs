@@ -95,6 +95,9 @@ impl Fleet {
             return;
         }
         self.say(format_args!("{peer} starts or resumes"));
+        if !self.machines[peer].host.is_running() {
+            self.note_changes_behind_holes(peer);
+        }
         let Machine { host, frozen, .. } = &mut self.machines[peer];
         frozen.take().into_iter().flatten().for_each(|packet| host.receive(self.now, packet.from, &packet.bytes));
         if !host.is_running() {

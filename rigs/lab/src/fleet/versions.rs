@@ -30,6 +30,23 @@ impl Versions {
         })
     }
 
+    /// The re-issued text that this change hangs on, by its anchors and theirs. Wherever that goes, the change follows.
+    pub fn passage_of(&self, doc: &str, ids: Span) -> Vec<char> {
+        let (mut passage, mut ends, mut seen) = (Vec::new(), vec![ids], Version::default());
+        while let Some(end) = ends.pop() {
+            for (edit, _) in self.0[doc].iter().filter(|(_, is_reissue)| *is_reissue) {
+                let Edit::Insert { id, anchor, text, .. } = edit else { continue };
+                if is_in(end, *id) || is_in(edit.span(), end.start) {
+                    passage.extend(text.chars().take((end.end().counter - id.counter) as usize));
+                    let anchor = anchor.filter(|&anchor| !seen.contains(anchor)).map(Span::from);
+                    seen.extend(anchor);
+                    ends.extend(anchor);
+                }
+            }
+        }
+        passage
+    }
+
     /// What a client saw that was told of each change singly, just after the last version of this one.
     pub fn text_on_arrival(&self, doc: &str, ids: Span) -> String {
         let newest = BTreeMap::from_iter(self.0[doc].iter().enumerate().map(|(at, (edit, _))| (edit.id(), (at, edit))));

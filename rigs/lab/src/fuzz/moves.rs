@@ -7,8 +7,13 @@ use std::collections::BTreeSet;
 /// Whether the edit lost a left neighbour, or changed sides with a character that was shown together with it.
 ///
 /// A peer takes many changes at once, so that character may be gone before the edit shows on its other side. It is then
-/// enough that the text which the edit hangs on was shown there.
-pub fn has_moved(report: &Report, texts: &BTreeSet<String>, is_gone: impl Fn(char) -> bool) -> bool {
+/// enough that the text which the edit hangs on was shown there: its `passage`, or what stood just before that.
+pub fn has_moved(
+    report: &Report,
+    passage: Vec<char>,
+    texts: &BTreeSet<String>,
+    is_gone: impl Fn(char) -> bool,
+) -> bool {
     let own = FxHashSet::from_iter(report.text.chars());
     let with_it = Vec::from_iter(texts.iter().filter(|text| text.contains(|it| own.contains(&it))));
     let left_neighbours = |of: &FxHashSet<char>| {
@@ -29,7 +34,7 @@ pub fn has_moved(report: &Report, texts: &BTreeSet<String>, is_gone: impl Fn(cha
         }
         left.intersection(&right).any(|other| shown_with.contains(other))
     };
-    let mut passage = own.clone();
+    let mut passage = FxHashSet::from_iter(own.iter().copied().chain(passage));
     for _ in 0..3 {
         passage.extend(left_neighbours(&passage));
     }

@@ -88,7 +88,7 @@ impl Places {
         let idle = moved.iter().filter(|_| !has_patchwork).filter(|report| {
             let mut texts = fleet.texts[&*report.doc].clone();
             texts.insert(fleet.versions.text_on_arrival(&report.doc, report.ids));
-            !has_moved(report, &texts, is_gone)
+            !has_moved(report, fleet.versions.passage_of(&report.doc, report.ids), &texts, is_gone)
         });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| it.leads_in || !has_patchwork) {

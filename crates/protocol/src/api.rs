@@ -383,7 +383,7 @@ pub struct Health {
     pub held: Index,
     /// How many it has.
     pub documents: usize,
-    /// Deleted characters still kept, in memory or on disk. Deletes that are not folded yet count in full.
+    /// Deleted characters still kept, in memory or on disk. Deletes that are not compacted yet count in full.
     pub markers: u64,
     /// Heap held by documents, and by unwritten data.
     pub memory_bytes: usize,

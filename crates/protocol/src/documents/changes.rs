@@ -68,9 +68,8 @@ impl Documents {
         edit_id: Option<&str>,
     ) -> Result<Authored, Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
-        let basis = self.shown(doc).index;
         // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
-        let stranded = self.shows_old_copy(doc) || basis < self.stability.stable();
+        let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
         if stranded && self.views.has_shed(doc) {
             // It is about to become the old copy.
@@ -79,8 +78,7 @@ impl Documents {
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
-        let edits = self.edit_view(env, doc, first, &splices)?;
-        let change = Change { basis, edits };
+        let change = self.edit_view(env, doc, first, &splices)?;
         let ids = change.span();
         env.effects.witness(|| Witness::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
         self.catalog.note_edited(env, doc, env.wall);
@@ -96,8 +94,9 @@ impl Documents {
         Ok(Authored { revision, ids, dead: None })
     }
 
-    /// Applies `splices` to the view alone. If some peer would not take the edits, the view is left as it was.
-    fn edit_view(&mut self, env: &mut Env, doc: DocId, first: Id, splices: &[Splice]) -> Result<Edits, Rejection> {
+    /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.
+    fn edit_view(&mut self, env: &mut Env, doc: DocId, first: Id, splices: &[Splice]) -> Result<Change, Rejection> {
+        let basis = self.shown(doc).index;
         let (most_bytes, most_clock) =
             (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
         let document = &mut self.view(env, doc)?.document;
@@ -105,10 +104,10 @@ impl Documents {
         if inserted_bytes > MAX_INSERTED_BYTES.min(MAX_TEXT_BYTES.saturating_sub(document.live_bytes())) {
             return Err(Rejection::TooLarge);
         }
-        let change = edits_of(document, first, splices).ok().map(|edits| Change { basis: Default::default(), edits });
+        let change = edits_of(document, first, splices).ok().map(|edits| Change { basis, edits });
         // It must fit both as it is, and in whatever form it may be issued again.
         if let Some(change) = change.filter(|it| it.most_unpacked_bytes() <= most_bytes && it.clock() <= most_clock) {
-            return Ok(change.edits);
+            return Ok(change);
         }
         env.counts.bump("edit too large");
         let document = self.visible_copy(env, doc).unwrap_or_else(|| env.store.fail(damaged(Kind::Base.slot(doc.0))));
@@ -158,10 +157,8 @@ impl Documents {
     }
 }
 
-type Edits = SmallVec<[Edit; 1]>;
-
 /// Applies `splices`. No splice at all makes the empty delete by which a document is created.
-fn edits_of(document: &mut Document, mut id: Id, splices: &[Splice]) -> Result<Edits, Error> {
+fn edits_of(document: &mut Document, mut id: Id, splices: &[Splice]) -> Result<SmallVec<[Edit; 1]>, Error> {
     let mut edits = SmallVec::new();
     for splice in splices {
         if splice.deleted > 0 {

@@ -96,7 +96,7 @@ impl Transition<'_> {
     }
 
     fn claim(&mut self, claim: Claim) -> Result<(), Denial> {
-        // Edits inside a cut can never die, and peers fold them for good.
+        // Edits inside a cut can never die, and peers compact them for good.
         if Rule::FreshClaim.holds() && claim.ids.overlaps(&self.ledger.newest.cut) {
             return Err(Denial::InCut);
         }

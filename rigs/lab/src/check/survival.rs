@@ -81,7 +81,7 @@ impl Fates {
             }
             let mut own = record.remembered.without(&self.refused);
             if record.damage.is_any {
-                // What it had folded would come back, if it could be in contact.
+                // What it had compacted would come back, if it could be in contact.
                 own = own.without(&self.held);
             }
             if let Some(ids) = look.island.map_or(&own, |island| &due[&island]).without(&look.have).spans().next() {

@@ -1,4 +1,4 @@
-//! The blobs of a whole fleet's disks, each kept once. Peers that fold the same changes write the same base.
+//! The blobs of a whole fleet's disks, each kept once. Peers that compact the same changes write the same base.
 
 use driftline_protocol::store::Blob;
 use rustc_hash::{FxBuildHasher, FxHashMap};

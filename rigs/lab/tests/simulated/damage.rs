@@ -130,7 +130,7 @@ fn an_edit_after_a_damaged_one_of_anothers_lands_at_its_own_anchor() {
 }
 
 #[test]
-fn a_patchwork_shows_nothing_of_others_out_of_its_place() {
+fn a_reconstructed_copy_shows_nothing_of_others_out_of_its_place() {
     let mut fleet = at_sea("Day 1.\nEnd.");
     fleet.create(SHIP, "notes");
     fleet.insert_after(MATE, "Day 1.\n", "Fog lifting. ");

@@ -124,7 +124,7 @@ fn an_edit_that_a_cut_covers_is_not_called_lost_by_a_peer_that_has_lost_its_chec
     let mut fleet = alone_at_sea("Day 1.\nx");
     [SHIP, MATE].into_iter().for_each(|peer| come_home(&mut fleet, peer));
     let ids = fleet.append_as(SHIP, "reading-1", "-41 C");
-    // Purging this folds the edit into the base.
+    // Purging this compacts the edit into the base.
     fleet.delete(SHORE[0], "x");
     fleet.settle();
     fleet.isolate(&[SHIP]);

@@ -309,7 +309,7 @@ fn a_members_delete_is_a_rival_though_it_reached_the_ship_before_any_cut() {
     fleet.assert_promises_kept();
 }
 
-/// The ship folds in order to send a whole base to a shipmate that is far behind.
+/// The ship compacts in order to send a whole base to a shipmate that is far behind.
 #[test]
 fn an_edit_that_is_folded_before_its_author_returns_is_reported() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");

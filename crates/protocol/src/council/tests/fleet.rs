@@ -1,7 +1,7 @@
 //! A fleet on virtual time. Council messages are delayed, lost and doubled; ledgers and edits spread in rounds.
 
 use super::oracle::Oracle;
-use super::peer::{Issue, Library, Peer, Running, profile};
+use super::peer::{Issue, ModelReplica, Peer, Running, profile};
 use crate::change::Index;
 use crate::config::Config;
 use crate::council::{Context, Council, MotionId};
@@ -97,7 +97,7 @@ impl Fleet {
         self.ledger().roster().members().all(|member| {
             let peer = &self.peers[usize::from(member.id.0)];
             let is_stable =
-                |ledger: &Ledger| ledger.all_acknowledged_stable() && *ledger.stable().cut == peer.library.have;
+                |ledger: &Ledger| ledger.all_acknowledged_stable() && *ledger.stable().cut == peer.replica.have;
             peer.ledger().is_some_and(|ledger| ledger == self.ledger() && is_stable(ledger))
         })
     }
@@ -119,19 +119,19 @@ impl Fleet {
         self.peers[peer].disk.lose_power();
     }
 
-    pub fn back_up(&self, peer: usize) -> (MemoryDisk, Library) {
-        (self.peers[peer].disk.fork(), self.peers[peer].library.clone())
+    pub fn back_up(&self, peer: usize) -> (MemoryDisk, ModelReplica) {
+        (self.peers[peer].disk.fork(), self.peers[peer].replica.clone())
     }
 
     /// Starts the peer on another disk.
-    pub fn restore(&mut self, peer: usize, (disk, library): &(MemoryDisk, Library)) {
+    pub fn restore(&mut self, peer: usize, (disk, replica): &(MemoryDisk, ModelReplica)) {
         self.stop(peer);
-        (self.peers[peer].disk, self.peers[peer].library) = (disk.fork(), library.clone());
+        (self.peers[peer].disk, self.peers[peer].replica) = (disk.fork(), replica.clone());
         self.start(peer);
     }
 
     pub fn wipe(&mut self, peer: usize) {
-        self.restore(peer, &(MemoryDisk::new(), Library::default()));
+        self.restore(peer, &(MemoryDisk::new(), ModelReplica::default()));
     }
 
     /// Puts these peers on a side of their own, and the rest together.
@@ -140,12 +140,12 @@ impl Fleet {
     }
 
     pub fn edit(&mut self, peer: usize) -> Option<Id> {
-        let Peer { running, library, .. } = &mut self.peers[peer];
+        let Peer { running, replica, .. } = &mut self.peers[peer];
         let running = running.as_mut().filter(|running| running.council.ledger().is_some())?;
-        let (id, issue) = (running.next_id, Issue { basis: library.held, claim: Index(0) });
+        let (id, issue) = (running.next_id, Issue { basis: replica.held, claim: Index(0) });
         running.next_id = id.plus(1);
-        library.add(id, issue);
-        library.read(running.council.ledger()?);
+        replica.add(id, issue);
+        replica.read(running.council.ledger()?);
         self.oracle.issues.insert(id, issue);
         Some(id)
     }
@@ -181,9 +181,9 @@ impl Fleet {
         let describe = |peer: &Peer| {
             let (council, ledger) = (&peer.running.as_ref()?.council, peer.ledger()?);
             let indices =
-                [ledger.index(), ledger.news(), ledger.stable().index, peer.library.held].map(|index| index.0);
+                [ledger.index(), ledger.news(), ledger.stable().index, peer.replica.held].map(|index| index.0);
             let row = ledger.roster().by_key(&peer.profile.key).map(|me| (me.standing, ledger.row(me.id)));
-            let (tail, voters, status) = (peer.library.tail.len(), ledger.voters(), council.status());
+            let (tail, voters, status) = (peer.replica.tail.len(), ledger.voters(), council.status());
             Some(format!("read, news, stable, held {indices:?} {row:?} tail {tail} {voters:?} {status:?}"))
         };
         self.peers.iter().map(|peer| describe(peer).unwrap_or_default()).collect()
@@ -258,16 +258,16 @@ impl Fleet {
         let [sender, receiver] = self.peers.get_disjoint_mut([from, to]).unwrap();
         let (Some(ledger), Some(running)) = (sender.ledger(), &mut receiver.running) else { return };
         let read = running.council.ledger().map_or(Index(0), Ledger::index);
-        let has_read = [read, sender.library.read, receiver.library.read] == [ledger.index(); 3];
+        let has_read = [read, sender.replica.read, receiver.replica.read] == [ledger.index(); 3];
         if read < ledger.index() {
             if self.rng.random_bool(0.7)
                 && let Err(refusal) = running.council.learn(&mut running.store, ledger.update_since(read))
             {
                 return self.refused_updates.push(refusal);
             }
-        } else if both_members && has_read && !receiver.library.have.includes(&sender.library.have) {
-            receiver.library.have.merge(&sender.library.have);
-            receiver.library.tail.extend(&sender.library.tail);
+        } else if both_members && has_read && !receiver.replica.have.includes(&sender.replica.have) {
+            receiver.replica.have.merge(&sender.replica.have);
+            receiver.replica.tail.extend(&sender.replica.tail);
         } else {
             return;
         }
@@ -276,26 +276,26 @@ impl Fleet {
 
     fn poll(&mut self, number: usize) {
         let (now, parent, contact) = (self.now, self.parent(number).map(id), self.contact(number));
-        let Peer { running: Some(running), library, busy_until, .. } = &mut self.peers[number] else { return };
-        let (Running { council, store, acknowledged, .. }, had_read) = (running, library.read);
+        let Peer { running: Some(running), replica, busy_until, .. } = &mut self.peers[number] else { return };
+        let (Running { council, store, acknowledged, .. }, had_read) = (running, replica.read);
         if let Some(ledger) = council.ledger().filter(|_| now >= *busy_until) {
-            library.read(ledger);
-            if library.have.includes(&ledger.newest().cut) {
-                library.held = ledger.newest().index;
+            replica.read(ledger);
+            if replica.have.includes(&ledger.newest().cut) {
+                replica.held = ledger.newest().index;
                 let best = self.oracle.acknowledged.entry(id(number)).or_default();
-                *best = library.held.max(*best);
+                *best = replica.held.max(*best);
             }
             let is_owed = |edit: &&Id| {
                 let author = PeerId::author_of(edit.stream);
                 author == id(number) || !ledger.roster().is_member(author)
             };
-            let row = (library.held, library.tail.keys().filter(is_owed).map(|&edit| edit.into()).collect());
+            let row = (replica.held, replica.tail.keys().filter(is_owed).map(|&edit| edit.into()).collect());
             if acknowledged.replace(row.clone()).as_ref() != Some(&row) {
                 council.acknowledge(now, Row { member: id(number), acknowledged: row.0, owed: row.1 });
             }
         }
         let wall = Wall { unix_seconds: (now.micros / 1_000_000).saturating_add_signed(self.wall_error_seconds) };
-        let (have, read, lag) = (&library.have, library.read, self.lag);
+        let (have, read, lag) = (&replica.have, replica.read, self.lag);
         council.advance(
             now,
             Context {
@@ -303,7 +303,7 @@ impl Fleet {
                 wall,
                 have,
                 read,
-                held: library.held,
+                held: replica.held,
                 lacks_in_vain: false,
                 parent,
                 contact: &contact,

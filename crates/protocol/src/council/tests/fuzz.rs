@@ -13,7 +13,7 @@ use std::ops::Range;
 
 /// Claims an edit whether or not it is stranded, which is legal, and makes races with cuts common.
 fn claim(fleet: &mut Fleet, peer: usize, nonce: u64) -> Option<Id> {
-    let edit = *fleet.peers[peer].library.tail.keys().choose(&mut fleet.rng)?;
+    let edit = *fleet.peers[peer].replica.tail.keys().choose(&mut fleet.rng)?;
     let ids = Version::from_iter([edit.into()]);
     fleet.submit(peer, peer, Motion::Claim(Claim { ids, ..Claim::of_nothing(id(peer), nonce, Index(u64::MAX)) }));
     Some(edit)
@@ -24,11 +24,11 @@ fn reissue(fleet: &mut Fleet, peer: usize, nonce: u64, edit: Id) -> bool {
     let Some(ledger) = fleet.peers[peer].ledger().cloned() else { return true };
     let newest = ledger.claims_after(Index(0)).rfind(|(_, claim)| claim.ids.contains(edit));
     let Some((claim, _)) = newest.filter(|(_, claim)| claim.nonce == nonce) else { return false };
-    let library = &mut fleet.peers[peer].library;
-    let issue = Issue { basis: library.held, claim };
-    library.read(&ledger);
-    library.add(edit, issue);
-    library.read(&ledger);
+    let replica = &mut fleet.peers[peer].replica;
+    let issue = Issue { basis: replica.held, claim };
+    replica.read(&ledger);
+    replica.add(edit, issue);
+    replica.read(&ledger);
     let known = fleet.oracle.issues.entry(edit).or_insert(issue);
     *known = std::cmp::max_by_key(*known, issue, |issue| issue.claim);
     true
@@ -38,8 +38,8 @@ fn reissue(fleet: &mut Fleet, peer: usize, nonce: u64, edit: Id) -> bool {
 fn has_spare_copies(fleet: &Fleet, peer: usize) -> bool {
     let others = fleet.peers.iter().enumerate().filter(|&(other, _)| other != peer);
     let mut others =
-        others.map(|(_, other)| other).filter(|other| other.library.read >= fleet.peers[peer].library.read);
-    others.any(|other| other.library.have.includes(&fleet.peers[peer].library.have))
+        others.map(|(_, other)| other).filter(|other| other.replica.read >= fleet.peers[peer].replica.read);
+    others.any(|other| other.replica.have.includes(&fleet.peers[peer].replica.have))
 }
 
 fn is_confirmed(fleet: &Fleet, peer: usize) -> bool {
@@ -99,7 +99,7 @@ fn run(seed: u64) -> Fleet {
     // The last copy of part of the cut may be on a removed peer. Real ones return by themselves.
     let returns = |fleet: &Fleet| {
         let members = fleet.ledger().roster().members().map(|member| &fleet.peers[usize::from(member.id.0)]);
-        let held: Version = members.flat_map(|member| member.library.have.spans()).collect();
+        let held: Version = members.flat_map(|member| member.replica.have.spans()).collect();
         !held.includes(&fleet.ledger().newest().cut)
     };
     fleet.within(MINUTE * 5, |fleet| fleet.is_clean() || returns(fleet));

@@ -117,7 +117,7 @@ fn a_leader_that_cannot_acknowledge_the_cut_removes_nobody_for_not_doing_so() {
     assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
     fleet.edit(0);
     fleet.within(MINUTE * 2, Fleet::is_clean);
-    fleet.peers.iter_mut().for_each(|peer| peer.library.have = Default::default());
+    fleet.peers.iter_mut().for_each(|peer| peer.replica.have = Default::default());
     fleet.edit(1);
     fleet.run(HOUR);
     assert_eq!((fleet.ledger().silence().blockers().len(), fleet.ledger().epoch()), (4, 1));

@@ -18,7 +18,7 @@ pub struct Issue {
 }
 
 #[derive(Clone, Default)]
-pub struct Library {
+pub struct ModelReplica {
     pub have: Version,
     /// What it holds beyond the cut.
     pub tail: BTreeMap<Id, Issue>,
@@ -26,7 +26,7 @@ pub struct Library {
     pub held: Index,
 }
 
-impl Library {
+impl ModelReplica {
     pub fn add(&mut self, id: Id, issue: Issue) {
         self.have.insert(id.into());
         self.tail.insert(id, issue);
@@ -51,11 +51,11 @@ pub struct Peer {
     pub profile: Profile,
     pub contacts: Vec<Key>,
     pub disk: MemoryDisk,
-    pub library: Library,
+    pub replica: ModelReplica,
     pub running: Option<Running>,
     /// Peers on one side reach each other.
     pub side: u8,
-    /// Its library is busy, and reads no ledger until then.
+    /// Its replica is busy, and reads no ledger until then.
     pub busy_until: Time,
     pub sent_bytes: usize,
 }
@@ -69,8 +69,8 @@ pub struct Running {
 
 impl Peer {
     pub fn new(profile: Profile, disk: MemoryDisk) -> Peer {
-        let (library, busy_until) = (Library::default(), Time::default());
-        Peer { profile, contacts: Vec::new(), disk, library, running: None, side: 0, busy_until, sent_bytes: 0 }
+        let (replica, busy_until) = (ModelReplica::default(), Time::default());
+        Peer { profile, contacts: Vec::new(), disk, replica, running: None, side: 0, busy_until, sent_bytes: 0 }
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {

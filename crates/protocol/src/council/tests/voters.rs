@@ -192,6 +192,6 @@ fn a_lone_voter_leaves_only_once_another_member_holds_its_cut() {
     fleet.within(MINUTE, |fleet| fleet.ledger().newest().cut.contains(edit));
     fleet.cut_off(&[]);
     assert_eq!(fleet.ask(0, remove(&[0])), Ok(()));
-    assert!(fleet.peers[1].library.have.contains(edit));
+    assert!(fleet.peers[1].replica.have.contains(edit));
     fleet.within(MINUTE * 4, Fleet::is_clean);
 }

@@ -131,6 +131,15 @@ impl Shelf {
         self.replica.install(&mut self.env, installing)
     }
 
+    /// A newer checkpoint comes, and a preview of it that has none of the old text.
+    fn preview_of_snow(&mut self) -> Result<(), Unfit> {
+        self.ledger.record(0, self.ledger.all_in(&Version::default()));
+        self.read_ledger();
+        let (at, bytes) = (self.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
+        let (since, purged) = Default::default();
+        self.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes })
+    }
+
     fn damage(&mut self, kind: Kind) {
         self.env.store.want_flush();
         self.env.store.commit().unwrap();
@@ -211,12 +220,7 @@ fn a_preview_that_would_hide_a_shipmates_edit_is_refused() {
 }
 
 fn refuses_a_preview(mut shelf: Shelf) {
-    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
-    shelf.read_ledger();
-
-    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast());
-    let (since, purged) = Default::default();
-    assert!(shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes: bytes.into() }).is_err());
+    assert!(shelf.preview_of_snow().is_err());
     assert_eq!(shelf.peek(), "ice floe");
     assert_eq!(shelf.replica.documents.catalog[LOG].fetch, Fetch::WholeBase);
 }
@@ -224,11 +228,7 @@ fn refuses_a_preview(mut shelf: Shelf) {
 #[test]
 fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() {
     let mut shelf = Shelf::new();
-    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
-    shelf.read_ledger();
-    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
-    let (since, purged) = Default::default();
-    shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
+    shelf.preview_of_snow().unwrap();
     assert_eq!(shelf.transcript().and_then(Transcript::into_text).unwrap(), "snow");
 
     let mut shelf = Shelf::new();
@@ -245,11 +245,7 @@ fn a_transcript_is_of_the_preview_or_the_old_copy_and_never_of_a_damaged_base() 
 #[test]
 fn a_change_that_dies_while_a_preview_hides_it_is_kept() {
     let mut shelf = Shelf::new();
-    shelf.ledger.record(0, shelf.ledger.all_in(&Version::default()));
-    shelf.read_ledger();
-    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(OTHER, "snow").snapshot_fast().into());
-    let (since, purged) = Default::default();
-    shelf.install(NetChange { since, at, purged, form: Form::PreviewImage, bytes }).unwrap();
+    shelf.preview_of_snow().unwrap();
     let hidden = shelf.receive(Id { stream: OTHER.stream(1 << 20), counter: 0 }, Some(2), " floe");
     assert_eq!(shelf.peek(), "snow");
     shelf.kill(hidden);

@@ -1,7 +1,7 @@
 //! The moves that damage a disk: flipped bits, zeroed sectors, unreadable and vanished blobs, and lost commits.
 //!
 //! A document that is damaged on every disk needs an operator. So, as in TigerBeetle's simulator, one sound copy is always
-//! spared: that of a member which has all that the victim has folded. Edits that no cut holds get no such protection.
+//! spared: that of a member which has all that the victim has compacted. Edits that no cut holds get no such protection.
 
 use super::Storm;
 use driftline_protocol::Inspector;

@@ -10,27 +10,29 @@ use utoipa::{PartialSchema, ToSchema};
 /// Names one text of one document on one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
-#[schema(value_type = String, pattern = "^[0-9a-f]{16}$")]
-pub struct Version(pub Revision);
+#[schema(as = Version, value_type = String, pattern = "^[0-9a-f]{16}$")]
+pub struct RevisionTag(pub Revision);
 
-impl From<Version> for String {
-    fn from(Version(revision): Version) -> String {
+impl From<RevisionTag> for String {
+    fn from(RevisionTag(revision): RevisionTag) -> String {
         format!("{:016x}", revision.0)
     }
 }
 
-impl TryFrom<String> for Version {
+impl TryFrom<String> for RevisionTag {
     type Error = &'static str;
 
-    fn try_from(text: String) -> Result<Version, Self::Error> {
-        u64::from_str_radix(&text, 16).map(|number| Version(Revision(number))).or(Err("not a version that a peer gave"))
+    fn try_from(text: String) -> Result<RevisionTag, Self::Error> {
+        u64::from_str_radix(&text, 16)
+            .map(|number| RevisionTag(Revision(number)))
+            .or(Err("not a version that a peer gave"))
     }
 }
 
 /// Names a saved edit for good, on every peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
-#[schema(value_type = String, pattern = "^[0-9a-f]{16}:[0-9]+:[0-9]+$")]
+#[schema(as = Version, value_type = String, pattern = "^[0-9a-f]{16}:[0-9]+:[0-9]+$")]
 pub struct Ids(pub Span);
 
 impl From<Ids> for String {

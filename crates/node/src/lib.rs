@@ -32,13 +32,13 @@ pub mod schema;
 pub mod ticket;
 // These two are public only for the tests and the lab.
 #[doc(hidden)]
-pub mod transport;
+pub mod observation_log;
 #[doc(hidden)]
-pub mod witness_log;
+pub mod transport;
 
 pub use driftline_protocol::ledger::Policy;
 pub use folder::{Folder, Settings, found_fleet};
-pub use ids::{Ids, Patch, Version};
+pub use ids::{Ids, Patch, RevisionTag};
 pub use live::FromPeer;
 pub use node::{Node, Text, Watch};
 pub use problem::{Code, Problem};

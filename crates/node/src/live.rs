@@ -1,6 +1,6 @@
 //! The messages of a live WebSocket. `docs/api.md` says what each means.
 
-use crate::ids::{Ids, Patch, Version};
+use crate::ids::{Ids, Patch, RevisionTag};
 use crate::problem::{Code, Problem};
 use crate::schema;
 use driftline_protocol::api::Reach;
@@ -38,7 +38,7 @@ pub enum LiveRequest {
         /// A retry with the same id takes effect once.
         id: String,
         /// The version that positions refer to. The current one, if none.
-        base: Option<Version>,
+        base: Option<RevisionTag>,
         /// In order.
         patches: Vec<Patch>,
     },
@@ -74,7 +74,7 @@ pub enum FromPeer {
         /// All of it.
         text: String,
         /// Names this text.
-        version: Version,
+        version: RevisionTag,
         /// False from a start until this peer has caught up with another member.
         confirmed: bool,
         /// How many deleted characters it still keeps.
@@ -92,7 +92,7 @@ pub enum FromPeer {
         /// The document's name.
         doc: Arc<str>,
         /// Names the text after it.
-        version: Version,
+        version: RevisionTag,
         /// In order.
         patches: Vec<Patch>,
         /// None if the copy was replaced as a whole, in catching up.
@@ -113,7 +113,7 @@ pub enum FromPeer {
         /// The client's.
         id: String,
         /// Names the text after it.
-        version: Version,
+        version: RevisionTag,
         /// Name it for good, on every peer.
         ids: Ids,
     },

@@ -2,7 +2,7 @@
 
 use crate::engine::{Engine, Handle, Inbox, Outbox};
 use crate::folder::{Folder, Lock};
-use crate::ids::{Ids, Patch, Version};
+use crate::ids::{Ids, Patch, RevisionTag};
 use crate::live::{FromPeer, LiveRequest};
 use crate::problem::Problem;
 use crate::random;
@@ -33,7 +33,7 @@ pub struct Text {
     /// All of it.
     pub text: String,
     /// What to give [`Node::edit`] as the base of patches to this text.
-    pub version: Version,
+    pub version: RevisionTag,
 }
 
 /// What happens to one document, from the call to [`Node::watch`] until this is dropped.
@@ -68,7 +68,7 @@ impl Node {
     /// This peer's text, whether or not it is in contact with others.
     pub async fn read(&self, doc: &str) -> Result<Text, Problem> {
         match self.engine.request(Request::Read { doc: doc.into() }).await? {
-            Reply::Text { text, revision, .. } => Ok(Text { text, version: Version(revision) }),
+            Reply::Text { text, revision, .. } => Ok(Text { text, version: RevisionTag(revision) }),
             other => unreachable!("a read was answered with {other:?}"),
         }
     }
@@ -79,15 +79,15 @@ impl Node {
         &self,
         doc: &str,
         id: &str,
-        base: Version,
+        base: RevisionTag,
         patches: Vec<Patch>,
-    ) -> Result<(Version, Ids), Problem> {
+    ) -> Result<(RevisionTag, Ids), Problem> {
         let patches = patches.into_iter().map(Into::into).collect();
         self.engine.save(Request::Edit { doc: doc.into(), id: id.into(), base: Some(base.0), patches }).await
     }
 
     /// Like [`Node::edit`], and adds `text` at the end.
-    pub async fn append(&self, doc: &str, id: &str, text: &str) -> Result<(Version, Ids), Problem> {
+    pub async fn append(&self, doc: &str, id: &str, text: &str) -> Result<(RevisionTag, Ids), Problem> {
         self.engine.save(Request::Append { doc: doc.into(), id: id.into(), text: text.into() }).await
     }
 

@@ -182,12 +182,12 @@ pub enum Output {
         result: Result<(), Denial>,
     },
     /// Only if the configuration asks for these.
-    Witness(Witness),
+    Observation(Observation),
 }
 
 /// What a peer did, for a checker to judge. Nothing in the protocol reads these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Witness {
+pub enum Observation {
     /// Made here. If it is `stranded` from birth, it applies only to the old copy and is never sent.
     Issued {
         /// Its name.

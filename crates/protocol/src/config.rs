@@ -20,8 +20,8 @@ pub struct Config {
     pub storage_id: u64,
     /// What documents that nobody is using may take in memory before they are evicted.
     pub memory_budget_bytes: usize,
-    /// Whether to emit [`Output::Witness`](crate::api::Output::Witness).
-    pub witness: bool,
+    /// Whether to emit [`Output::Observation`](crate::api::Output::Observation).
+    pub is_observed: bool,
     /// [`Thresholds::USUAL`], except in tests.
     pub thresholds: Thresholds,
 }
@@ -39,7 +39,7 @@ pub struct Thresholds {
     pub replay_bytes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
-    /// More markers than this take megabytes. A view sheds them, and coding them is a chore.
+    /// More markers than this take megabytes. A view sheds them, and coding them is a job.
     pub many_markers: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
@@ -47,8 +47,8 @@ pub struct Thresholds {
     pub resumable_bytes: usize,
     /// A full batch on a thin link. At least this may gather for a congested one before documents become owed.
     pub batch_bytes: usize,
-    /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its siding.
-    pub siding_bytes: usize,
+    /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
+    pub low_priority_bytes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub prioritised_docs: usize,
     /// What it takes from other peers at most.
@@ -98,7 +98,7 @@ impl Thresholds {
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
-        siding_bytes: 2_500,
+        low_priority_bytes: 2_500,
         prioritised_docs: 8,
         limits: Limits::USUAL,
     };
@@ -114,7 +114,7 @@ impl Thresholds {
         piece_bytes: 40,
         resumable_bytes: 40,
         batch_bytes: 60,
-        siding_bytes: 1,
+        low_priority_bytes: 1,
         prioritised_docs: 1,
         limits: Limits::TINY,
     };
@@ -135,7 +135,7 @@ impl Config {
             invited_at: Index(0),
             storage_id: 0,
             memory_budget_bytes,
-            witness: false,
+            is_observed: false,
             thresholds: Thresholds::USUAL,
         }
     }

@@ -3,11 +3,11 @@
 //! It knows nothing of documents. A part never acts on the world itself: it writes to the store and queues its effects
 //! here, and [`Peer`](crate::Peer) drains them. So outputs can all be held back until the store has committed.
 
-use crate::api::{Output, Witness};
+use crate::api::{Observation, Output};
 use crate::change::{Change, DocId};
-use crate::chore::{Chore, Pending};
 use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
+use crate::job::{Job, Pending};
 use crate::ledger::Checkpoint;
 use crate::store::Store;
 use crate::time::{Time, Wall};
@@ -45,7 +45,7 @@ pub struct Env {
 impl Env {
     /// For a peer that starts `now`.
     pub fn new(store: Store, config: &Config, seed: u64, now: Time, wall: Wall) -> Env {
-        let effects = Effects { is_witnessed: config.witness, ..Effects::default() };
+        let effects = Effects { is_observed: config.is_observed, ..Effects::default() };
         let (rng, thresholds) = (SmallRng::seed_from_u64(seed), config.thresholds);
         Env { store, now, wall, rng, thresholds, counts: Counts::default(), effects, started: now }
     }
@@ -66,7 +66,7 @@ pub enum DocEvent {
     Wanted(DocId),
     /// Nobody does any longer.
     Unwanted(DocId),
-    /// A chore is done, and a delta that had to wait can be asked for again.
+    /// A job is done, and a delta that had to wait can be asked for again.
     DeltaReady,
     /// The document's preview has begun to hide changes.
     Hiding(DocId),
@@ -74,14 +74,14 @@ pub enum DocEvent {
     Retracted,
 }
 
-/// Three queues: outputs for the driver, events for the links, and chores for another thread.
+/// Three queues: outputs for the driver, events for the links, and jobs for another thread.
 #[derive(Default)]
 pub struct Effects {
     outputs: Vec<Output>,
     events: Vec<DocEvent>,
-    chores: VecDeque<Chore>,
-    is_witnessed: bool,
-    /// Spares the checker a [`Witness::Grew`] for each of many changes in a row to one document.
+    jobs: VecDeque<Job>,
+    is_observed: bool,
+    /// Spares the checker an [`Observation::Grew`] for each of many changes in a row to one document.
     last_grown: Option<DocId>,
 }
 
@@ -92,16 +92,16 @@ impl Effects {
     }
 
     /// Tells the checker, if there is one.
-    pub fn witness(&mut self, witness: impl FnOnce() -> Witness) {
-        if self.is_witnessed {
-            self.emit(Output::Witness(witness()));
+    pub fn observe(&mut self, observation: impl FnOnce() -> Observation) {
+        if self.is_observed {
+            self.emit(Output::Observation(observation()));
         }
     }
 
     /// Tells the checker that this document may show more than it did.
-    pub fn witness_growth(&mut self, doc: DocId, name: &Arc<str>) {
-        if self.is_witnessed && self.last_grown.replace(doc) != Some(doc) {
-            self.witness(|| Witness::Grew { doc: name.clone() });
+    pub fn observe_growth(&mut self, doc: DocId, name: &Arc<str>) {
+        if self.is_observed && self.last_grown.replace(doc) != Some(doc) {
+            self.observe(|| Observation::Grew { doc: name.clone() });
         }
     }
 
@@ -141,16 +141,16 @@ impl Effects {
     }
 
     /// Has the driver run `work`, which goes through about so many markers.
-    pub fn queue_chore<T: Send + 'static>(
+    pub fn queue_job<T: Send + 'static>(
         &mut self,
         markers: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Pending<T> {
-        Pending::queue(&mut self.chores, markers, work)
+        Pending::queue(&mut self.jobs, markers, work)
     }
 
     /// The oldest.
-    pub fn take_chore(&mut self) -> Option<Chore> {
-        self.chores.pop_front()
+    pub fn take_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front()
     }
 }

@@ -4,7 +4,6 @@
 pub mod api;
 mod catch_up;
 pub mod change;
-mod chore;
 mod cleanup;
 mod clients;
 pub mod codec;
@@ -16,6 +15,7 @@ mod env;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod identity;
+mod job;
 pub mod ledger;
 pub mod network;
 mod peer;
@@ -27,7 +27,7 @@ pub mod store;
 pub mod time;
 pub mod wait;
 
-pub use chore::Chore;
 pub use clients::Transcript;
+pub use job::Job;
 pub use peer::{Examination, Founding, Inspector, Peer, Salvaged, found};
 pub use repair::readable_changes;

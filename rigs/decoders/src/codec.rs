@@ -82,8 +82,8 @@ fn journals() -> Vec<Vec<u8>> {
         let (mut writer, mut room) = (JournalWriter::default(), Vec::new());
         parts::join(changes(count).chunks(10).map(|changes| {
             let mut block = Vec::new();
-            JournalWriter::write_alone(&mut block, &Record::of(&changes[0], &mut room));
-            changes[1..].iter().for_each(|change| writer.write(&mut block, &Record::of(change, &mut room)));
+            JournalWriter::write_alone(&mut block, &EncodedChange::of(&changes[0], &mut room));
+            changes[1..].iter().for_each(|change| writer.write(&mut block, &EncodedChange::of(change, &mut room)));
             block
         }))
     };

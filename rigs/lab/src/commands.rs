@@ -56,7 +56,7 @@ pub struct Merge {
     /// The record of each host.
     #[arg(required = true)]
     records: Vec<PathBuf>,
-    /// A host, by its number, that was destroyed with its disk. Its record stops early, so its peers' witness files
+    /// A host, by its number, that was destroyed with its disk. Its record stops early, so its peers' observation files
     /// must lie beside it.
     #[arg(long, value_name = "HOST")]
     destroyed: Vec<usize>,

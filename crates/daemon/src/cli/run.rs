@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftline_node::engine::Engine;
 use driftline_node::folder::{Folder, Running};
-use driftline_node::witness_log::Writer;
+use driftline_node::observation_log::Writer;
 use rustix::process::{Signal, getpid, kill_process};
 use std::io::IsTerminal;
 use std::path::PathBuf;

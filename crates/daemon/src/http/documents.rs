@@ -3,7 +3,7 @@
 use super::{Answer, App, Body};
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use driftline_node::ids::{Ids, Patch, Version};
+use driftline_node::ids::{Ids, Patch, RevisionTag};
 use driftline_node::schema;
 use driftline_protocol::api::{Outcome, Reach, Reply, Request};
 use driftline_protocol::identity::PeerId;
@@ -57,7 +57,7 @@ pub(super) async fn create(State(app): State<App>, Path(Named { name }): Path<Na
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Document {
     pub text: String,
-    pub version: Version,
+    pub version: RevisionTag,
     /// False from a start until this peer has caught up with another member.
     pub confirmed: bool,
     pub markers: u64,
@@ -73,7 +73,7 @@ pub(super) async fn read(State(app): State<App>, Path(Named { name }): Path<Name
     let fresh = app.engine.inspect(move |node| Ok(node.peer.is_fresh(&doc))).await?;
     match app.engine.request(Request::Read { doc: name }).await? {
         Reply::Text { text, revision, markers, confirmed, .. } => {
-            Ok(Json(Document { text, version: Version(revision), confirmed, markers, fresh }))
+            Ok(Json(Document { text, version: RevisionTag(revision), confirmed, markers, fresh }))
         }
         other => unreachable!("a read was answered with {other:?}"),
     }
@@ -84,7 +84,7 @@ pub struct Edit {
     /// A retry with the same id within 24 hours takes effect once.
     pub id: String,
     /// The version that positions refer to. The current one, if none.
-    pub base: Option<Version>,
+    pub base: Option<RevisionTag>,
     pub patches: Vec<Patch>,
 }
 
@@ -97,7 +97,7 @@ pub struct Append {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Saved {
-    pub version: Version,
+    pub version: RevisionTag,
     pub ids: Ids,
 }
 
@@ -124,7 +124,7 @@ async fn save(app: App, request: Request) -> Answer<Saved> {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Authors {
-    pub version: Version,
+    pub version: RevisionTag,
     /// An author's name and a length, covering the text in order.
     pub runs: Vec<(String, usize)>,
 }
@@ -135,7 +135,7 @@ pub(super) async fn authors(State(app): State<App>, Path(Named { name }): Path<N
     let authors = app.engine.inspect(move |node| {
         let (revision, runs) = node.peer.authors(&name)?;
         let runs = runs.into_iter().map(|(author, len)| (node.name_of(author), len)).collect();
-        Ok(Authors { version: Version(revision), runs })
+        Ok(Authors { version: RevisionTag(revision), runs })
     });
     authors.await.map(Json)
 }

@@ -3,7 +3,7 @@
 use super::handle::Answer;
 use super::subscribers::{SubscriberId, Subscribers, WatchOptions};
 use super::supervisor::Supervisor;
-use crate::ids::{Ids, Version};
+use crate::ids::{Ids, RevisionTag};
 use crate::live::{FromPeer, LiveRequest};
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request, RequestId};
@@ -117,11 +117,14 @@ impl Clients {
                 let replaced = self.subscribers.watch(subscriber, doc.clone(), options);
                 self.unwatch(supervisor, now, replaced);
                 let runs = options.runs.then(|| runs.into_iter().map(Ids).collect());
-                (subscriber, FromPeer::Text { doc, text, version: Version(revision), confirmed, markers, runs, lacks })
+                (
+                    subscriber,
+                    FromPeer::Text { doc, text, version: RevisionTag(revision), confirmed, markers, runs, lacks },
+                )
             }
             (Some(Waiter::Editor { subscriber, doc, id }), Ok(Reply::Saved { revision, ids })) => {
                 self.subscribers.note_saved(subscriber, &doc, ids);
-                (subscriber, FromPeer::Saved { doc, id, version: Version(revision), ids: Ids(ids) })
+                (subscriber, FromPeer::Saved { doc, id, version: RevisionTag(revision), ids: Ids(ids) })
             }
             (Some(Waiter::Watcher { subscriber, doc, .. }), Err(problem)) => {
                 (subscriber, FromPeer::error(Some(doc), None, problem))

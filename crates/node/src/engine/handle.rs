@@ -2,7 +2,7 @@
 
 use super::NodeView;
 use super::subscribers::{Outbox, SubscriberId};
-use crate::ids::{Ids, Version};
+use crate::ids::{Ids, RevisionTag};
 use crate::live::LiveRequest;
 use crate::problem::{Code, Problem};
 use driftline_protocol::api::{Reply, Request};
@@ -38,9 +38,9 @@ impl Handle {
     }
 
     /// Asks for an edit or an append, and returns the version that it made and its ids.
-    pub async fn save(&self, edit: Request) -> Result<(Version, Ids), Problem> {
+    pub async fn save(&self, edit: Request) -> Result<(RevisionTag, Ids), Problem> {
         match self.request(edit).await? {
-            Reply::Saved { revision, ids } => Ok((Version(revision), Ids(ids))),
+            Reply::Saved { revision, ids } => Ok((RevisionTag(revision), Ids(ids))),
             other => unreachable!("an edit was answered with {other:?}"),
         }
     }

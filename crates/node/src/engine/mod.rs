@@ -21,11 +21,11 @@ pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
 use crate::folder::{Contacts, Folder, Settings, guess_address};
 use crate::heap;
-use crate::ids::{Ids, Version};
+use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
+use crate::observation_log::{ObservationRecord, Writer};
 use crate::problem::{Code, Problem};
 use crate::transport::{Event, Transport, WIRE_FORMAT};
-use crate::witness_log::{WitnessRecord, Writer};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
@@ -67,8 +67,8 @@ pub struct Engine {
     logged: Option<(State, u64)>,
     /// Who was last found to have another wire format, and when.
     mismatch: Option<(SocketAddr, Instant)>,
-    witness: Option<Writer>,
-    chore: Option<JoinHandle<()>>,
+    observation: Option<Writer>,
+    job: Option<JoinHandle<()>>,
 }
 
 /// All that an inspection can see.
@@ -134,7 +134,7 @@ impl Engine {
         folder: &Folder,
         settings: &Settings,
         clock_scale: f64,
-        witness: Option<Writer>,
+        observation: Option<Writer>,
     ) -> Result<(Engine, Handle)> {
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
         let socket = wire::bind(settings.listen)?;
@@ -153,14 +153,14 @@ impl Engine {
             invitation: directory.contacts.invitation,
             invited_at: Index(directory.contacts.as_of),
             memory_budget_bytes: (settings.memory_budget_mib as usize) << 20,
-            witness: witness.is_some(),
+            is_observed: observation.is_some(),
             ..Config::new(profile)
         };
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
             folder: folder.clone(),
             profile: config.profile.clone(),
-            supervisor: Supervisor::open(folder.clone(), config, witness.clone(), &clock)?,
+            supervisor: Supervisor::open(folder.clone(), config, observation.clone(), &clock)?,
             wire: Wire { socket, transport, traffic: Traffic::default() },
             history: History::new(clock.started, clock_scale),
             clock,
@@ -170,8 +170,8 @@ impl Engine {
             inspections: Vec::new(),
             logged: None,
             mismatch: None,
-            witness,
-            chore: None,
+            observation,
+            job: None,
         };
         Ok((engine, Handle(sender)))
     }
@@ -188,9 +188,9 @@ impl Engine {
         let mut commands = Vec::new();
         loop {
             self.turn(&mut commands)?;
-            if self.chore.is_none() {
-                let chore = self.supervisor.working().ok().and_then(Peer::take_chore);
-                self.chore = chore.map(|chore| tokio::task::spawn_blocking(|| chore.run()));
+            if self.job.is_none() {
+                let job = self.supervisor.working().ok().and_then(Peer::take_job);
+                self.job = job.map(|job| tokio::task::spawn_blocking(|| job.run()));
             }
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
@@ -198,9 +198,9 @@ impl Engine {
             tokio::select! {
                 biased;
                 () = &mut stop => return self.close(),
-                Some(done) = async { Some(self.chore.as_mut()?.await) } => {
-                    self.chore = None;
-                    done.context("a chore failed")?;
+                Some(done) = async { Some(self.job.as_mut()?.await) } => {
+                    self.job = None;
+                    done.context("a background job failed")?;
                 }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
                 _ = self.wire.socket.readable() => {}
@@ -305,7 +305,9 @@ impl Engine {
         let seen = (peer.state(), peer.ledger().map_or(0, |ledger| ledger.epoch()));
         if self.logged.replace(seen) != self.logged {
             tracing::info!(state = ?seen.0, epoch = seen.1, "this peer's standing");
-            self.witness.iter().for_each(|witness| witness.write(&WitnessRecord::standing(seen.0, peer.ledger())));
+            self.observation
+                .iter()
+                .for_each(|observation| observation.write(&ObservationRecord::standing(seen.0, peer.ledger())));
         }
         self.wire.transport.take_reached().into_iter().for_each(|(key, at)| self.directory.note_reached(key, at));
         if peer.ledger().is_some_and(|ledger| self.directory.read(ledger, &self.profile, &self.folder)) {
@@ -327,7 +329,7 @@ impl Engine {
                 Output::Changed { doc, revision, splices, runs, ids, edit_id } => {
                     let change = FromPeer::Change {
                         doc: doc.clone(),
-                        version: Version(revision),
+                        version: RevisionTag(revision),
                         patches: splices.into_iter().map(Into::into).collect(),
                         ids: ids.map(Ids),
                         id: edit_id,
@@ -336,7 +338,7 @@ impl Engine {
                     };
                     self.clients.subscribers.tell_watchers(&doc, change);
                 }
-                Output::Witness(_) => {}
+                Output::Observation(_) => {}
             }
         }
         self.wire.flush();

@@ -98,12 +98,12 @@ struct Watch {
 
 /// Work that is put off until it may be done again.
 #[derive(Default)]
-struct Chore {
+struct Job {
     wanted: bool,
     not_before: Option<Instant>,
 }
 
-impl Chore {
+impl Job {
     fn deadline(&self, now: Instant) -> Option<Instant> {
         self.wanted.then(|| self.not_before.unwrap_or(now))
     }
@@ -113,8 +113,8 @@ impl Chore {
 pub struct Subscribers {
     all: FxHashMap<SubscriberId, Subscriber>,
     count: u64,
-    states: Chore,
-    awaits: Chore,
+    states: Job,
+    awaits: Job,
 }
 
 impl Subscribers {
@@ -201,12 +201,12 @@ impl Subscribers {
         self.awaits.wanted |= stirred && self.all.values().any(|subscriber| !subscriber.awaits.is_empty());
         if self.states.deadline(now).is_some_and(|deadline| deadline <= now) {
             self.tell_states(peer);
-            self.states = Chore { wanted: false, not_before: Some(now + STATE_PERIOD) };
+            self.states = Job { wanted: false, not_before: Some(now + STATE_PERIOD) };
         }
         if self.awaits.deadline(now).is_some_and(|deadline| deadline <= now) {
             let started = Instant::now();
             self.tell_shown(peer);
-            self.awaits = Chore { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
+            self.awaits = Job { wanted: false, not_before: Some(now + started.elapsed() * AWAITS_SHARE) };
         }
     }
 

@@ -6,9 +6,9 @@
 use super::clock::Clock;
 use crate::disk::{self, FileDisk, ScratchDisk};
 use crate::folder::Folder;
+use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
 use crate::random;
-use crate::witness_log::Writer;
 use anyhow::{Result, bail};
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::Config;
@@ -25,7 +25,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(30);
 pub struct Supervisor {
     folder: Folder,
     pub config: Config,
-    witness: Option<Writer>,
+    observation: Option<Writer>,
     mode: Mode,
     backoff: Duration,
     opened: Instant,
@@ -47,14 +47,14 @@ enum Mode {
 }
 
 impl Supervisor {
-    pub fn open(folder: Folder, config: Config, witness: Option<Writer>, clock: &Clock) -> Result<Supervisor> {
+    pub fn open(folder: Folder, config: Config, observation: Option<Writer>, clock: &Clock) -> Result<Supervisor> {
         let (opened, backoff) = (Instant::now(), FIRST_BACKOFF);
         let mode =
             Mode::Troubled { error: DiskError::Failed("it is not open yet".into()), retry: opened, stand_in: None };
         let mut supervisor = Supervisor {
             folder,
             config,
-            witness,
+            observation,
             mode,
             backoff,
             opened,
@@ -225,8 +225,8 @@ impl Supervisor {
         self.config.storage_id = self.folder.storage_id().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
         self.has_synced = true;
-        if let Some(writer) = self.witness.clone() {
-            peer.witness_with(Box::new(move |witness| writer.witness(witness)));
+        if let Some(writer) = self.observation.clone() {
+            peer.observe_with(Box::new(move |observation| writer.observe(observation)));
         }
         Ok(peer)
     }

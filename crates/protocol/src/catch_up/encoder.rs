@@ -1,15 +1,15 @@
 //! Making what brings a neighbour's base up to date.
 //!
 //! After days without a purge, a busy document's base is tens of megabytes. So each copy is let go as soon as the next
-//! has been made from it, and only one large delta is coded at a time, as a chore.
+//! has been made from it, and only one large delta is coded at a time, as a job.
 
 use super::net_change::{Form, NetChange, Priority, Recipient};
 use super::thin::thin_out;
 use crate::change::{DocId, Index};
-use crate::chore::Pending;
 use crate::cleanup::compact;
 use crate::documents::{Condition, Documents, preview};
 use crate::env::{DocEvent, Env};
+use crate::job::Pending;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
 use crate::time::Time;
@@ -21,7 +21,7 @@ use std::time::Duration;
 /// How long a large delta is kept for the feed that asked for it.
 const CODED_DELTA_WAIT: Duration = Duration::from_secs(15 * 60);
 
-/// A large document's delta, which is coded as a chore and waits here until a feed asks for it again.
+/// A large document's delta, which is coded as a job and waits here until a feed asks for it again.
 struct LargeDelta {
     /// The document, and the neighbour's level and priority.
     asked: (DocId, Index, Priority),
@@ -104,13 +104,13 @@ impl Encoder {
             return Some(change);
         }
         if !must_wait {
-            self.deltas.push(LargeDelta { asked, change, bytes: env.effects.queue_chore(markers, code), done: None });
-            env.counts.bump("delta coded as a chore");
+            self.deltas.push(LargeDelta { asked, change, bytes: env.effects.queue_job(markers, code), done: None });
+            env.counts.bump("delta coded as a job");
         }
         None
     }
 
-    /// Whether a chore is coding a delta. Then a large base is in memory already, and whatever can wait loads no other.
+    /// Whether a job is coding a delta. Then a large base is in memory already, and whatever can wait loads no other.
     pub fn is_busy(&self) -> bool {
         self.deltas.iter().any(|delta| delta.done.is_none())
     }

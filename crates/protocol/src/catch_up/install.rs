@@ -1,10 +1,10 @@
-//! Taking a base or a preview from a neighbour. A large one is decoded as a chore, so it takes two steps.
+//! Taking a base or a preview from a neighbour. A large one is decoded as a job, so it takes two steps.
 
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
-use crate::chore::Pending;
 use crate::documents::{Documents, Fetch, preview};
 use crate::env::{DocEvent, Env};
+use crate::job::Pending;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
 use driftline_text::Document;
@@ -66,7 +66,7 @@ impl Installing {
         };
         let decoded = if markers > env.thresholds.many_markers {
             documents.shed_views(env);
-            env.effects.queue_chore(markers, decode)
+            env.effects.queue_job(markers, decode)
         } else {
             Pending::done(decode())
         };

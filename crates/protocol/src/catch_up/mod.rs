@@ -45,7 +45,7 @@ impl NetChanges {
         }
     }
 
-    /// Once a poll: tells the links of the chores that are done, and forgets what nobody can need any longer.
+    /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.
     pub fn review(&mut self, env: &mut Env, documents: &Documents) {
         let stable = documents.stability.stable();
         self.encoder.review(env);

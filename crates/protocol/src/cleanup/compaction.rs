@@ -3,7 +3,7 @@
 //! A compaction reads and writes a whole base, so under load it waits until there is much to gain. Once the fleet is quiet
 //! every document is done. A *review* lists the work, and *steps* with pauses between them go through the list.
 
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::DocId;
 use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
 use crate::env::Env;
@@ -44,7 +44,7 @@ pub fn compact(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
 pub enum LargeBases {
     /// One may be loaded.
     Allowed,
-    /// A chore has one already.
+    /// A job has one already.
     Postponed,
 }
 
@@ -182,7 +182,8 @@ impl Compactor {
             self.to_purge.push(doc);
         }
         if documents.views.get(doc).is_some_and(|view| view.markers() < markers) {
-            env.effects.witness(|| Witness::Discarded { doc: documents.name(doc).clone(), checkpoint: stable.index });
+            env.effects
+                .observe(|| Observation::Discarded { doc: documents.name(doc).clone(), checkpoint: stable.index });
         }
         bytes + markers
     }

@@ -3,7 +3,7 @@
 //! A change with an older basis may name one of them and still be alive, if it lies in the cut of the checkpoint that
 //! called the older one stable. So the peer must hold that cut first (`hold-before-purge`).
 
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::Index;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -40,7 +40,7 @@ impl PurgeGate {
         if stable.index <= documents.progress.purged().index || !ledger.all_acknowledged_stable() {
             return false;
         }
-        env.effects.witness(|| Witness::MayDiscard {
+        env.effects.observe(|| Observation::MayDiscard {
             checkpoint: stable.index,
             cut: stable.cut.clone(),
             epoch: ledger.epoch(),

@@ -12,7 +12,7 @@
 
 use super::Malformed;
 use super::bytes::take_byte;
-use super::record::Record;
+use super::record::EncodedChange;
 use crate::change::Index;
 use driftline_text::{Id, StreamId};
 
@@ -29,7 +29,7 @@ struct Tip {
 }
 
 impl Tip {
-    fn after(record: &Record) -> Tip {
+    fn after(record: &EncodedChange) -> Tip {
         Tip { next: record.span.end(), basis: record.basis }
     }
 
@@ -54,7 +54,7 @@ pub struct JournalWriter {
 
 impl JournalWriter {
     /// Adds an entry, in its short form if it goes on from its stream's last.
-    pub fn write(&mut self, out: &mut Vec<u8>, record: &Record) {
+    pub fn write(&mut self, out: &mut Vec<u8>, record: &EncodedChange) {
         if self.written_bytes >= FORGET_AFTER_BYTES {
             *self = JournalWriter::default();
         }
@@ -74,7 +74,7 @@ impl JournalWriter {
     }
 
     /// It can be read whatever is lost before it, and nothing after it can be mistaken for its stream's.
-    pub fn write_alone(out: &mut Vec<u8>, record: &Record) {
+    pub fn write_alone(out: &mut Vec<u8>, record: &EncodedChange) {
         out.push(ALONE);
         record.write(out);
     }
@@ -92,16 +92,17 @@ impl Default for JournalReader {
 impl JournalReader {
     /// Takes one entry off the front. None if it refers to one that was lost. After an error it can be given more bytes.
     #[inline]
-    pub fn take<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Option<Record<'a>>, Malformed> {
+    pub fn take<'a>(&mut self, bytes: &mut &'a [u8]) -> Result<Option<EncodedChange<'a>>, Malformed> {
         let record = match take_byte(bytes)? {
-            ALONE => return Record::skim(bytes).map(Some),
-            NEW_TIP => Record::skim(bytes)?,
+            ALONE => return EncodedChange::skim(bytes).map(Some),
+            NEW_TIP => EncodedChange::skim(bytes)?,
             number @ SLOTS.. => {
                 let low = take_byte(bytes)?;
                 let Some(tip) = self.0[usize::from(number - SLOTS)] else {
-                    return Record::skim_edits(bytes, Id { stream: StreamId(0), counter: 0 }, Index(0)).map(|_| None);
+                    return EncodedChange::skim_edits(bytes, Id { stream: StreamId(0), counter: 0 }, Index(0))
+                        .map(|_| None);
                 };
-                Record::skim_edits(bytes, tip.next_with(low).ok_or(Malformed)?, tip.basis)?
+                EncodedChange::skim_edits(bytes, tip.next_with(low).ok_or(Malformed)?, tip.basis)?
             }
             _ => return Err(Malformed),
         };

@@ -17,7 +17,7 @@ mod tests;
 
 pub use batch::{ChangeDecoder, ChangeEncoder, Coding};
 pub use journal::{JournalReader, JournalWriter};
-pub use record::{Record, read_change, write_change};
+pub use record::{EncodedChange, read_change, write_change};
 pub use version::{VersionDecoder, VersionEncoder, decode_version, encode_version};
 
 /// Bytes that no encoder of ours would have written. A decoder with context is of no further use after this.

@@ -27,7 +27,7 @@ const USUAL_HEADER_BYTES: u64 = 12;
 
 /// A change whose edits are still encoded.
 #[derive(Clone, Copy)]
-pub struct Record<'a> {
+pub struct EncodedChange<'a> {
     /// The ids of all its edits.
     pub span: Span,
     /// See [`Change::basis`].
@@ -35,27 +35,27 @@ pub struct Record<'a> {
     pub(super) edits: &'a [u8],
 }
 
-impl<'a> Record<'a> {
+impl<'a> EncodedChange<'a> {
     /// Encodes a change's edits into `room`.
-    pub fn of(change: &Change, room: &'a mut Vec<u8>) -> Record<'a> {
+    pub fn of(change: &Change, room: &'a mut Vec<u8>) -> EncodedChange<'a> {
         room.clear();
         write_edits(room, &change.edits);
-        Record { span: change.span(), basis: change.basis, edits: room }
+        EncodedChange { span: change.span(), basis: change.basis, edits: room }
     }
 
     /// Steps over one change without building it. It may pass what `read` refuses.
     #[inline]
-    pub fn skim(bytes: &mut &'a [u8]) -> Result<Record<'a>, Malformed> {
+    pub fn skim(bytes: &mut &'a [u8]) -> Result<EncodedChange<'a>, Malformed> {
         let (start, basis) = (take_id(bytes)?, Index(take_number(bytes)?));
-        Record::skim_edits(bytes, start, basis)
+        EncodedChange::skim_edits(bytes, start, basis)
     }
 
     #[inline]
-    pub(super) fn skim_edits(bytes: &mut &'a [u8], start: Id, basis: Index) -> Result<Record<'a>, Malformed> {
+    pub(super) fn skim_edits(bytes: &mut &'a [u8], start: Id, basis: Index) -> Result<EncodedChange<'a>, Malformed> {
         let before = *bytes;
         let len = count_ids(bytes)?;
         start.counter.checked_add(len).ok_or(Malformed)?;
-        Ok(Record { span: Span { start, len }, basis, edits: &before[..before.len() - bytes.len()] })
+        Ok(EncodedChange { span: Span { start, len }, basis, edits: &before[..before.len() - bytes.len()] })
     }
 
     /// Decodes and checks its edits.

@@ -89,7 +89,7 @@ fn damage(rng: &mut SmallRng, bytes: &mut Vec<u8>) {
 }
 
 fn skim(bytes: &mut &[u8]) -> Result<(Index, Span), Malformed> {
-    Record::skim(bytes).map(|record| (record.basis, record.span))
+    EncodedChange::skim(bytes).map(|record| (record.basis, record.span))
 }
 
 fn assert_sound(change: &Change) {
@@ -119,7 +119,7 @@ fn records_are_read_and_skimmed_in_sequence() {
 fn journal_entries(changes: &[Change]) -> Vec<Vec<u8>> {
     let (mut writer, mut room) = (JournalWriter::default(), Vec::new());
     let entry = |(at, change)| {
-        let (mut entry, record) = (Vec::new(), Record::of(change, &mut room));
+        let (mut entry, record) = (Vec::new(), EncodedChange::of(change, &mut room));
         if at % 1000 == 0 {
             writer = JournalWriter::default();
         }

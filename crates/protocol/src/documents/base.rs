@@ -3,7 +3,7 @@
 use super::catalog::BaseInfo;
 use super::journal::{self, Journal};
 use super::state::Documents;
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
@@ -32,7 +32,7 @@ impl Documents {
             base.purge(&purge.cut);
         }
         if base.markers() < markers {
-            env.effects.witness(|| Witness::Discarded { doc: self.name(doc).clone(), checkpoint: purge.index });
+            env.effects.observe(|| Observation::Discarded { doc: self.name(doc).clone(), checkpoint: purge.index });
         }
         let info = BaseInfo { at: at.index, changed, purged: purge.index, ..old };
         let snapshot = self.adopt(env, doc, Cow::Owned(base), info, journal);

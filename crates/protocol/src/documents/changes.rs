@@ -5,9 +5,9 @@
 use super::journal::{self, Block};
 use super::state::Documents;
 use super::streams::Fate;
-use crate::api::{Rejection, Revision, Witness};
+use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, highest_clock};
-use crate::codec::Record;
+use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
 use crate::store::{Damaged, Kind, Store, damaged};
 use crate::time::Time;
@@ -80,7 +80,7 @@ impl Documents {
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());
         let change = self.edit_view(env, doc, first, &splices)?;
         let ids = change.span();
-        env.effects.witness(|| Witness::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
+        env.effects.observe(|| Observation::Issued { doc: self.name(doc).clone(), change: change.clone(), stranded });
         self.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
         self.streams.advance(fate, ids, env.now);
@@ -119,13 +119,13 @@ impl Documents {
     pub fn append(&mut self, env: &mut Env, doc: DocId, change: &Change) {
         self.catalog.create(&mut env.store, doc);
         let [mut edits, mut entry] = std::mem::take(&mut self.buffers);
-        let (record, slot) = (Record::of(change, &mut edits), Kind::Journal.slot(doc.0));
+        let (record, slot) = (EncodedChange::of(change, &mut edits), Kind::Journal.slot(doc.0));
         match journal::encode(&mut self.catalog[doc].journal.writer, &mut entry, &record, self.me) {
             Block::Own => env.store.append(slot, &entry),
             Block::Shared => env.store.append_packed(slot, &entry),
         }
         self.index_change(env.now, doc, change, &record);
-        self.witness_growth(env, doc);
+        self.observe_growth(env, doc);
         if entry.capacity() < KEPT_BUFFER_BYTES {
             self.buffers = [edits, entry];
         }
@@ -139,7 +139,7 @@ impl Documents {
         })
     }
 
-    fn index_change(&mut self, now: Time, doc: DocId, change: &Change, record: &Record) {
+    fn index_change(&mut self, now: Time, doc: DocId, change: &Change, record: &EncodedChange) {
         let meta = &mut self.catalog[doc];
         if meta.is_clean() {
             meta.dirty_since = now;

@@ -3,7 +3,7 @@
 use super::inventory::Inventory;
 use super::progress::Progress;
 use super::state::Documents;
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::Index;
 use crate::codec::JournalWriter;
 use crate::env::Env;
@@ -24,7 +24,7 @@ impl Documents {
     /// Every document now holds this checkpoint.
     pub fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
         self.inventory.add_held(&checkpoint.cut);
-        env.effects.witness(|| Witness::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
+        env.effects.observe(|| Observation::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
         let held = checkpoint.index;
         self.progress.set_held(&mut env.store, checkpoint);
 
@@ -33,7 +33,7 @@ impl Documents {
         for doc in Vec::from_iter(overtaken.map(|(doc, _)| doc)) {
             self.previews.remove(&mut env.store, doc);
             self.rebuild_view(env, doc);
-            self.witness_growth(env, doc);
+            self.observe_growth(env, doc);
         }
         self.demand.cool();
         // Start new coding contexts: a journal's entries refer back to earlier ones to save bytes, and may do so only

@@ -94,7 +94,7 @@ impl Documents {
             self.replace_view(env, doc, Some(base));
         }
         self.stranded.disturb(doc);
-        self.witness_growth(env, doc);
+        self.observe_growth(env, doc);
     }
 
     /// Must follow any other change to the visible copy, such as a withdrawal.

@@ -4,7 +4,7 @@
 //! Damage that a running peer meets here fails its next commit, and the start that follows mends it.
 
 use crate::change::{Change, DocId};
-use crate::codec::{JournalReader, JournalWriter, Record, read_change};
+use crate::codec::{EncodedChange, JournalReader, JournalWriter, read_change};
 use crate::identity::PeerId;
 use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Store};
 use driftline_text::{Edit, Id, Span, Version};
@@ -37,7 +37,7 @@ impl Journal {
         !self.tips.iter().all(|&tip| known(tip))
     }
 
-    pub(super) fn note(&mut self, change: &Change, record: &Record) {
+    pub(super) fn note(&mut self, change: &Change, record: &EncodedChange) {
         self.bytes += record.weight();
         for edit in &change.edits {
             if let Edit::Delete { targets, .. } = edit {
@@ -153,7 +153,7 @@ pub fn rewrite(store: &mut Store, doc: DocId, changes: impl Iterator<Item = Chan
     let (mut entries, mut edits, mut entry) = (Entries::default(), Vec::new(), Vec::new());
     for change in changes {
         entry.clear();
-        JournalWriter::write_alone(&mut entry, &Record::of(&change, &mut edits));
+        JournalWriter::write_alone(&mut entry, &EncodedChange::of(&change, &mut edits));
         entries.push(&entry);
     }
     store.put_large(Kind::Journal.slot(doc.0), entries);
@@ -166,7 +166,12 @@ pub(super) enum Block {
 }
 
 /// Replaces `out`. A change made here may be the only copy, so damage to its neighbours in the journal must not reach it.
-pub(super) fn encode(writer: &mut JournalWriter, out: &mut Vec<u8>, record: &Record, me: Option<PeerId>) -> Block {
+pub(super) fn encode(
+    writer: &mut JournalWriter,
+    out: &mut Vec<u8>,
+    record: &EncodedChange,
+    me: Option<PeerId>,
+) -> Block {
     out.clear();
     if Some(PeerId::author_of(record.span.start.stream)) == me {
         JournalWriter::write_alone(out, record);
@@ -177,7 +182,7 @@ pub(super) fn encode(writer: &mut JournalWriter, out: &mut Vec<u8>, record: &Rec
     }
 }
 
-fn scan_while(store: &mut Store, doc: DocId, visit: impl FnMut(Record) -> bool) {
+fn scan_while(store: &mut Store, doc: DocId, visit: impl FnMut(EncodedChange) -> bool) {
     if scan_to_a_hole(store, doc, visit).is_err() {
         store.fail(store::damaged(Kind::Journal.slot(doc.0)))
     }
@@ -187,7 +192,7 @@ fn scan_while(store: &mut Store, doc: DocId, visit: impl FnMut(Record) -> bool) 
 pub(super) fn scan_to_a_hole(
     store: &mut Store,
     doc: DocId,
-    mut visit: impl FnMut(Record) -> bool,
+    mut visit: impl FnMut(EncodedChange) -> bool,
 ) -> Result<(), Damaged> {
     let (slot, mut cursor) = (Kind::Journal.slot(doc.0), Cursor::default());
     let (mut reader, mut bytes) = (JournalReader::default(), Vec::new());
@@ -212,6 +217,6 @@ fn a_delete_of_more_than_any_document_holds_leaves_a_count_that_can_be_added_to(
     let id = Id { stream: driftline_text::StreamId(1), counter: 0 };
     let edit = Edit::Delete { id, targets: [Span { start: id, len: u64::MAX / 2 }].into() };
     let (change, mut journal) = (Change { basis: Default::default(), edits: [edit].into() }, Journal::default());
-    journal.note(&change, &Record::of(&change, &mut Vec::new()));
+    journal.note(&change, &EncodedChange::of(&change, &mut Vec::new()));
     assert!(journal.deleted.checked_mul(1 << 16).is_some());
 }

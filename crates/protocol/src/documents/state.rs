@@ -175,7 +175,7 @@ impl Documents {
     }
 
     /// Tells the checker that this document may show more than it did.
-    pub fn witness_growth(&self, env: &mut Env, doc: DocId) {
-        env.effects.witness_growth(doc, self.name(doc));
+    pub fn observe_growth(&self, env: &mut Env, doc: DocId) {
+        env.effects.observe_growth(doc, self.name(doc));
     }
 }

@@ -5,11 +5,11 @@ use crate::change::Index;
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Ledger, Member};
 use crate::network::{Event, LinkId};
-use crate::replication::{Ask, Garbage, Link, NewLink, Surroundings};
+use crate::replication::{ForPeer, Garbage, Link, LinkContext, NewLink};
 
 impl Peer {
     pub(super) fn handle_event(&mut self, event: Event) {
-        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         match event {
             Event::Up { link, key, local, upward } => {
                 let term = self.council.ledger().map_or(0, |ledger| ledger.position().term);
@@ -35,7 +35,7 @@ impl Peer {
     fn close_link(&mut self, id: LinkId) {
         if let Some(link) = self.links.remove(id) {
             link.close(&mut self.replica.access(&mut self.env));
-            self.motions.forget_guest(&mut self.council, id);
+            self.submissions.forget_guest(&mut self.council, id);
         }
     }
 
@@ -58,7 +58,7 @@ impl Peer {
         }
     }
 
-    /// Carries on with whatever was waiting for a chore.
+    /// Carries on with whatever was waiting for a job.
     pub(super) fn resume(&mut self) {
         self.replica.net_changes.review(&mut self.env, &self.replica.documents);
         while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
@@ -71,7 +71,7 @@ impl Peer {
         let key = link.key;
         match link.hear(bytes, &mut self.replica.access(&mut self.env))? {
             // Two ledgers that are equally long never meet in an update.
-            Some(Ask::Compare(theirs)) => {
+            Some(ForPeer::Compare(theirs)) => {
                 let ours = self.council.ledger().map(Ledger::position);
                 if ours.is_some_and(|ours| ours.index == theirs.index && ours.term != theirs.term) {
                     return Err(self.refuse(key, BadUpdate::Fork));
@@ -81,7 +81,7 @@ impl Peer {
                     self.forked_from.insert(key);
                 }
             }
-            Some(Ask::Learn(update)) => {
+            Some(ForPeer::Learn(update)) => {
                 let before = self.council.ledger().map(Ledger::index);
                 if let Err(why) = self.council.learn(&mut self.env.store, update) {
                     return Err(self.refuse(key, why));
@@ -91,10 +91,10 @@ impl Peer {
                     self.read_ledger(Some(id));
                 }
             }
-            Some(Ask::Admit(motion)) => self.hear_applicant(id, key, motion),
-            Some(Ask::Stable(stable)) => self.hear_stable(stable),
-            Some(Ask::Denied(denial, read)) => self.denied = Some((denial, read)),
-            Some(Ask::Hold(checkpoint)) => match self.replica.hold_as_told(&mut self.env, checkpoint) {
+            Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),
+            Some(ForPeer::Stable(stable)) => self.hear_stable(stable),
+            Some(ForPeer::Denied(denial, read)) => self.denied = Some((denial, read)),
+            Some(ForPeer::Hold(checkpoint)) => match self.replica.hold_as_told(&mut self.env, checkpoint) {
                 Ok(()) => _ = self.forked_from.remove(&key),
                 Err(_unfit) => link.intake.reset(),
             },
@@ -130,7 +130,7 @@ impl Peer {
         if roster_changed {
             self.replica.cleanup.acknowledger.renew_row();
         }
-        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         cx.network.set_tickets(ledger.tickets());
         cx.network.set_voters(ledger.voters());
         if roster_changed {

@@ -8,12 +8,12 @@ mod examination;
 mod founding;
 pub(crate) mod fuzzing;
 mod inspector;
-mod motions;
 mod poll;
 mod profile;
 mod replica;
 mod requests;
 mod sleep;
+mod submissions;
 mod submit;
 #[cfg(test)]
 mod tests;
@@ -23,26 +23,26 @@ pub use examination::{Examination, Salvaged};
 pub use founding::{Founding, found};
 pub use inspector::Inspector;
 
-use crate::api::{Output, Witness};
+use crate::api::{Observation, Output};
 use crate::change::{DocId, Index};
-use crate::chore::Chore;
 use crate::clients::read;
 use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
 use crate::identity::Key;
+use crate::job::Job;
 use crate::ledger::{Denial, Member};
 use crate::network::Network;
-use crate::replication::{Links, Surroundings};
+use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
-use motions::Motions;
 use profile::OwnProfile;
 use replica::Replica;
 use sleep::LastPoll;
 use std::collections::{BTreeSet, VecDeque};
+use submissions::Submissions;
 
-type WitnessSink = Box<dyn FnMut(&Witness) + Send>;
+type ObservationSink = Box<dyn FnMut(&Observation) + Send>;
 
 /// One peer, as a state machine. It does nothing but in a call, and a seed and its inputs decide all that it does.
 pub struct Peer {
@@ -51,8 +51,8 @@ pub struct Peer {
     replica: Replica,
     council: Council,
     network: Network,
-    links: Links,
-    motions: Motions,
+    links: Replication,
+    submissions: Submissions,
     own_profile: OwnProfile,
 
     /// The roster and the claim that the links last heard of.
@@ -70,13 +70,13 @@ pub struct Peer {
     links_deadline: Time,
     /// Released by the next poll.
     synced: Vec<Output>,
-    witness_sink: Option<WitnessSink>,
+    observation_sink: Option<ObservationSink>,
 }
 
 impl Peer {
-    /// Shows `sink` each witness before the commit that it belongs to, for a process that may be killed in between.
-    pub fn witness_with(&mut self, sink: WitnessSink) {
-        self.witness_sink = Some(sink);
+    /// Shows `sink` each observation before the commit that it belongs to, for a process that may be killed in between.
+    pub fn observe_with(&mut self, sink: ObservationSink) {
+        self.observation_sink = Some(sink);
     }
 
     /// If the packet waited for a busy driver, `now` should be when it arrived, even if that was before the last poll.
@@ -94,9 +94,9 @@ impl Peer {
         self.network.handle_reset(now, from);
     }
 
-    /// Work for another thread. Ask after each poll, unless one is under way.
-    pub fn take_chore(&mut self) -> Option<Chore> {
-        self.env.effects.take_chore()
+    /// Work for another thread. ForPeer after each poll, unless one is under way.
+    pub fn take_job(&mut self) -> Option<Job> {
+        self.env.effects.take_job()
     }
 
     pub fn deadline(&self) -> Time {
@@ -133,15 +133,15 @@ impl Peer {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
-        if let Some(sink) = &mut self.witness_sink {
+        if let Some(sink) = &mut self.observation_sink {
             for output in self.env.effects.outputs() {
-                let Output::Witness(witness) = output else { continue };
-                sink(witness);
+                let Output::Observation(observation) = output else { continue };
+                sink(observation);
             }
         }
         let committed = self.env.store.commit();
         self.env.effects.drain_outputs(|output| {
-            if committed.is_ok() || matches!(output, Output::Witness(_)) {
+            if committed.is_ok() || matches!(output, Output::Observation(_)) {
                 self.synced.push(output);
             }
         });
@@ -154,7 +154,7 @@ impl Peer {
             return;
         }
         let events = self.env.effects.take_events();
-        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         for link in self.links.iter_mut() {
             events.iter().for_each(|event| link.pass_on(event, &mut cx));
         }

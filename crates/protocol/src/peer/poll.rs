@@ -4,10 +4,10 @@
 //! speak, commits, and only then lets anything out.
 
 use super::Peer;
-use super::motions::{Motions, Purpose};
 use super::profile::OwnProfile;
 use super::replica::Replica;
 use super::sleep::LastPoll;
+use super::submissions::{Purpose, Submissions};
 use crate::api::Output;
 use crate::change::Index;
 use crate::config::Config;
@@ -17,7 +17,7 @@ use crate::env::{Env, USUAL_OUTPUTS};
 use crate::ledger::{Member, Motion};
 use crate::network::Network;
 use crate::recovery::Parent;
-use crate::replication::{Links, Surroundings};
+use crate::replication::{LinkContext, Replication};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -43,8 +43,8 @@ impl Peer {
             network: Network::new(&config, rng.random(), now),
             council,
             config,
-            links: Links::default(),
-            motions: Motions::default(),
+            links: Replication::default(),
+            submissions: Submissions::default(),
             own_profile: OwnProfile::default(),
             roster_index: Index(0),
             newest_claim: Index(0),
@@ -55,7 +55,7 @@ impl Peer {
             last_poll: LastPoll(now, wall),
             links_deadline: now,
             synced: Vec::new(),
-            witness_sink: None,
+            observation_sink: None,
         };
         peer.env.store.check()?;
         peer.read_ledger(None);
@@ -64,7 +64,7 @@ impl Peer {
     }
 
     /// Does all that is due, commits, and hands over what may now leave. Call it after each batch of inputs, and at the
-    /// deadline. After an error the peer must be dropped; `out` then has only the witnesses of what may be on disk.
+    /// deadline. After an error the peer must be dropped; `out` then has only the observations of what may be on disk.
     pub fn poll(&mut self, now: Time, wall: Wall, out: &mut Vec<Output>) -> Result<(), DiskError> {
         self.poll_by(|| now, wall, out)
     }
@@ -123,7 +123,7 @@ impl Peer {
                 self.council.acknowledge(now, row);
             }
             claim.into_iter().for_each(|claim| {
-                self.motions.submit(now, &mut self.council, Purpose::Claim, claim.by, Motion::Claim(claim))
+                self.submissions.submit(now, &mut self.council, Purpose::Claim, claim.by, Motion::Claim(claim))
             });
 
             let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
@@ -182,7 +182,7 @@ impl Peer {
     fn speak(&mut self) {
         self.links_deadline = Time::NEVER;
         let Some(ledger) = self.council.ledger() else { return };
-        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         let due = self.links.speak(ledger, &mut cx);
         self.links_deadline = if self.env.effects.has_events() { self.env.now } else { due };
     }

@@ -134,7 +134,7 @@ impl Replica {
 
     /// This peer proposed the write-off that made `checkpoint`, and so holds it with whatever it has.
     pub(super) fn hold_as_it_is(&mut self, env: &mut Env, checkpoint: Checkpoint) {
-        write_off::witness(env, &self.documents, &checkpoint);
+        write_off::observe(env, &self.documents, &checkpoint);
         for doc in Vec::from_iter(self.documents.catalog.docs()) {
             let installed = write_off::keep_as_it_is(env, &mut self.documents, &mut self.reports, doc, &checkpoint);
             self.note_installed(env, installed);

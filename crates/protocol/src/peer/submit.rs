@@ -2,12 +2,12 @@
 //! this peer's own profile current.
 
 use super::Peer;
-use super::motions::{Applicant, Purpose};
+use super::submissions::{Applicant, Purpose};
 use crate::api::{Output, RequestId};
 use crate::identity::Key;
 use crate::ledger::{Denial, Member, Motion};
 use crate::network::LinkId;
-use crate::replication::Surroundings;
+use crate::replication::LinkContext;
 use crate::time::Time;
 
 impl Peer {
@@ -15,14 +15,14 @@ impl Peer {
     pub fn submit(&mut self, now: Time, id: RequestId, motion: Motion) {
         self.env.now = now;
         match self.replica.documents.me() {
-            Some(me) => self.motions.submit(self.env.now, &mut self.council, Purpose::Client(id), me, motion),
+            Some(me) => self.submissions.submit(self.env.now, &mut self.council, Purpose::Client(id), me, motion),
             None => self.env.effects.emit(Output::Decided { id, result: Err(Denial::NotMember) }),
         }
     }
 
     /// Stops asking. The council may have heard already, and may still agree.
     pub fn retract(&mut self, id: RequestId) {
-        self.motions.retract(&mut self.council, Purpose::Client(id));
+        self.submissions.retract(&mut self.council, Purpose::Client(id));
     }
 
     /// `motion` is a join or a return.
@@ -31,7 +31,7 @@ impl Peer {
     }
 
     pub(super) fn review_applicants(&mut self) {
-        std::mem::take(&mut self.motions.applicants).into_iter().for_each(|(link, it)| self.sponsor(link, it));
+        std::mem::take(&mut self.submissions.applicants).into_iter().for_each(|(link, it)| self.sponsor(link, it));
     }
 
     /// Passes a guest's request on, or keeps it until the ledger has changed: this peer may be the one that is behind.
@@ -41,9 +41,9 @@ impl Peer {
             let tickets = Some(ledger.tickets_index());
             match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
                 // The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
-                (Motion::Return, Some(_)) if self.motions.is_pending(Purpose::Guest(link)) => return,
+                (Motion::Return, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => return,
                 (Motion::Return, Some(&Member { id: guest, .. })) => {
-                    return self.motions.submit(
+                    return self.submissions.submit(
                         self.env.now,
                         &mut self.council,
                         Purpose::Guest(link),
@@ -56,10 +56,10 @@ impl Peer {
                     self.deny(link, Denial::BadTicket);
                 }
                 (Motion::Join { .. }, None)
-                    if applicant.tried == tickets || self.motions.is_pending(Purpose::Guest(link)) => {}
+                    if applicant.tried == tickets || self.submissions.is_pending(Purpose::Guest(link)) => {}
                 (Motion::Join { .. }, None) => {
                     applicant.tried = tickets;
-                    self.motions.submit(
+                    self.submissions.submit(
                         self.env.now,
                         &mut self.council,
                         Purpose::Guest(link),
@@ -71,7 +71,7 @@ impl Peer {
                 (_, Some(_)) => return,
             }
         }
-        self.motions.applicants.insert(link, applicant);
+        self.submissions.applicants.insert(link, applicant);
     }
 
     /// This peer can now be dialled there.
@@ -83,13 +83,15 @@ impl Peer {
     pub(super) fn keep_profile_current(&mut self) {
         // Each copy overwrites the council's answer to the other, so both would ask again for ever.
         if self.has_twin() {
-            return self.motions.retract(&mut self.council, Purpose::Profile);
+            return self.submissions.retract(&mut self.council, Purpose::Profile);
         }
-        let Some(ledger) = self.council.ledger().filter(|_| !self.motions.is_pending(Purpose::Profile)) else { return };
+        let Some(ledger) = self.council.ledger().filter(|_| !self.submissions.is_pending(Purpose::Profile)) else {
+            return;
+        };
         let Some(me) = ledger.roster().by_key(&self.config.profile.key).filter(|me| me.is_member()) else { return };
         if let Some(profile) = self.own_profile.correction(&self.config, me, ledger.roster(), ledger.roster_index()) {
             let me = me.id;
-            self.motions.submit(self.env.now, &mut self.council, Purpose::Profile, me, Motion::SetProfile(profile));
+            self.submissions.submit(self.env.now, &mut self.council, Purpose::Profile, me, Motion::SetProfile(profile));
         }
     }
 
@@ -98,7 +100,7 @@ impl Peer {
         let mut any = false;
         while let Some((id, result)) = self.council.next_decision() {
             any = true;
-            match (self.motions.take(id), result) {
+            match (self.submissions.take(id), result) {
                 (Some(Purpose::Client(id)), _) => self.env.effects.emit(Output::Decided { id, result }),
                 (Some(Purpose::Claim), _) => {
                     self.replica.recovery.claim_decided(&mut self.env, &mut self.replica.documents, result)
@@ -120,7 +122,7 @@ impl Peer {
     }
 
     fn deny(&mut self, guest: LinkId, denial: Denial) {
-        let mut cx = Surroundings::new(self.replica.access(&mut self.env), &mut self.network);
+        let mut cx = LinkContext::new(self.replica.access(&mut self.env), &mut self.network);
         self.links.iter_mut().filter(|link| link.id() == guest).for_each(|link| link.deny(denial, &mut cx));
     }
 }

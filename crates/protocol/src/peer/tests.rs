@@ -45,7 +45,7 @@ impl Site {
             self.now = self.now + Duration::from_millis(20);
             for from in (0..self.peers.len()).filter(|peer| !self.absent.contains(peer)) {
                 self.peers[from].poll(self.now, Wall::default(), &mut out).unwrap();
-                self.peers[from].take_chore().into_iter().for_each(Chore::run);
+                self.peers[from].take_job().into_iter().for_each(Job::run);
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };
@@ -118,7 +118,7 @@ fn a_revoked_key_cannot_forge_the_ledger() {
     let mut forged = council.ledger().unwrap().clone();
     forged.apply(Position { index: Index(forged.index().0 + 1000), ..forged.position() }, None);
     assert!(links.iter().next().is_some());
-    let mut cx = Surroundings::new(replica.access(env), network);
+    let mut cx = LinkContext::new(replica.access(env), network);
     links.iter_mut().for_each(|link| link.tell_ledger(&forged, &mut cx));
     site.run_for(Duration::from_secs(5));
     assert!(site.peers[..ROGUE].iter().all(|peer| peer.replica.documents.progress.read() < forged.index()));

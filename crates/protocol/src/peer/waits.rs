@@ -34,7 +34,7 @@ impl Inspector<'_> {
                 }
                 add(Work::Delivery, self.why_undelivered(ledger));
                 add(Work::Cleanup, self.why_not_clean(ledger));
-                for (work, oldest) in self.0.motions.pending_work() {
+                for (work, oldest) in self.0.submissions.pending_work() {
                     let obstacle = self.0.council.obstacle_to_removals().filter(|_| work == Work::Motion);
                     add(work, vec![obstacle.unwrap_or_else(|| self.why_undecided(ledger, oldest))]);
                 }

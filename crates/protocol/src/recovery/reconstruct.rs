@@ -50,7 +50,7 @@ pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: Do
         let changes = stranded::changes(&mut env.store, doc);
         strand_loose(env, documents, doc, changes);
         documents.rebuild_view(env, doc);
-        documents.witness_growth(env, doc);
+        documents.observe_growth(env, doc);
     }
 }
 

@@ -61,7 +61,7 @@ impl Refresher {
             env.counts.bump("old copy refreshed");
             strand(env, documents, reports, claims, doc, copy, Dead::default());
             documents.rebuild_view(env, doc);
-            documents.witness_growth(env, doc);
+            documents.observe_growth(env, doc);
         }
         self.not_before = env.now + EVERY;
         None

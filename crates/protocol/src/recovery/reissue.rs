@@ -5,7 +5,7 @@ use super::erase::erase_if_unwritten;
 use super::reanchor::{Reanchored, carrying, reanchor};
 use super::strand::issue;
 use super::unfinished::UnfinishedDeletes;
-use crate::api::{Lost, Witness};
+use crate::api::{Lost, Observation};
 use crate::change::{Change, DocId, highest_clock};
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity};
@@ -42,7 +42,7 @@ pub(super) fn reissue(
     for (change, outcome) in changes {
         env.counts.bump(if documents.is_ours(change.span()) { "issued again" } else { "carried for another" });
         reports.outcomes.note(change.span(), outcome);
-        env.effects.witness(|| Witness::Reissued {
+        env.effects.observe(|| Observation::Reissued {
             doc: documents.name(doc).clone(),
             change: change.clone(),
             claim: read,
@@ -72,7 +72,7 @@ pub(super) fn reissue(
         // Then nobody else would know of it.
         let _damaged_again = issue(env, documents, reports, claims, doc, Vec::new(), None);
     }
-    documents.witness_growth(env, doc);
+    documents.observe_growth(env, doc);
     env.store.note_irreplaceable();
     true
 }

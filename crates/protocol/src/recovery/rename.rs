@@ -1,7 +1,7 @@
 //! Giving stranded changes the new ids that a claim has announced for them, so that all their holders agree.
 
 use super::reconstruct::in_stream_order;
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::DocId;
 use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity};
@@ -16,7 +16,7 @@ pub(super) fn read_renames(env: &mut Env, documents: &mut Documents, ledger: &Le
         for doc in Vec::from_iter(documents.stranded.docs()) {
             rename_stranded(env, documents, doc, &renaming);
         }
-        env.effects.witness(|| Witness::Renamed(renaming));
+        env.effects.observe(|| Observation::Renamed(renaming));
     }
 }
 

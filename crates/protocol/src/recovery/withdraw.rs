@@ -6,7 +6,7 @@
 use super::claims::Claims;
 use super::reconstruct::strand_loose;
 use super::strand::{Dead, strand};
-use crate::api::Witness;
+use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::stranded::{self, Provenance};
 use crate::documents::{Documents, journal};
@@ -89,7 +89,7 @@ pub(super) fn withdraw(
         documents.strike(&mut env.store, doc, &ids);
         documents.streams.abandon(&ids);
         documents.rebuild_view(env, doc);
-        env.effects.witness(|| Witness::Withdrawn { doc: documents.name(doc).clone(), ids });
+        env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     }
     // Only now, because each old copy keeps what the peer had, and one document at a time would riddle that with holes.
     documents.inventory.remove(&Version::from(withdrawn));

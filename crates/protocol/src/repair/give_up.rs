@@ -6,7 +6,7 @@
 //! change passes and no vote counts between peers until both have read it.
 
 use super::salvage::readable_text;
-use crate::api::{Lost, Witness};
+use crate::api::{Lost, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::journal::{self, Journal};
 use crate::documents::{BaseInfo, Documents, Fetch};
@@ -41,6 +41,6 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
     // Compactions are not in the log, and a crash must not bring one back.
     env.store.want_flush();
     documents.rebuild_view(env, doc);
-    env.effects.witness(|| Witness::Withdrawn { doc: documents.name(doc).clone(), ids });
+    env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     env.effects.raise(DocEvent::Retracted);
 }

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 /// How much of a journal is known to rest on what its base has.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Trust {
+enum Credence {
     UpToAHole,
     Nothing,
 }
@@ -57,7 +57,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     let mut to_strand = Vec::new();
     for doc in listed {
         let is_in_doubt = documents.previews.load(&mut env.store, doc).is_err() || is_all_in_doubt;
-        let trust = if is_in_doubt { Trust::Nothing } else { Trust::UpToAHole };
+        let trust = if is_in_doubt { Credence::Nothing } else { Credence::UpToAHole };
         to_strand.extend(load_changes(env, documents, &mut reports.losses, doc, trust, &orphans).map(|it| (doc, it)));
     }
     // Only now, because an old copy notes all that the peer has.
@@ -77,12 +77,12 @@ fn load_changes(
     documents: &mut Documents,
     losses: &mut Losses,
     doc: DocId,
-    trust: Trust,
+    trust: Credence,
     orphans: &Orphans,
 ) -> Option<Vec<Change>> {
     let (mut loose, base) = (Vec::new(), documents.catalog[doc].base);
-    let has_hole = trust == Trust::UpToAHole && documents.index_journal(env, doc).is_err();
-    let is_broken = has_hole || trust == Trust::Nothing;
+    let has_hole = trust == Credence::UpToAHole && documents.index_journal(env, doc).is_err();
+    let is_broken = has_hole || trust == Credence::Nothing;
     if is_broken {
         let journal = read_journal(&mut env.store, doc);
         let sound = if has_hole { journal.iter().take_while(|change| change.is_ok()).count() } else { 0 };

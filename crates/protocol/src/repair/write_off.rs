@@ -4,7 +4,7 @@
 //! the peer that proposed it had it. So every other peer takes every base whole, as after a long absence, and holds the
 //! checkpoint only when a neighbour says so. Whoever turns out to have had more gets that text as a report.
 
-use crate::api::{Kept, Witness};
+use crate::api::{Kept, Observation};
 use crate::catch_up::{Installed, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
@@ -16,14 +16,14 @@ use crate::store::Kind;
 use driftline_text::{Document, Edit};
 
 /// For the peer that proposed the write-off which made `checkpoint`: tells the checker what it has.
-pub fn witness(env: &mut Env, documents: &Documents, checkpoint: &Checkpoint) {
+pub fn observe(env: &mut Env, documents: &Documents, checkpoint: &Checkpoint) {
     env.counts.bump("cut written off");
     let kept = |doc| Kept {
         checkpoint: documents.shown(doc).index,
         ids: documents.shown_ids(doc),
         was_preview: documents.previews.get(doc).is_some(),
     };
-    env.effects.witness(|| Witness::WrittenOff {
+    env.effects.observe(|| Observation::WrittenOff {
         checkpoint: checkpoint.index,
         cut: checkpoint.cut.clone(),
         docs: documents.catalog.docs().map(|doc| (documents.name(doc).clone(), kept(doc))).collect(),

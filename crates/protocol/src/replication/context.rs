@@ -5,15 +5,15 @@ use crate::network::Network;
 use crate::time::Time;
 
 /// The documents, the network and the time.
-pub struct Surroundings<'a> {
+pub struct LinkContext<'a> {
     pub now: Time,
     pub docs: DocAccess<'a>,
     pub network: &'a mut Network,
 }
 
-impl<'a> Surroundings<'a> {
+impl<'a> LinkContext<'a> {
     /// For one call.
-    pub fn new(docs: DocAccess<'a>, network: &'a mut Network) -> Surroundings<'a> {
-        Surroundings { now: docs.now(), docs, network }
+    pub fn new(docs: DocAccess<'a>, network: &'a mut Network) -> LinkContext<'a> {
+        LinkContext { now: docs.now(), docs, network }
     }
 }

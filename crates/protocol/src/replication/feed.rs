@@ -4,10 +4,10 @@
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
 //! from the store as the link has room, the wanted ones first, and are then live again.
 
-use super::context::Surroundings;
+use super::batcher::Batcher;
+use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::message::Message;
-use super::outbox::Outbox;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -26,7 +26,7 @@ pub struct Holdings {
     pub have: Version,
     /// Documents whose bases, or previews, are ahead of `held`.
     pub ahead: FxHashMap<DocId, Checkpoint>,
-    pub previews: BTreeMap<DocId, Preview>,
+    pub previews: BTreeMap<DocId, TheirPreview>,
     /// Documents that only a whole base will do for, each with the oldest checkpoint that it may be at.
     pub lost: BTreeMap<DocId, Index>,
     /// How many bytes it has of bases whose transfers were cut short.
@@ -34,13 +34,13 @@ pub struct Holdings {
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.
-pub struct Preview {
+pub struct TheirPreview {
     pub at: Index,
     pub whole: Checkpoint,
 }
 
 /// What one transfer has still to send.
-pub enum Cargo {
+pub enum Payload {
     Base { change: Box<NetChange>, fingerprint: Option<Fingerprint>, sent: usize, began: Time },
     Changes(Replay),
 }
@@ -48,14 +48,14 @@ pub enum Cargo {
 /// One owed document on its way.
 pub struct Transfer {
     pub doc: DocId,
-    pub cargo: Cargo,
+    pub payload: Payload,
     /// What the neighbour's copy will show once this has arrived.
     pub level: Checkpoint,
 }
 
 /// What the neighbour was last told of its progress.
 #[derive(Default)]
-pub struct Told {
+pub struct ProgressSent {
     /// The checkpoint that this peer held when it last looked for one to tell of.
     pub looked: Index,
     pub owed: Option<(u32, Vec<DocId>)>,
@@ -80,22 +80,22 @@ pub struct Feed {
     pub(super) transfers: [Option<Transfer>; 2],
     /// This peer cannot send these yet.
     pub(super) parked: Vec<DocId>,
-    pub(super) told: Told,
+    pub(super) told: ProgressSent,
 }
 
 /// One turn at the link.
-pub struct Turn<'a, 'b> {
-    pub cx: &'a mut Surroundings<'b>,
-    pub outbox: &'a mut Outbox,
+pub struct FeedContext<'a, 'b> {
+    pub cx: &'a mut LinkContext<'b>,
+    pub batcher: &'a mut Batcher,
     pub wanted: &'a BTreeSet<DocId>,
     pub upward: bool,
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,
 }
 
-impl Turn<'_, '_> {
+impl FeedContext<'_, '_> {
     pub fn send(&mut self, message: &Message) {
-        self.outbox.send(self.cx.now, self.cx.network, message);
+        self.batcher.send(self.cx.now, self.cx.network, message);
     }
 }
 
@@ -135,7 +135,7 @@ impl Feed {
             self.hiding.remove(&doc);
         }
         if preview && at.index > self.level(doc).index {
-            if self.theirs.previews.insert(doc, Preview { at: at.index, whole }).is_none() {
+            if self.theirs.previews.insert(doc, TheirPreview { at: at.index, whole }).is_none() {
                 self.marker_queue.push_back(doc);
             }
         } else if let Some(known) = self.theirs.previews.get_mut(&doc).filter(|_| !preview && at.index > whole.index) {
@@ -176,7 +176,7 @@ impl Feed {
     pub fn reread(&mut self) {
         self.unpark();
         for lane in &mut self.transfers {
-            let stale = lane.take_if(|transfer| matches!(transfer.cargo, Cargo::Changes(_)));
+            let stale = lane.take_if(|transfer| matches!(transfer.payload, Payload::Changes(_)));
             self.wanted_queue.extend(stale.map(|transfer| transfer.doc));
         }
     }
@@ -222,7 +222,7 @@ impl Feed {
     }
 
     /// Any newer preview will do: its cut has the hidden changes, or else it keeps their anchors.
-    pub(super) fn can_unhide(&self, doc: DocId, turn: &Turn) -> bool {
+    pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
         let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
         turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
     }

@@ -4,10 +4,10 @@
 //! take long to decode, so of any other only the greeting and the request to join or return are.
 
 use super::access::DocAccess;
-use super::feed::{Feed, Holdings, Preview};
+use super::feed::{Feed, Holdings, TheirPreview};
 use super::intake::Stage;
 use super::link::Link;
-use super::message::{CHANGES, Garbage, Lane, Mention, Message, Subscription, Wish};
+use super::message::{CHANGES, CheckpointRef, Garbage, Message, Subscription, TransferLane, Wish};
 use super::repeat::LastIgnored;
 use crate::catch_up::NetChange;
 use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
@@ -19,7 +19,7 @@ use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 const MAX_WANTED: usize = 20_000;
 
 /// What a neighbour says that a link cannot act on by itself.
-pub(crate) enum Ask {
+pub(crate) enum ForPeer {
     /// The end of its ledger.
     Compare(Position),
     Learn(Update),
@@ -32,7 +32,7 @@ pub(crate) enum Ask {
 }
 
 impl Link {
-    pub(crate) fn hear(&mut self, bytes: &[u8], docs: &mut DocAccess) -> Result<Option<Ask>, Garbage> {
+    pub(crate) fn hear(&mut self, bytes: &[u8], docs: &mut DocAccess) -> Result<Option<ForPeer>, Garbage> {
         if (!self.trust.is_believed() || self.is_out_of_step) && !Message::is_introduction(bytes) {
             self.is_out_of_step = true;
             return Ok(None);
@@ -45,21 +45,23 @@ impl Link {
             Message::Hello { read, term } => {
                 self.first_read = Some(read);
                 self.note_read(read);
-                return Ok(self.trust.is_believed().then_some(Ask::Compare(Position { term, index: read })));
+                return Ok(self.trust.is_believed().then_some(ForPeer::Compare(Position { term, index: read })));
             }
             Message::Join { profile, .. } if profile.key != self.key => return Err(Garbage),
-            Message::Join { profile, invitation } => return Ok(Some(Ask::Admit(Motion::Join { profile, invitation }))),
-            Message::Return => return Ok(Some(Ask::Admit(Motion::Return))),
-            Message::Denied(denial, read) => return Ok(Some(Ask::Denied(denial, read))),
+            Message::Join { profile, invitation } => {
+                return Ok(Some(ForPeer::Admit(Motion::Join { profile, invitation })));
+            }
+            Message::Return => return Ok(Some(ForPeer::Admit(Motion::Return))),
+            Message::Denied(denial, read) => return Ok(Some(ForPeer::Denied(denial, read))),
             Message::Ledger { newest, stable, rest } => {
                 let (newest, stable) = (self.resolve(newest)?, self.resolve(stable)?);
-                self.outbox.share(&newest);
-                return Ok(Some(Ask::Learn(Update { newest, stable, rest: rest.to_vec() })));
+                self.batcher.share(&newest);
+                return Ok(Some(ForPeer::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
             Message::Subscribe(subscription) => {
                 let stable = subscription.stable;
                 self.hear_subscription(subscription, docs)?;
-                return Ok(Some(Ask::Stable(stable)));
+                return Ok(Some(ForPeer::Stable(stable)));
             }
             Message::Want { .. } if self.upward => {}
             Message::Want { doc, wish: Wish::Wanted } => self.hear_wanted(doc, docs)?,
@@ -89,7 +91,7 @@ impl Link {
                 let checkpoint = self.resolve(mention)?;
                 self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
                 self.custody.note_arrival();
-                return Ok(fed.then_some(Ask::Hold(checkpoint)));
+                return Ok(fed.then_some(ForPeer::Hold(checkpoint)));
             }
             Message::Repeat if fed => self.hear_repeat(docs)?,
             Message::Owed { count, fresh } if fed => {
@@ -171,7 +173,7 @@ impl Link {
         Ok(())
     }
 
-    fn hear_piece(&mut self, lane: Lane, bytes: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
+    fn hear_piece(&mut self, lane: TransferLane, bytes: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
         if let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? {
             if !change.is_within(&docs.thresholds().limits) {
                 return Err(Garbage);
@@ -189,7 +191,7 @@ impl Link {
         theirs.ahead.extend(self.resolve_all(ahead, docs)?);
         for (doc, at) in self.resolve_all(previews, docs)? {
             let (index, base) = (at.index, theirs.ahead.insert(doc, at));
-            theirs.previews.insert(doc, Preview { at: index, whole: base.unwrap_or_default() });
+            theirs.previews.insert(doc, TheirPreview { at: index, whole: base.unwrap_or_default() });
         }
         for (name, least) in lost {
             theirs.lost.insert(intern(docs, &name)?, least);
@@ -213,16 +215,16 @@ impl Link {
         Ok(())
     }
 
-    fn resolve(&mut self, mention: Mention) -> Result<Checkpoint, Garbage> {
+    fn resolve(&mut self, mention: CheckpointRef) -> Result<Checkpoint, Garbage> {
         match mention {
-            Mention::Shared(index) => self.outbox.shared(index).cloned().ok_or(Garbage),
-            Mention::Coded(index, bytes) => Ok(Checkpoint { index, cut: self.cuts.decode(&bytes)? }),
+            CheckpointRef::Shared(index) => self.batcher.shared(index).cloned().ok_or(Garbage),
+            CheckpointRef::Coded(index, bytes) => Ok(Checkpoint { index, cut: self.cuts.decode(&bytes)? }),
         }
     }
 
     fn resolve_all(
         &mut self,
-        groups: Vec<(Mention, Vec<String>)>,
+        groups: Vec<(CheckpointRef, Vec<String>)>,
         docs: &mut DocAccess,
     ) -> Result<Vec<(DocId, Checkpoint)>, Garbage> {
         let mut resolved = Vec::new();

@@ -2,7 +2,7 @@
 
 use super::access::DocAccess;
 use super::freshness::Freshness;
-use super::message::{Garbage, Lane, Resumable};
+use super::message::{Garbage, Resumable, TransferLane};
 use super::repeat::LastIgnored;
 use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
 use crate::change::DocId;
@@ -131,7 +131,7 @@ impl Intake {
 
     pub fn begin_base(
         &mut self,
-        lane: Lane,
+        lane: TransferLane,
         doc: DocId,
         mut change: NetChange,
         len: u32,
@@ -159,7 +159,7 @@ impl Intake {
     /// Returns the base if this piece completes it.
     pub fn add_piece(
         &mut self,
-        lane: Lane,
+        lane: TransferLane,
         piece: &[u8],
         docs: &mut DocAccess,
     ) -> Result<Option<(DocId, NetChange)>, Garbage> {

@@ -2,14 +2,14 @@
 
 use super::access::DocAccess;
 use super::backlog::Backlog;
-use super::context::Surroundings;
+use super::batcher::{Batcher, Medium};
+use super::context::LinkContext;
 use super::custody::Custody;
 use super::dates::DateReader;
 use super::feed::Feed;
 use super::freshness::Freshness;
 use super::intake::Intake;
 use super::message::{Message, Wish};
-use super::outbox::{Medium, Outbox};
 use super::trust::Trust;
 use crate::change::{DocId, Index};
 use crate::codec::{ChangeDecoder, VersionDecoder};
@@ -50,7 +50,7 @@ pub struct Link {
     admitted: Index,
     pub(super) wanted: BTreeSet<DocId>,
 
-    pub(super) outbox: Outbox,
+    pub(super) batcher: Batcher,
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,
@@ -63,7 +63,7 @@ pub struct Link {
 
 impl Link {
     /// Greets the neighbour. `term` is that of the last entry in this peer's ledger.
-    pub fn open(NewLink { id, key, local, upward }: NewLink, term: u64, cx: &mut Surroundings) -> Link {
+    pub fn open(NewLink { id, key, local, upward }: NewLink, term: u64, cx: &mut LinkContext) -> Link {
         let medium = if local { Medium::Local } else { Medium::between_sites(cx.network.rate_kbit(id)) };
         let mut link = Link {
             key,
@@ -77,7 +77,7 @@ impl Link {
             first_read: None,
             admitted: Index(0),
             wanted: BTreeSet::new(),
-            outbox: Outbox::new(cx.now, id, medium, *cx.docs.thresholds()),
+            batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
             feed: None,
             intake: Intake::default(),
             custody: Custody::default(),
@@ -96,11 +96,11 @@ impl Link {
     }
 
     pub fn id(&self) -> LinkId {
-        self.outbox.link
+        self.batcher.link
     }
 
     /// Decides afresh what may pass, and asks to be let in if this peer is not a member.
-    pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut Surroundings) {
+    pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
         let [me, them] = [&config.profile.key, &self.key].map(|key| ledger?.roster().by_key(key));
         let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
         (self.neighbour, self.admitted) = (them.map(|them| them.id), me.map(|me| me.admitted).unwrap_or_default());
@@ -140,7 +140,7 @@ impl Link {
         self.intake.is_idle() && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
     }
 
-    pub fn deny(&mut self, denial: Denial, cx: &mut Surroundings) {
+    pub fn deny(&mut self, denial: Denial, cx: &mut LinkContext) {
         self.send(&Message::Denied(denial, cx.docs.progress.read()), cx);
     }
 
@@ -167,7 +167,7 @@ impl Link {
     /// Passes on what the other neighbours have warned of. A link that is down is told only the last of it.
     pub fn relay(&mut self, now: Time, backlog: Backlog, network: &mut Network) {
         if self.freshness(network).is_some() {
-            self.outbox.relay(now, backlog, network);
+            self.batcher.relay(now, backlog, network);
         }
     }
 
@@ -203,7 +203,7 @@ impl Link {
     }
 
     /// Wishes only travel towards the root, where most edits come from.
-    pub(super) fn tell_wanted(&mut self, doc: DocId, wish: Wish, cx: &mut Surroundings) {
+    pub(super) fn tell_wanted(&mut self, doc: DocId, wish: Wish, cx: &mut LinkContext) {
         if self.upward && self.is_listed {
             let name = cx.docs.name(doc).clone();
             self.send(&Message::Want { doc: &name, wish }, cx);
@@ -225,7 +225,7 @@ impl Link {
         assert!(!self.upward || self.wanted.is_empty(), "wishes travel only towards the root");
     }
 
-    pub(super) fn send(&mut self, message: &Message, cx: &mut Surroundings) {
-        self.outbox.send(cx.now, cx.network, message);
+    pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {
+        self.batcher.send(cx.now, cx.network, message);
     }
 }

@@ -1,7 +1,7 @@
 //! All of a peer's links together: whose word counts on how far behind it is, and what each hears of the others.
 
 use super::backlog::Backlog;
-use super::context::Surroundings;
+use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::link::Link;
 use crate::ledger::Ledger;
@@ -13,9 +13,9 @@ const FAR_BEHIND_DOCS: u32 = 20;
 
 /// In the order that they came up, which is that of their ids.
 #[derive(Default)]
-pub struct Links(Vec<Link>);
+pub struct Replication(Vec<Link>);
 
-impl Links {
+impl Replication {
     pub fn add(&mut self, link: Link) {
         assert!(self.0.last().is_none_or(|last| last.id() < link.id()), "the network never reuses a link's id");
         self.0.push(link);
@@ -48,7 +48,7 @@ impl Links {
     }
 
     /// Has each link say what is due. Returns when to call again, if nothing happens before.
-    pub fn speak(&mut self, ledger: &Ledger, cx: &mut Surroundings) -> Time {
+    pub fn speak(&mut self, ledger: &Ledger, cx: &mut LinkContext) -> Time {
         let upstream = self.parent().and_then(|link| link.freshness(cx.network)).filter(|up| up.behind() > 0).cloned();
         let is_far_behind = upstream.as_ref().is_some_and(|upstream| upstream.behind() > FAR_BEHIND_DOCS);
         cx.network.set_catch_up(if is_far_behind { CatchUp::FarBehind } else { CatchUp::Done });

@@ -25,7 +25,7 @@ impl From<Malformed> for Garbage {
 
 /// A checkpoint, as a link mentions it.
 #[derive(Serialize, Deserialize)]
-pub enum Mention {
+pub enum CheckpointRef {
     /// One that a recent ledger update on this link carried.
     Shared(Index),
     Coded(Index, Vec<u8>),
@@ -33,7 +33,7 @@ pub enum Mention {
 
 /// Two bases may be under way at once, so that a wanted document need not wait for a large one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum TransferLane {
     Wanted,
     Ordinary,
 }
@@ -70,8 +70,8 @@ pub enum Message<'a> {
     /// With how far the sender has read, since it may only lack the record of a ticket.
     Denied(Denial, Index),
     Ledger {
-        newest: Mention,
-        stable: Mention,
+        newest: CheckpointRef,
+        stable: CheckpointRef,
         rest: &'a [u8],
     },
 
@@ -93,23 +93,23 @@ pub enum Message<'a> {
     },
     /// A net change of `len` bytes follows in pieces.
     Base {
-        lane: Lane,
+        lane: TransferLane,
         doc: &'a str,
-        since: Mention,
-        at: Mention,
-        purged: Mention,
+        since: CheckpointRef,
+        at: CheckpointRef,
+        purged: CheckpointRef,
         form: Form,
         len: u32,
         resumable: Option<Resumable>,
     },
     Piece {
-        lane: Lane,
+        lane: TransferLane,
         bytes: &'a [u8],
     },
     /// Stands for the last large change on this link, once more.
     Repeat,
     /// The receiver has now been sent all of this checkpoint.
-    Holds(Mention),
+    Holds(CheckpointRef),
     /// Goes ahead of the changes that it speaks of.
     Backlog(Backlog),
     /// The sender's clock has gone on by this much since its last tick, or since the link came up.
@@ -146,12 +146,12 @@ pub struct Subscription {
     pub read: Index,
     /// The sender takes no change with an older basis. Only removed peers can differ in this when they have read alike.
     pub stable: Index,
-    pub held: Mention,
+    pub held: CheckpointRef,
     /// Coded against the held cut.
     pub have: Vec<u8>,
     /// The documents whose bases are ahead of it, and those that have previews.
-    pub ahead: Vec<(Mention, Vec<String>)>,
-    pub previews: Vec<(Mention, Vec<String>)>,
+    pub ahead: Vec<(CheckpointRef, Vec<String>)>,
+    pub previews: Vec<(CheckpointRef, Vec<String>)>,
     /// The documents that only a whole base will do for, such as those whose own is damaged, and how new it must be.
     pub lost: Vec<(String, Index)>,
     /// The bases whose transfers were cut short, and how many bytes of each had come.

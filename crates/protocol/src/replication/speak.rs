@@ -3,12 +3,12 @@
 //! The ledger goes first: no change is sent until the neighbour has read as far as this peer, so both have withdrawn the
 //! same dead edits. A change that the link has no room for is not queued. Its document becomes owed instead.
 
-use super::context::Surroundings;
-use super::feed::{Feed, Turn};
+use super::context::LinkContext;
+use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
 use super::intake::Stage;
 use super::link::Link;
-use super::message::{Mention, Message, Subscription, Wish};
+use super::message::{CheckpointRef, Message, Subscription, Wish};
 use super::trust::Trust;
 use crate::change::{Change, DocId};
 use crate::codec::encode_version;
@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 
 impl Link {
     /// Tells the neighbour what has happened to the documents, or notes that it is owed.
-    pub fn pass_on(&mut self, event: &DocEvent, cx: &mut Surroundings) {
+    pub fn pass_on(&mut self, event: &DocEvent, cx: &mut LinkContext) {
         match event {
             DocEvent::Change(doc, change) => self.offer(*doc, change, cx),
             DocEvent::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
@@ -41,19 +41,19 @@ impl Link {
         }
     }
 
-    fn offer(&mut self, doc: DocId, change: &Change, cx: &mut Surroundings) {
+    fn offer(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
         let span = change.span();
         if !self.feed.as_ref().is_some_and(|feed| feed.is_due(doc, span)) {
             return;
         }
         let is_wanted = self.wanted.contains(&doc);
         let may_wait = !is_wanted && !self.upward && self.feed.as_ref().is_some_and(|feed| !feed.has_backlog());
-        let sidetracks = self.outbox.has_sidetracked(doc) || (may_wait && self.outbox.is_sidetracking());
-        let (batched, full) = (self.outbox.batch_bytes(), self.outbox.full_batch());
-        let has_room = if sidetracks {
-            self.outbox.has_room_in_siding(cx.network)
+        let defers = self.batcher.has_deferred(doc) || (may_wait && self.batcher.is_deferring());
+        let (batched, full) = (self.batcher.batch_bytes(), self.batcher.full_batch());
+        let has_room = if defers {
+            self.batcher.has_room_in_low_priority(cx.network)
         } else {
-            batched < full || batched < self.outbox.capacity(cx.network) + if is_wanted { full } else { 0 }
+            batched < full || batched < self.batcher.capacity(cx.network) + if is_wanted { full } else { 0 }
         };
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
@@ -61,22 +61,22 @@ impl Link {
             return feed.owe(doc, cx.docs.shown(doc), &self.wanted);
         }
         feed.note_change(span);
-        self.outbox.date(doc, cx);
-        if sidetracks {
-            cx.docs.counts().bump("change sidetracked");
-            return self.outbox.sidetrack(doc, cx.docs.name(doc), change);
+        self.batcher.date(doc, cx);
+        if defers {
+            cx.docs.counts().bump("change deferred");
+            return self.batcher.defer(doc, cx.docs.name(doc), change);
         }
-        self.outbox.push(cx.network, doc, cx.docs.name(doc), change);
+        self.batcher.push(cx.network, doc, cx.docs.name(doc), change);
         if self.upward || is_wanted {
-            self.outbox.hurry();
+            self.batcher.hurry();
         }
-        if self.outbox.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
-            self.outbox.send_batch(cx.now, cx.network);
+        if self.batcher.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
+            self.batcher.send_batch(cx.now, cx.network);
         }
     }
 
     /// `ledger-first`: each end has read as far as the other before a change is sent.
-    fn may_feed(&self, cx: &Surroundings) -> bool {
+    fn may_feed(&self, cx: &LinkContext) -> bool {
         let read = cx.docs.progress.read();
         let level = self.their_read >= Some(read) && self.feed.as_ref().is_some_and(|feed| feed.read <= read);
         self.trust.passes_documents() && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
@@ -88,34 +88,34 @@ impl Link {
     }
 
     /// A link that is down or congested is told nothing, so that it gets one update for however long that lasted.
-    pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut Surroundings) {
+    pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut LinkContext) {
         let behind = self.their_read.filter(|&read| read < ledger.index() && self.trust != Trust::Stranger);
         let Some(read) = behind.filter(|_| self.is_listening(cx.network)) else { return };
         let update = ledger.update_since(read);
-        let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.outbox.mention(checkpoint));
-        let bytes = self.outbox.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
+        let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.batcher.mention(checkpoint));
+        let bytes = self.batcher.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
         cx.docs.counts().add("stability-bytes", if self.local { 0 } else { bytes as u64 });
-        self.outbox.share(&update.newest);
+        self.batcher.share(&update.newest);
         self.their_read = Some(ledger.index());
     }
 
     /// Says whatever is due. Returns when to call again, if nothing happens before.
-    pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut Surroundings) -> Time {
+    pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
         if self.trust.passes_documents() && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
-        while self.outbox.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
-            self.outbox.send_batch(cx.now, cx.network);
+        while self.batcher.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
+            self.batcher.send_batch(cx.now, cx.network);
         }
         let (mut deadline, mut backlog) = (self.tell_custody(cx).min(ask_at), false);
         if self.may_feed(cx)
             && let Some(feed) = &mut self.feed
         {
-            feed.take_turn(&mut Turn {
+            feed.take_turn(&mut FeedContext {
                 cx,
-                outbox: &mut self.outbox,
+                batcher: &mut self.batcher,
                 wanted: &self.wanted,
                 upward: self.upward,
                 upstream,
@@ -124,7 +124,7 @@ impl Link {
         }
         let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
         cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());
-        let batch_due = self.outbox.batch_due();
+        let batch_due = self.batcher.batch_due();
         if !backlog && batch_due > cx.now {
             deadline.min(batch_due)
         } else if cx.network.room(self.id()) > 0 {
@@ -135,8 +135,8 @@ impl Link {
         }
     }
 
-    /// It leans on no other message, so it goes past the outbox, which would send all that it has gathered first.
-    fn tell_custody(&mut self, cx: &mut Surroundings) -> Time {
+    /// It leans on no other message, so it goes past the batcher, which would send all that it has gathered first.
+    fn tell_custody(&mut self, cx: &mut LinkContext) -> Time {
         if self.local || self.trust != Trust::Member || !cx.network.is_alive(self.id()) {
             return Time::NEVER;
         }
@@ -146,7 +146,7 @@ impl Link {
         self.custody.deadline()
     }
 
-    fn subscribe(&mut self, cx: &mut Surroundings) {
+    fn subscribe(&mut self, cx: &mut LinkContext) {
         let docs = &cx.docs;
         let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
         self.custody.subscribed(self.neighbour, docs.have());
@@ -156,7 +156,7 @@ impl Link {
             serial: self.intake.serial,
             read: docs.progress.read(),
             stable: docs.stability.stable(),
-            held: self.outbox.mention(docs.progress.held()),
+            held: self.batcher.mention(docs.progress.held()),
             have: encode_version(docs.have(), &docs.progress.held().cut),
             ahead: self.by_checkpoint(docs, Documents::ahead),
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
@@ -171,16 +171,16 @@ impl Link {
         &mut self,
         documents: &Documents,
         of: fn(&Documents, DocId) -> Option<&Checkpoint>,
-    ) -> Vec<(Mention, Vec<String>)> {
+    ) -> Vec<(CheckpointRef, Vec<String>)> {
         let mut groups = BTreeMap::new();
         for (doc, at) in documents.catalog.docs().filter_map(|doc| Some((doc, of(documents, doc)?))) {
             groups.entry(at.index).or_insert((at, Vec::new())).1.push(documents.name(doc).to_string());
         }
-        groups.into_values().map(|(at, names)| (self.outbox.mention(at), names)).collect()
+        groups.into_values().map(|(at, names)| (self.batcher.mention(at), names)).collect()
     }
 
-    fn tell_hiding(&mut self, doc: DocId, cx: &mut Surroundings) {
-        if self.upward && self.outbox.is_thin() {
+    fn tell_hiding(&mut self, doc: DocId, cx: &mut LinkContext) {
+        if self.upward && self.batcher.is_thin() {
             let name = cx.docs.name(doc).clone();
             self.send(&Message::Hiding { doc: &name }, cx);
         }

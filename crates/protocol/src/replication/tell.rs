@@ -1,6 +1,6 @@
 //! Telling a neighbour how far it has come: the checkpoint that it now holds, and what is still owed.
 
-use super::feed::{Feed, Turn};
+use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
 use super::message::Message;
 use crate::change::DocId;
@@ -15,7 +15,7 @@ impl Feed {
         if settled { Time::NEVER } else { self.told.progress_at }
     }
 
-    pub(super) fn tell_holds(&mut self, turn: &mut Turn) {
+    pub(super) fn tell_holds(&mut self, turn: &mut FeedContext) {
         let held = turn.cx.docs.progress.held();
         let newer = std::mem::replace(&mut self.told.looked, held.index) < held.index;
         if newer {
@@ -30,13 +30,13 @@ impl Feed {
         // From before a write-off, this peer may not even know of all the documents that the checkpoint had.
         let is_written_off = !turn.cx.docs.progress.write_offs(least.index, held.index).is_empty();
         if least.index > self.theirs.held.index && !is_written_off {
-            let mention = turn.outbox.mention(&least);
+            let mention = turn.batcher.mention(&least);
             turn.send(&Message::Holds(mention));
             self.note_held(&least);
         }
     }
 
-    pub(super) fn tell_progress(&mut self, turn: &mut Turn) {
+    pub(super) fn tell_progress(&mut self, turn: &mut FeedContext) {
         // A peer that has not joined yet is nobody to be caught up with.
         let joining = !turn.cx.docs.progress.has_caught_up();
         let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;

@@ -1,9 +1,9 @@
 //! Paying off owed documents, a piece at a time.
 
 use super::access::DocAccess;
-use super::feed::{Cargo, Feed, Transfer, Turn};
-use super::message::{Lane, Message, Resumable};
-use super::outbox::Medium;
+use super::batcher::Medium;
+use super::feed::{Feed, FeedContext, Payload, Transfer};
+use super::message::{Message, Resumable, TransferLane};
 use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
@@ -15,11 +15,11 @@ const DOCS_PER_TURN: usize = 32;
 /// How many times longer a replay may be, if a base would show nobody anything sooner.
 const PATIENCE: usize = 30;
 
-impl Turn<'_, '_> {
+impl FeedContext<'_, '_> {
     /// In the form that suits the link.
     fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
         let docs = &mut self.cx.docs;
-        if self.outbox.medium == Medium::Local {
+        if self.batcher.medium == Medium::Local {
             return docs.image(doc);
         }
         let delta = docs.delta(doc, recipient)?;
@@ -33,7 +33,7 @@ impl Turn<'_, '_> {
 
 impl Feed {
     /// Sends what the link has room for, and tells the neighbour how far that has brought it.
-    pub fn take_turn(&mut self, turn: &mut Turn) {
+    pub fn take_turn(&mut self, turn: &mut FeedContext) {
         if !std::mem::replace(&mut self.announced, true) {
             turn.send(&Message::Feeding { serial: self.serial });
         }
@@ -52,17 +52,17 @@ impl Feed {
 
     /// When the oldest base that is not all sent began to go. A replay loses nothing by being cut short.
     pub fn sending_since(&self) -> Option<Time> {
-        let began = |transfer: &Transfer| match transfer.cargo {
-            Cargo::Base { began, .. } => Some(began),
-            Cargo::Changes(_) => None,
+        let began = |transfer: &Transfer| match transfer.payload {
+            Payload::Base { began, .. } => Some(began),
+            Payload::Changes(_) => None,
         };
         self.transfers.iter().flatten().filter_map(began).min()
     }
 
     /// Its link has ended, or the neighbour has subscribed afresh.
     pub fn end(self, docs: &mut DocAccess) {
-        for Transfer { doc, cargo, .. } in self.transfers.into_iter().flatten() {
-            if let Cargo::Base { change, fingerprint: Some(fingerprint), .. } = cargo {
+        for Transfer { doc, payload, .. } in self.transfers.into_iter().flatten() {
+            if let Payload::Base { change, fingerprint: Some(fingerprint), .. } = payload {
                 docs.keep_interrupted_base(doc, fingerprint, *change);
             }
         }
@@ -75,7 +75,7 @@ impl Feed {
         level: &Checkpoint,
         least: Index,
         priority: Priority,
-        turn: &mut Turn,
+        turn: &mut FeedContext,
     ) -> Option<NetChange> {
         let suits = |fingerprint, change: &NetChange| {
             self.theirs.partial.contains_key(&fingerprint)
@@ -87,16 +87,16 @@ impl Feed {
         interrupted.or_else(|| turn.net_change(doc, Recipient { level, have: &self.theirs.have, priority }))
     }
 
-    fn pay_off(&mut self, turn: &mut Turn) {
+    fn pay_off(&mut self, turn: &mut FeedContext) {
         // A document's replay must not pass its earlier changes.
-        turn.outbox.clear_siding(turn.cx.now, turn.cx.network);
-        let (mut looked_at, batched) = (0, turn.outbox.batch_bytes());
-        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.outbox.link) > 0 {
-            let urgent = self.transfers[Lane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
-            let lane = if urgent { Lane::Wanted } else { self.ordinary_lane() };
+        turn.batcher.drain_low_priority(turn.cx.now, turn.cx.network);
+        let (mut looked_at, batched) = (0, turn.batcher.batch_bytes());
+        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.batcher.link) > 0 {
+            let urgent = self.transfers[TransferLane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
+            let lane = if urgent { TransferLane::Wanted } else { self.ordinary_lane() };
             let doc = match self.transfers[lane as usize].take() {
                 Some(transfer) => {
-                    let is_base = matches!(transfer.cargo, Cargo::Base { .. });
+                    let is_base = matches!(transfer.payload, Payload::Base { .. });
                     let done = self.continue_transfer(lane, transfer, turn);
                     // The journal that follows a base shows fewer edits for its bytes than the next base may.
                     let waits = |doc: &DocId| is_base && turn.wanted.contains(doc) && !self.wanted_queue.is_empty();
@@ -111,20 +111,20 @@ impl Feed {
                 self.transfers[lane as usize] = self.begin_transfer(lane, doc, turn);
             }
         }
-        if turn.outbox.batch_bytes() > batched {
-            turn.outbox.send_batch(turn.cx.now, turn.cx.network);
+        if turn.batcher.batch_bytes() > batched {
+            turn.batcher.send_batch(turn.cx.now, turn.cx.network);
         }
     }
 
     /// Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
-    fn ordinary_lane(&self) -> Lane {
-        let under_way = self.transfers[Lane::Ordinary as usize].as_ref();
+    fn ordinary_lane(&self) -> TransferLane {
+        let under_way = self.transfers[TransferLane::Ordinary as usize].as_ref();
         let only_markers = under_way.is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
-        if only_markers && !self.queue.is_empty() { Lane::Wanted } else { Lane::Ordinary }
+        if only_markers && !self.queue.is_empty() { TransferLane::Wanted } else { TransferLane::Ordinary }
     }
 
     /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest.
-    fn next_doc(&mut self, turn: &Turn) -> Option<DocId> {
+    fn next_doc(&mut self, turn: &FeedContext) -> Option<DocId> {
         let docs = &turn.cx.docs;
         let rank = |doc| {
             let level = self.level(doc).index;
@@ -140,7 +140,7 @@ impl Feed {
         self.queue.remove(busiest.unwrap_or(0)).or_else(|| self.marker_queue.pop_front())
     }
 
-    fn begin_transfer(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
+    fn begin_transfer(&mut self, lane: TransferLane, doc: DocId, turn: &mut FeedContext) -> Option<Transfer> {
         let (unhides, docs) = (self.can_unhide(doc, turn), &mut turn.cx.docs);
         if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, docs)) {
             self.owed.remove(&doc);
@@ -161,16 +161,16 @@ impl Feed {
             // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
             let is_awaited =
-                turn.outbox.is_thin() && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
+                turn.batcher.is_thin() && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
             let most =
                 cost::most_replayed(docs, doc, docs.thresholds()).max(patience * docs.thresholds().replay_changes);
             if replay.settled <= most || !docs.is_whole(doc) {
                 let level = if replay.is_complete { docs.shown(doc) } else { level }.clone();
-                return Some(Transfer { doc, cargo: Cargo::Changes(replay), level });
+                return Some(Transfer { doc, payload: Payload::Changes(replay), level });
             }
         }
-        let priority = match (turn.outbox.is_thin(), turn.wanted.contains(&doc)) {
+        let priority = match (turn.batcher.is_thin(), turn.wanted.contains(&doc)) {
             (false, _) => Priority::Low,
             (true, false) => Priority::Normal,
             (true, true) => Priority::High,
@@ -182,12 +182,12 @@ impl Feed {
     }
 
     /// The document is live. If that is only thanks to a preview, its markers follow once nothing else is owed.
-    fn begin_markers(&mut self, lane: Lane, doc: DocId, turn: &mut Turn) -> Option<Transfer> {
+    fn begin_markers(&mut self, lane: TransferLane, doc: DocId, turn: &mut FeedContext) -> Option<Transfer> {
         let needed = self.theirs.previews.get(&doc)?.at;
         if self.transfers.iter().flatten().any(|transfer| transfer.doc == doc) {
             return None;
         }
-        if lane == Lane::Wanted || !self.queue.is_empty() {
+        if lane == TransferLane::Wanted || !self.queue.is_empty() {
             self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
             return None;
         }
@@ -197,30 +197,42 @@ impl Feed {
         self.begin_base(lane, doc, change, turn)
     }
 
-    fn begin_base(&mut self, lane: Lane, doc: DocId, change: Option<NetChange>, turn: &mut Turn) -> Option<Transfer> {
+    fn begin_base(
+        &mut self,
+        lane: TransferLane,
+        doc: DocId,
+        change: Option<NetChange>,
+        turn: &mut FeedContext,
+    ) -> Option<Transfer> {
         let Some(change) = change else {
             self.parked.push(doc);
             return None;
         };
-        turn.outbox.date(doc, turn.cx);
+        turn.batcher.date(doc, turn.cx);
         let [since, at, purged] =
-            [&change.since, &change.at, &change.purged].map(|checkpoint| turn.outbox.mention(checkpoint));
+            [&change.since, &change.at, &change.purged].map(|checkpoint| turn.batcher.mention(checkpoint));
         let name = turn.cx.docs.name(doc).clone();
         let (form, level, len) = (change.form, change.at.clone(), change.bytes.len() as u32);
-        let is_long = turn.outbox.is_thin() && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
+        let is_long = turn.batcher.is_thin() && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
         let fingerprint = is_long.then(|| Fingerprint::of(&change.bytes));
         let skipped = fingerprint.and_then(|it| self.theirs.partial.remove(&it)).filter(|&it| it < len).unwrap_or(0);
         let resumable = fingerprint.map(|fingerprint| Resumable { fingerprint, skipped });
         turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len, resumable });
-        let cargo = Cargo::Base { change: Box::new(change), fingerprint, sent: skipped as usize, began: turn.cx.now };
-        Some(Transfer { doc, cargo, level })
+        let payload =
+            Payload::Base { change: Box::new(change), fingerprint, sent: skipped as usize, began: turn.cx.now };
+        Some(Transfer { doc, payload, level })
     }
 
     /// Sends one piece. Returns the document if that was the last, since it may have changed in the meantime.
-    fn continue_transfer(&mut self, lane: Lane, mut transfer: Transfer, turn: &mut Turn) -> Option<DocId> {
+    fn continue_transfer(
+        &mut self,
+        lane: TransferLane,
+        mut transfer: Transfer,
+        turn: &mut FeedContext,
+    ) -> Option<DocId> {
         let (doc, piece_bytes) = (transfer.doc, turn.cx.docs.thresholds().piece_bytes);
-        match &mut transfer.cargo {
-            Cargo::Base { change, sent, .. } => {
+        match &mut transfer.payload {
+            Payload::Base { change, sent, .. } => {
                 let bytes = &change.bytes;
                 let piece = &bytes[*sent..bytes.len().min(*sent + piece_bytes)];
                 turn.send(&Message::Piece { lane, bytes: piece });
@@ -233,19 +245,19 @@ impl Feed {
                     return Some(doc);
                 }
             }
-            Cargo::Changes(replay) => {
-                turn.outbox.date(doc, turn.cx);
-                while turn.outbox.batch_bytes() < piece_bytes
+            Payload::Changes(replay) => {
+                turn.batcher.date(doc, turn.cx);
+                while turn.batcher.batch_bytes() < piece_bytes
                     && let Some(change) = replay.take()
                 {
                     // The other lane may have been at the same document.
                     if !self.has(change.span()) {
-                        turn.outbox.push(turn.cx.network, doc, turn.cx.docs.name(doc), &change);
+                        turn.batcher.push(turn.cx.network, doc, turn.cx.docs.name(doc), &change);
                         self.note_change(change.span());
                     }
                 }
-                if turn.outbox.batch_bytes() >= piece_bytes {
-                    turn.outbox.send_batch(turn.cx.now, turn.cx.network);
+                if turn.batcher.batch_bytes() >= piece_bytes {
+                    turn.batcher.send_batch(turn.cx.now, turn.cx.network);
                 }
                 if replay.is_done() {
                     if let Some(level) = self.owed.get_mut(&doc).filter(|level| level.index < transfer.level.index) {

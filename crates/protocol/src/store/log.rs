@@ -5,7 +5,7 @@
 //!
 //! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
 //! the copy, and that each frame says how much of the log had been synced before it was written. Why the two must not be confused
-//! is shown by Alagappan and others, "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
+//! is shown by Alagappan and others, "Protocol-Aware Recovered for Consensus-Based Storage" (FAST 2018).
 
 use super::disk::{Disk, DiskError};
 use driftline_rules::Rule;

@@ -39,7 +39,7 @@ use crate::time::Time;
 use contents::Contents;
 use entries::Holds;
 use log::Wal;
-use recovery::Recovery;
+use recovery::Recovered;
 use scrub::Scrub;
 use serde::Serialize;
 
@@ -73,7 +73,7 @@ pub struct Store {
 impl Store {
     /// Recovers whatever was committed and can still be read, and drops a torn tail.
     pub fn open(disk: Box<dyn Disk>) -> Result<Store, DiskError> {
-        let Recovery { contents, wal, needs_flush, loss, orphans } = Recovery::of(disk)?;
+        let Recovered { contents, wal, needs_flush, loss, orphans } = Recovered::of(disk)?;
         Ok(Store {
             contents,
             wal,

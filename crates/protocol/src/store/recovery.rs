@@ -29,7 +29,7 @@ pub struct Orphan {
 }
 
 /// What a start makes of a disk.
-pub struct Recovery {
+pub struct Recovered {
     pub contents: Contents,
     pub wal: Wal,
     /// The disk is not fit to be appended to as it is.
@@ -38,11 +38,11 @@ pub struct Recovery {
     pub orphans: Vec<Result<Orphan, Damaged>>,
 }
 
-impl Recovery {
-    pub fn of(disk: Box<dyn Disk>) -> Result<Recovery, DiskError> {
+impl Recovered {
+    pub fn of(disk: Box<dyn Disk>) -> Result<Recovered, DiskError> {
         let mut contents = Contents::open(disk)?;
         let needs_flush = contents.restore_from_spares();
-        let mut recovery = Recovery { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
+        let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
         recovery.read_head()?;
         let is_torn = recovery.replay_logs()?;
         // The first commit ends the evidence of a loss, together with whatever the caller has written about it.

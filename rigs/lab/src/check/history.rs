@@ -77,7 +77,7 @@ impl History {
             Origin::Reissued { claim, stream } => {
                 let ids = entry.span();
                 history.streams.insert((ids.start, claim), stream);
-                // A restored disk may bear witness to the same version again.
+                // A restored disk may report the same issue of an edit again.
                 let versions = history.reissues.entry(ids.start).or_default();
                 if *versions.entry(claim).or_insert_with(|| entry.edits.clone()) != entry.edits {
                     failures.push(format!("{} in {doc} has two versions under one claim", show(ids)));

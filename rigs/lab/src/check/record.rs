@@ -7,7 +7,7 @@ use super::renames::Renames;
 use super::reports::Return;
 use super::write_off::WriteOff;
 use super::{Audit, FleetRecord, seconds, show};
-use driftline_protocol::api::{Rejection, Witness};
+use driftline_protocol::api::{Observation, Rejection};
 use driftline_protocol::change::{Change, Index};
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
@@ -165,7 +165,7 @@ impl Record {
         self.next_number
     }
 
-    /// The first "saved" for that edit. Its [`Witness::Issued`] must have been recorded.
+    /// The first "saved" for that edit. Its [`Observation::Issued`] must have been recorded.
     pub fn saved(&mut self, at: Time, number: u64, ids: Span) {
         let (Some(ask), Some((doc, _, change))) = (self.asked.remove(&number), self.unclaimed.remove(&ids.start))
         else {
@@ -213,9 +213,9 @@ impl Record {
         self.rejected_count += edits as u64;
     }
 
-    pub fn witness(&mut self, fleet_record: &FleetRecord, at: Time, witness: &Witness) {
-        match witness {
-            Witness::Issued { doc, change, .. } => {
+    pub fn observe(&mut self, fleet_record: &FleetRecord, at: Time, observation: &Observation) {
+        match observation {
+            Observation::Issued { doc, change, .. } => {
                 let ids = change.span();
                 self.lacked.extend(self.is_removed.then_some(ids));
                 let twin = self.unclaimed.insert(ids.start, (doc.clone(), at, self.renames.under_first_ids(change)));
@@ -223,27 +223,27 @@ impl Record {
                     self.fail(at, format!("used the ids {} twice", show(ids)));
                 }
             }
-            Witness::Reissued { doc, change, claim } => {
+            Observation::Reissued { doc, change, claim } => {
                 let origin = Origin::Reissued { claim: *claim, stream: change.span().start.stream };
                 self.write(doc, at, origin, &self.renames.under_first_ids(change));
             }
-            Witness::Renamed(renaming) => {
+            Observation::Renamed(renaming) => {
                 self.renames.note(renaming);
                 self.arrivals.look_again();
             }
-            Witness::Acknowledged { checkpoint, cut } => {
+            Observation::Acknowledged { checkpoint, cut } => {
                 fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.acknowledge(at, *checkpoint);
             }
-            Witness::WrittenOff { checkpoint, cut, docs } => {
+            Observation::WrittenOff { checkpoint, cut, docs } => {
                 fleet_record
                     .write_off(*checkpoint, WriteOff { cut: cut.clone(), docs: docs.iter().cloned().collect() });
             }
-            Witness::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
+            Observation::MayDiscard { checkpoint, cut, epoch } if *checkpoint > self.may_discard => {
                 fleet_record.cut(*checkpoint, &self.renames.first_ids(cut));
                 self.allow_discarding(fleet_record, at, *checkpoint, *epoch);
             }
-            Witness::Discarded { doc, checkpoint } => {
+            Observation::Discarded { doc, checkpoint } => {
                 fleet_record.discard(doc, *checkpoint, at);
                 if *checkpoint > self.may_discard {
                     self.fail(
@@ -252,18 +252,18 @@ impl Record {
                     );
                 }
             }
-            Witness::MayDiscard { .. } | Witness::Withdrawn { .. } | Witness::Grew { .. } => {}
+            Observation::MayDiscard { .. } | Observation::Withdrawn { .. } | Observation::Grew { .. } => {}
         }
     }
 
-    /// A [`Witness::Acknowledged`] whose cut is given to the fleet record separately.
+    /// An [`Observation::Acknowledged`] whose cut is given to the fleet record separately.
     pub fn acknowledge(&mut self, at: Time, checkpoint: Index) {
         if self.acknowledged.last().is_none_or(|&(_, newest)| newest < checkpoint) {
             self.acknowledged.push((at, checkpoint));
         }
     }
 
-    /// A [`Witness::MayDiscard`] whose cut is given to the fleet record separately.
+    /// An [`Observation::MayDiscard`] whose cut is given to the fleet record separately.
     pub fn allow_discarding(&mut self, fleet_record: &FleetRecord, at: Time, checkpoint: Index, epoch: u64) {
         if checkpoint > self.may_discard {
             fleet_record.permit_discard(checkpoint, epoch, at, self.peer);

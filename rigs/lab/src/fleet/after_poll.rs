@@ -2,7 +2,7 @@
 
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
-use driftline_protocol::api::{Output, State, Witness};
+use driftline_protocol::api::{Observation, Output, State};
 use driftline_protocol::identity::PeerId;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::{Inspector, Transcript};
@@ -81,7 +81,7 @@ impl Fleet {
     fn check_previews(&mut self, peer: usize, outputs: &[Output]) {
         let Machine { host, client, is_damaged, .. } = &mut self.machines[peer];
         for output in outputs {
-            if let Output::Witness(Witness::Withdrawn { doc, ids }) = output {
+            if let Output::Observation(Observation::Withdrawn { doc, ids }) = output {
                 host.record.withdrawn.merge(&client.shown.remove(doc).unwrap_or_default().intersection(ids));
                 client.withdrawn.merge(ids);
             }
@@ -94,7 +94,7 @@ impl Fleet {
         }
         let withdrawn = &client.withdrawn;
         for output in outputs.iter().filter(|_| !*is_damaged) {
-            let Output::Witness(Witness::Grew { doc }) = output else { continue };
+            let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let taken_back = host.inspect(|inspector| {
                 let changes = self.changes.get(doc)?.iter().copied();
                 let shown = Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids)));
@@ -119,7 +119,7 @@ impl Fleet {
         host.note_arrivals(self.now);
         for output in outputs {
             // A base that comes ahead of the other documents is on disk too.
-            let Output::Witness(Witness::Grew { doc }) = output else { continue };
+            let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let changes = self.changes.get(doc).into_iter().flatten().copied();
             let shown = host.inspect(|inspector| Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids))));
             host.record.arrived(self.now, &shown.unwrap_or_default());
@@ -128,9 +128,9 @@ impl Fleet {
     }
 
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
-        use Witness::{Grew, Issued, Withdrawn};
+        use Observation::{Grew, Issued, Withdrawn};
         for output in outputs {
-            if let Output::Witness(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) = output {
+            if let Output::Observation(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) = output {
                 let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
                 self.texts.entry(doc.clone()).or_default().extend(text.flatten());
             }
@@ -140,15 +140,15 @@ impl Fleet {
     pub(super) fn check_after_poll(&mut self, peer: usize, outputs: &[Output]) {
         let (mut changed, mut acknowledged) = (BTreeSet::new(), None);
         for output in outputs {
-            let Output::Witness(witness) = output else { continue };
-            match witness {
-                Witness::Issued { doc, change, .. } => {
+            let Output::Observation(observation) = output else { continue };
+            match observation {
+                Observation::Issued { doc, change, .. } => {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
                     self.versions.add(doc, &change.edits, false);
                 }
-                Witness::Reissued { doc, change, .. } => self.versions.add(doc, &change.edits, true),
-                Witness::Grew { doc } | Witness::Discarded { doc, .. } => _ = changed.insert(doc),
-                Witness::Withdrawn { doc, ids } => {
+                Observation::Reissued { doc, change, .. } => self.versions.add(doc, &change.edits, true),
+                Observation::Grew { doc } | Observation::Discarded { doc, .. } => _ = changed.insert(doc),
+                Observation::Withdrawn { doc, ids } => {
                     changed.insert(doc);
                     let gone = |inspector: &mut Inspector| {
                         let is_interim = inspector.is_preview(doc) || inspector.health().damaged.contains(doc);
@@ -161,8 +161,8 @@ impl Fleet {
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
-                Witness::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Witness::Renamed(_) | Witness::WrittenOff { .. } | Witness::MayDiscard { .. } => {}
+                Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
+                Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();

@@ -130,7 +130,7 @@ impl Fleet {
             self.poll(peer);
         }
         // Callers edit what they have read, so the read's own poll must bring nothing new.
-        while self.is_awake(peer) && self.machines[peer].host.has_finished_chore(self.now) {
+        while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
             self.poll(peer);
         }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {

@@ -3,7 +3,7 @@
 use super::{Fleet, Machine};
 use crate::host::FleetSetup;
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Output, Reply, Witness};
+use driftline_protocol::api::{Observation, Output, Reply};
 use driftline_protocol::network::LinkStatus;
 use driftline_text::{Edit, Id, Version};
 use std::collections::BTreeMap;
@@ -42,11 +42,11 @@ fn edits(edits: &[Edit]) -> String {
 
 fn tell(output: &Output) -> Option<String> {
     Some(match output {
-        Output::Witness(Witness::Issued { doc, change, stranded }) => {
+        Output::Observation(Observation::Issued { doc, change, stranded }) => {
             let how = if *stranded { "issues, stranded," } else { "issues" };
             format!("{how} in {doc} on basis {}: {}", change.basis.0, edits(&change.edits))
         }
-        Output::Witness(Witness::Reissued { doc, change, claim }) => {
+        Output::Observation(Observation::Reissued { doc, change, claim }) => {
             format!(
                 "issues again in {doc} under claim {} on basis {}: {}",
                 claim.0,
@@ -54,15 +54,19 @@ fn tell(output: &Output) -> Option<String> {
                 edits(&change.edits)
             )
         }
-        Output::Witness(Witness::Withdrawn { doc, ids: dead }) => format!("withdraws from {doc}: {}", ids(dead)),
-        Output::Witness(Witness::Acknowledged { checkpoint, cut }) => {
+        Output::Observation(Observation::Withdrawn { doc, ids: dead }) => {
+            format!("withdraws from {doc}: {}", ids(dead))
+        }
+        Output::Observation(Observation::Acknowledged { checkpoint, cut }) => {
             format!("acknowledges {}: {}", checkpoint.0, ids(cut))
         }
-        Output::Witness(Witness::MayDiscard { checkpoint, epoch, .. }) => {
+        Output::Observation(Observation::MayDiscard { checkpoint, epoch, .. }) => {
             format!("may discard {} in epoch {epoch}", checkpoint.0)
         }
-        Output::Witness(Witness::Discarded { doc, checkpoint }) => format!("discards {} in {doc}", checkpoint.0),
-        Output::Witness(Witness::Renamed(renaming)) => {
+        Output::Observation(Observation::Discarded { doc, checkpoint }) => {
+            format!("discards {} in {doc}", checkpoint.0)
+        }
+        Output::Observation(Observation::Renamed(renaming)) => {
             format!("reads that {} are now {}", ids(renaming.ids()), ids(renaming.inverse().ids()))
         }
         Output::Changed { doc, splices, .. } => format!("changes {doc}: {splices:?}"),

@@ -3,7 +3,7 @@
 use super::{FleetSetup, Host};
 use crate::chance::generator;
 use crate::check;
-use driftline_protocol::api::Witness;
+use driftline_protocol::api::Observation;
 use driftline_protocol::council::Council;
 use driftline_protocol::ledger::{EpochKind, Ledger, Standing};
 use driftline_protocol::store::{MemoryDisk, Store};
@@ -15,7 +15,7 @@ pub struct Backup {
     disk: MemoryDisk,
     storage_id: u64,
     entrusted: check::Backup,
-    doubts: Vec<(Time, Witness)>,
+    doubts: Vec<(Time, Observation)>,
 }
 
 impl Backup {

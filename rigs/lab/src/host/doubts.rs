@@ -2,33 +2,35 @@
 
 use super::{Host, Listener};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::{Output, Witness};
+use driftline_protocol::api::{Observation, Output};
 use driftline_protocol::time::Time;
 
-fn has_landed(witness: &Witness, inspector: &Inspector) -> bool {
+fn has_landed(observation: &Observation, inspector: &Inspector) -> bool {
     let Some(ledger) = inspector.ledger() else { return false };
-    match witness {
-        Witness::Acknowledged { checkpoint, .. } | Witness::WrittenOff { checkpoint, .. } => {
+    match observation {
+        Observation::Acknowledged { checkpoint, .. } | Observation::WrittenOff { checkpoint, .. } => {
             inspector.held() >= *checkpoint
         }
-        Witness::MayDiscard { checkpoint, epoch, .. } => {
+        Observation::MayDiscard { checkpoint, epoch, .. } => {
             ledger.stable().index >= *checkpoint && ledger.epoch() >= *epoch
         }
-        Witness::Reissued { change, claim, .. } => ledger.index() >= *claim && inspector.have().covers(change.span()),
+        Observation::Reissued { change, claim, .. } => {
+            ledger.index() >= *claim && inspector.have().covers(change.span())
+        }
         _ => false,
     }
 }
 
 impl Host {
-    /// Keeps the witnesses of a commit that has just failed. New ids are never used again, so those are safe to record.
+    /// Keeps the observations of a commit that has just failed. New ids are never used again, so those are safe to record.
     pub(super) fn doubt(&mut self, now: Time, listener: &mut impl Listener) {
         for output in &self.outputs {
             match output {
-                Output::Witness(issued @ (Witness::Issued { .. } | Witness::Renamed(_))) => {
-                    self.record.witness(&self.setup.fleet_record, now, issued);
+                Output::Observation(issued @ (Observation::Issued { .. } | Observation::Renamed(_))) => {
+                    self.record.observe(&self.setup.fleet_record, now, issued);
                     listener.output(now, output, &mut self.record);
                 }
-                Output::Witness(witness) => self.doubts.push((now, witness.clone())),
+                Output::Observation(observation) => self.doubts.push((now, observation.clone())),
                 _ => {}
             }
         }
@@ -38,11 +40,11 @@ impl Host {
     pub(super) fn settle_doubts(&mut self) {
         let doubts = self.doubts.clone();
         let landed = |inspector: &mut Inspector| {
-            Vec::from_iter(doubts.iter().map(|(_, witness)| has_landed(witness, inspector)))
+            Vec::from_iter(doubts.iter().map(|(_, observation)| has_landed(observation, inspector)))
         };
         let Some(landed) = (!doubts.is_empty()).then(|| self.inspect(landed)).flatten() else { return };
-        for ((at, witness), _) in self.doubts.drain(..).zip(landed).filter(|&(_, landed)| landed) {
-            self.record.witness(&self.setup.fleet_record, at, &witness);
+        for ((at, observation), _) in self.doubts.drain(..).zip(landed).filter(|&(_, landed)| landed) {
+            self.record.observe(&self.setup.fleet_record, at, &observation);
         }
         self.note_epoch();
     }

@@ -17,11 +17,11 @@ pub use setup::{FleetSetup, Introduction};
 use crate::chance::generator;
 use crate::check::Record;
 use crate::heap::{Account, uncharged};
-use driftline_protocol::api::{Output, Request, RequestId, Witness};
+use driftline_protocol::api::{Observation, Output, Request, RequestId};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
-use driftline_protocol::{Chore, Inspector, Peer};
+use driftline_protocol::{Inspector, Job, Peer};
 use driftline_text::Version;
 use operator::PendingOrder;
 use rand::Rng;
@@ -42,14 +42,14 @@ const USUAL_OUTPUTS: usize = 1024;
 /// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
 const SPINNING_POLLS: u32 = 2000;
 
-/// What a chore takes for each marker, as measured on a busy document after three days.
-const CHORE_NANOS_PER_MARKER: u64 = 300;
+/// What a job takes for each marker, as measured on a busy document after three days.
+const JOB_NANOS_PER_MARKER: u64 = 300;
 
-/// Only a fuzzer has small chores. They take long enough for anything to happen meanwhile.
-fn time_for(chore: &Chore, rng: &mut SmallRng) -> Duration {
-    match chore.markers {
+/// Only a fuzzer has small jobs. They take long enough for anything to happen meanwhile.
+fn time_for(job: &Job, rng: &mut SmallRng) -> Duration {
+    match job.markers {
         ..10_000 => Duration::from_millis(1 << rng.random_range(0..12)),
-        markers => Duration::from_nanos(markers * CHORE_NANOS_PER_MARKER),
+        markers => Duration::from_nanos(markers * JOB_NANOS_PER_MARKER),
     }
 }
 
@@ -58,7 +58,7 @@ pub trait Listener {
     /// A packet leaves at `at`.
     fn packet(&mut self, at: Time, to: usize, bytes: Vec<u8>);
 
-    /// Any other output is released at `at`. A witness is in the record already.
+    /// Any other output is released at `at`. An observation is in the record already.
     fn output(&mut self, at: Time, output: &Output, record: &mut Record);
 }
 
@@ -94,9 +94,9 @@ pub struct Host {
     requests: u64,
     pending_orders: Vec<PendingOrder>,
     /// Belongs to the peer's heap. It is done all at once, when a second core would have finished it.
-    chore: Option<(Time, Chore)>,
+    job: Option<(Time, Job)>,
     /// What it did in a commit that failed.
-    doubts: Vec<(Time, Witness)>,
+    doubts: Vec<(Time, Observation)>,
     epoch: Option<u64>,
     assured: reach::Assured,
     /// What the peer held at the last look.
@@ -133,7 +133,7 @@ impl Host {
             outputs: Vec::new(),
             requests: 0,
             pending_orders: Vec::new(),
-            chore: None,
+            job: None,
             doubts: Vec::new(),
             epoch: None,
             assured: reach::Assured::default(),
@@ -163,8 +163,8 @@ impl Host {
         self.has_unpolled_input
     }
 
-    pub fn has_finished_chore(&self, now: Time) -> bool {
-        self.chore.as_ref().is_some_and(|(done, _)| *done <= self.local(now))
+    pub fn has_finished_job(&self, now: Time) -> bool {
+        self.job.as_ref().is_some_and(|(done, _)| *done <= self.local(now))
     }
 
     /// When the outputs of a poll at `now` come out.
@@ -191,7 +191,7 @@ impl Host {
     pub fn kill(&mut self) {
         self.earlier_counts = self.counts();
         self.disk.crash_after(None);
-        (self.peer, self.outputs, self.chore, self.deadline) = (None, Vec::new(), None, Time::NEVER);
+        (self.peer, self.outputs, self.job, self.deadline) = (None, Vec::new(), None, Time::NEVER);
         (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
         self.pending_orders.iter_mut().for_each(|pending| pending.request = None);
     }
@@ -229,7 +229,7 @@ impl Host {
 
     /// Lets the peer commit and speak. If its disk fails, it stops.
     pub fn poll(&mut self, now: Time, listener: &mut impl Listener) {
-        // An order looks at the peer, and a crash in that look would take the witnesses of a request with it.
+        // An order looks at the peer, and a crash in that look would take the observations of a request with it.
         if self.has_unpolled_input
             && self.pending_orders.iter().any(|pending| pending.request.is_none() && pending.due <= now)
         {
@@ -242,14 +242,14 @@ impl Host {
     fn poll_peer(&mut self, now: Time, listener: &mut impl Listener) {
         let (local, wall) = (self.local(now), self.wall(now));
         let Some(peer) = &mut self.peer else { return };
-        if let Some((_, chore)) = self.chore.take_if(|(done, _)| *done <= local) {
-            self.heap.charge(|| chore.run());
+        if let Some((_, job)) = self.job.take_if(|(done, _)| *done <= local) {
+            self.heap.charge(|| job.run());
         }
         let polled = self.heap.charge(|| peer.poll(local, wall, &mut self.outputs));
-        if self.chore.is_none() {
-            self.chore = peer.take_chore().map(|chore| (local + time_for(&chore, &mut self.rng), chore));
+        if self.job.is_none() {
+            self.job = peer.take_job().map(|job| (local + time_for(&job, &mut self.rng), job));
         }
-        let deadline = self.chore.iter().fold(peer.deadline(), |deadline, (done, _)| deadline.min(*done));
+        let deadline = self.job.iter().fold(peer.deadline(), |deadline, (done, _)| deadline.min(*done));
         let timer = Time { micros: deadline.micros.saturating_sub(self.zero_micros) };
         if let Err(error) = polled {
             self.doubt(now, listener);
@@ -348,12 +348,12 @@ impl Host {
                     continue;
                 }
                 Output::Decided { id, result } => self.decided(now, *id, result.is_ok()),
-                Output::Witness(witness) => {
-                    self.record.witness(&self.setup.fleet_record, now, witness);
-                    match witness {
-                        Witness::Withdrawn { ids, .. } => self.record.entrust(ids),
-                        Witness::Acknowledged { .. } => acknowledged = Some(place),
-                        Witness::MayDiscard { epoch, .. } => may_discard |= self.epoch != Some(*epoch),
+                Output::Observation(observation) => {
+                    self.record.observe(&self.setup.fleet_record, now, observation);
+                    match observation {
+                        Observation::Withdrawn { ids, .. } => self.record.entrust(ids),
+                        Observation::Acknowledged { .. } => acknowledged = Some(place),
+                        Observation::MayDiscard { epoch, .. } => may_discard |= self.epoch != Some(*epoch),
                         _ => {}
                     }
                 }
@@ -361,7 +361,8 @@ impl Host {
             }
             listener.output(at, output, &mut self.record);
         }
-        if let Some(Output::Witness(Witness::Acknowledged { checkpoint, cut })) = acknowledged.map(|at| &outputs[at])
+        if let Some(Output::Observation(Observation::Acknowledged { checkpoint, cut })) =
+            acknowledged.map(|at| &outputs[at])
             && self.inspect(|inspector| inspector.have().includes(cut)) == Some(false)
         {
             self.record.fail(now, format!("acknowledged checkpoint {}, which it does not hold", checkpoint.0));

@@ -78,7 +78,7 @@ impl FleetSetup {
         Config {
             contacts: near.into_iter().chain(far.into_iter().take(FAR_CONTACTS)).map(|other| other.key).collect(),
             invitation: (peer >= self.founders).then(|| self.invitation(peer)),
-            witness: true,
+            is_observed: true,
             ..Config::new(profile.clone())
         }
     }

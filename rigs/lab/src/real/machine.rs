@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use driftline::Client;
 use driftline::local::Process;
 use driftline_node::Folder;
-use driftline_node::witness_log::Reader;
+use driftline_node::observation_log::Reader;
 use driftline_powercut::Watch;
 use serde_json::{Value, json};
 use std::fs;
@@ -17,7 +17,7 @@ use std::time::Duration;
 pub struct Running {
     pub process: Process,
     pub client: Client,
-    pub witness_log: Reader,
+    pub observation_log: Reader,
 }
 
 pub struct Machine<'a> {
@@ -56,18 +56,18 @@ impl<'a> Machine<'a> {
     }
 
     /// Takes over from an earlier runner, once the peer that it left has stopped. Returns what was left unread.
-    pub async fn take_over(&self, witness_bytes_read: u64) -> Result<Option<Reader>> {
+    pub async fn take_over(&self, observation_bytes_read: u64) -> Result<Option<Reader>> {
         if self.folder.holds_a_peer() {
             while self.folder.lock().is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
             self.folder.save_settings(&self.setup.settings(self.peer))?;
         }
-        Ok(Reader::resume(&self.setup.witness_file(self.peer), witness_bytes_read).ok())
+        Ok(Reader::resume(&self.setup.observation_file(self.peer), observation_bytes_read).ok())
     }
 
     pub async fn start(&mut self) -> Result<()> {
-        let (setup, witness_file) = (self.setup, self.setup.witness_file(self.peer));
+        let (setup, observation_file) = (self.setup, self.setup.observation_file(self.peer));
         let needs_watch = |action: &Action| match *action {
             Action::Stop { peer, how: Ending::PowerLoss } | Action::Backup { peer, .. } => peer == self.peer,
             _ => false,
@@ -75,21 +75,21 @@ impl<'a> Machine<'a> {
         if self.watch.is_none() && setup.timeline.cues.iter().any(|cue| needs_watch(&cue.action)) {
             self.watch = Some(Watch::new(&self.folder.data(), &self.beside("undo"))?);
         }
-        let witness_log = Reader::create(&witness_file)?;
+        let observation_log = Reader::create(&observation_file)?;
         let log = setup.places.logs.join(format!("{}.log", setup.name(self.peer)));
         let mut process =
             Process::start(&setup.program, &setup.folder(self.peer), setup.scenario.clock_scale, &log, |command| {
-                command.arg("--adjustable-clock").arg("--witness").arg(&witness_file);
+                command.arg("--adjustable-clock").arg("--witness").arg(&observation_file);
                 self.watch.iter().for_each(|watch| watch.prepare(command));
             })?;
         let client = process.ready().await?;
-        self.running = Some(Running { process, client, witness_log });
+        self.running = Some(Running { process, client, observation_log });
         let was_paused = std::mem::take(&mut self.is_paused);
         self.show_clock().await?;
         if was_paused { self.pause() } else { Ok(()) }
     }
 
-    /// Returns what was running, whose witness log may not all have been read.
+    /// Returns what was running, whose observation log may not all have been read.
     pub fn stop(&mut self, how: Ending) -> Result<Option<Running>> {
         self.measure();
         let Some(mut running) = self.running.take() else { return Ok(None) };

@@ -136,8 +136,8 @@ impl<'a> PeerRunner<'a> {
     /// Puts the peer as the cues that were obeyed have left it. Those that fell due since are then obeyed in a rush.
     async fn take_over(&mut self, past: &[Page<'_>], cues: &mut VecDeque<&Cue>) -> Result<()> {
         let progress = self.recorder.recall(past)?;
-        if let Some(mut witness_log) = self.machine.take_over(progress.witness_bytes_read).await? {
-            self.recorder.read(&mut witness_log)?;
+        if let Some(mut observation_log) = self.machine.take_over(progress.observation_bytes_read).await? {
+            self.recorder.read(&mut observation_log)?;
         }
         let mut runs = self.peer < self.setup.founders();
         for cue in cues.drain(..progress.cues_obeyed) {
@@ -219,9 +219,9 @@ impl<'a> PeerRunner<'a> {
         self.connect().await
     }
 
-    /// A start empties the witness file.
+    /// A start empties the observation file.
     async fn start_machine(&mut self) -> Result<()> {
-        self.recorder.write(Entry::WitnessBytesRead(0));
+        self.recorder.write(Entry::ObservationBytesRead(0));
         self.recorder.flush();
         self.machine.start().await
     }
@@ -238,7 +238,7 @@ impl<'a> PeerRunner<'a> {
     async fn stop(&mut self, how: Ending) -> Result<()> {
         self.user.end_runs();
         if let Some(mut stopped) = self.machine.stop(how)? {
-            self.recorder.read(&mut stopped.witness_log)?;
+            self.recorder.read(&mut stopped.observation_log)?;
             if how == Ending::PowerLoss {
                 self.recorder.write(Entry::WritesLost(self.machine.lose_unsynced()?));
             }
@@ -284,7 +284,7 @@ impl<'a> PeerRunner<'a> {
     }
 
     fn read_testimony(&mut self) -> Result<()> {
-        self.machine.running.iter_mut().try_for_each(|running| self.recorder.read(&mut running.witness_log))
+        self.machine.running.iter_mut().try_for_each(|running| self.recorder.read(&mut running.observation_log))
     }
 
     /// The record comes first, so that it has every edit that the peer was asked for.

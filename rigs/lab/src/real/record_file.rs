@@ -11,7 +11,7 @@ use crate::check::{Ask, LastLook};
 use crate::scenario::Scenario;
 use anyhow::{Context, Result};
 use driftline_links::Lateness;
-use driftline_protocol::api::{Rejection, Witness};
+use driftline_protocol::api::{Observation, Rejection};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::{Span, Version};
@@ -96,7 +96,7 @@ pub enum Entry {
     },
     TurnedAway(usize),
     Failed(Time, String),
-    Witness(Time, Witness),
+    Observation(Time, Observation),
     Acknowledged(Time, Index),
     MayDiscard {
         at: Time,
@@ -104,8 +104,8 @@ pub enum Entry {
         epoch: u64,
     },
     IsRemoved(bool),
-    /// How many bytes of the witness file have been taken in.
-    WitnessBytesRead(u64),
+    /// How many bytes of the observation file have been taken in.
+    ObservationBytesRead(u64),
     /// One more of the cues that concern it.
     Obeyed,
     Entrusted(Version),

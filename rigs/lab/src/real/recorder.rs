@@ -10,8 +10,8 @@ use crate::load::document_name;
 use anyhow::Result;
 use driftline_node::ids::Ids;
 use driftline_node::live::{FromClient, LiveRequest};
-use driftline_node::witness_log::{Reader, WitnessRecord};
-use driftline_protocol::api::{Rejection, State, Witness};
+use driftline_node::observation_log::{ObservationRecord, Reader};
+use driftline_protocol::api::{Observation, Rejection, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use driftline_text::Span;
@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
     pub cues_obeyed: usize,
-    pub witness_bytes_read: u64,
+    pub observation_bytes_read: u64,
     edits_asked: u64,
     pairs_awaited: u64,
     may_discard: Index,
@@ -65,7 +65,7 @@ impl<'a> Recorder<'a> {
             Entry::Asked(..) => progress.edits_asked += 1,
             Entry::Saved { doc, ids, .. } => self.saved.push((doc, ids)),
             Entry::MayDiscard { checkpoint, .. } => progress.may_discard = checkpoint.max(progress.may_discard),
-            Entry::WitnessBytesRead(bytes) => progress.witness_bytes_read = bytes,
+            Entry::ObservationBytesRead(bytes) => progress.observation_bytes_read = bytes,
             Entry::Obeyed => progress.cues_obeyed += 1,
             Entry::Awaited(Awaited { doc, ids, .. }) => {
                 self.awaited.insert(progress.pairs_awaited, (doc, ids));
@@ -101,39 +101,41 @@ impl<'a> Recorder<'a> {
         self.write(Entry::Failed(at, what));
     }
 
-    /// Takes in all that the peer has written to its witness file since the last call.
-    pub fn read(&mut self, witness_log: &mut Reader) -> Result<()> {
+    /// Takes in all that the peer has written to its observation file since the last call.
+    pub fn read(&mut self, observation_log: &mut Reader) -> Result<()> {
         let HostRunner { clock, record_file, deduplicator, .. } = self.host;
-        for (unix_micros, said) in witness_log.read()? {
+        for (unix_micros, said) in observation_log.read()? {
             match said {
-                WitnessRecord::Witness(witness) => self.witness(clock.at_unix_micros(unix_micros), witness),
-                WitnessRecord::Standing { state, epoch } => {
+                ObservationRecord::Observation(observation) => {
+                    self.observe(clock.at_unix_micros(unix_micros), observation)
+                }
+                ObservationRecord::Standing { state, epoch } => {
                     self.write(Entry::IsRemoved(state == State::Removed));
                     epoch.iter().try_for_each(|(epoch, members)| deduplicator.epoch(record_file, *epoch, members))?;
                 }
             }
         }
-        if witness_log.position != self.progress.witness_bytes_read {
-            self.write(Entry::WitnessBytesRead(witness_log.position));
+        if observation_log.position != self.progress.observation_bytes_read {
+            self.write(Entry::ObservationBytesRead(observation_log.position));
         }
         Ok(())
     }
 
-    fn witness(&mut self, at: Time, witness: Witness) {
+    fn observe(&mut self, at: Time, observation: Observation) {
         let HostRunner { record_file, deduplicator, .. } = self.host;
-        match witness {
-            Witness::Acknowledged { checkpoint, cut } => {
+        match observation {
+            Observation::Acknowledged { checkpoint, cut } => {
                 deduplicator.cut(record_file, checkpoint, &cut);
                 self.write(Entry::Acknowledged(at, checkpoint));
             }
-            Witness::MayDiscard { checkpoint, cut, epoch } => {
+            Observation::MayDiscard { checkpoint, cut, epoch } => {
                 deduplicator.cut(record_file, checkpoint, &cut);
                 self.write(Entry::MayDiscard { at, checkpoint, epoch });
             }
             // The checker wants only the first discard, and any that had no leave.
-            Witness::Discarded { ref doc, checkpoint }
+            Observation::Discarded { ref doc, checkpoint }
                 if !deduplicator.is_first_discard(doc, checkpoint, at) && checkpoint <= self.progress.may_discard => {}
-            witness => self.write(Entry::Witness(at, witness)),
+            observation => self.write(Entry::Observation(at, observation)),
         }
     }
 

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-/// A pipe, a socket or two, a witness file, and the descriptors of a thread's event loop.
+/// A pipe, a socket or two, an observation file, and the descriptors of a thread's event loop.
 const FILES_PER_PEER: usize = 9;
 const PEERS_PER_EMULATOR_THREAD: usize = 150;
 /// Nobody dials it: each peer's settings have the fronts that its own host keeps for all the others.
@@ -32,7 +32,7 @@ const ADVERTISED: &str = "127.0.0.1:9";
 pub struct Places {
     /// For the peers' folders and their backups.
     pub peers: PathBuf,
-    /// For the record and the witness files.
+    /// For the record and the observation files.
     pub notes: PathBuf,
     pub logs: PathBuf,
     pub program: Option<PathBuf>,
@@ -124,8 +124,8 @@ impl HostSetup<'_> {
         self.places.peers.join(self.name(peer))
     }
 
-    pub fn witness_file(&self, peer: usize) -> PathBuf {
-        self.places.notes.join(witness_name(self.name(peer)))
+    pub fn observation_file(&self, peer: usize) -> PathBuf {
+        self.places.notes.join(observation_name(self.name(peer)))
     }
 
     pub fn record(&self) -> PathBuf {
@@ -138,7 +138,7 @@ impl HostSetup<'_> {
     }
 }
 
-pub fn witness_name(peer: &str) -> String {
+pub fn observation_name(peer: &str) -> String {
     format!("{peer}.witness")
 }
 

@@ -5,7 +5,7 @@
 use super::recorder::Recorder;
 use crate::check::{Ask, Mirror, edit_id};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Load, Reopen, Run, Typist, document_name};
-use driftline_node::ids::Version;
+use driftline_node::ids::RevisionTag;
 use driftline_node::live::{FromClient, LiveRequest};
 use driftline_node::problem::Code;
 use driftline_protocol::api::Rejection;
@@ -18,7 +18,7 @@ use std::sync::Arc;
 struct Text {
     mirror: Mirror,
     length: usize,
-    version: Version,
+    version: RevisionTag,
 }
 
 /// A document that is open, or being typed in.
@@ -182,7 +182,7 @@ impl<'a> User<'a> {
         self.outbox.extend(closed.map(|(name, _)| FromClient { doc: Some(name), request: LiveRequest::Unwatch }));
     }
 
-    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: Version, recorder: &mut Recorder) {
+    pub fn hear_text(&mut self, now: Time, doc: &str, text: &str, version: RevisionTag, recorder: &mut Recorder) {
         let Some(window) = self.windows.get_mut(doc) else { return };
         window.texts_due = window.texts_due.saturating_sub(1);
         let (mirror, length) = (Mirror::new(text), text.chars().count());
@@ -199,7 +199,7 @@ impl<'a> User<'a> {
     pub fn hear_change(
         &mut self,
         doc: &str,
-        version: Version,
+        version: RevisionTag,
         splices: &[Splice],
         id: Option<&str>,
     ) -> Result<(), String> {

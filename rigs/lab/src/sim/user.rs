@@ -10,7 +10,7 @@ use crate::delay::Pair;
 use crate::heap::uncharged;
 use crate::host::{Host, Listener};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Run, Typist};
-use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, State, Witness};
+use driftline_protocol::api::{Observation, Output, Rejection, Reply, Request, RequestId, State};
 use driftline_protocol::time::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -204,12 +204,12 @@ impl Listener for UserListener<'_, '_, '_> {
                     }
                 }
             }
-            Output::Witness(Witness::Grew { doc }) => {
+            Output::Observation(Observation::Grew { doc }) => {
                 if let Some(doc) = user.probes.document(doc).filter(|_| !user.grown.contains(doc)) {
                     user.grown.push(doc.clone());
                 }
             }
-            Output::Witness(Witness::Discarded { doc, checkpoint }) => {
+            Output::Observation(Observation::Discarded { doc, checkpoint }) => {
                 user.sweeps.iter_mut().for_each(|sweep| sweep.discarded(at, doc, *checkpoint));
             }
             Output::Reply { id, result } => {

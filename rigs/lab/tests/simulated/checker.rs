@@ -4,7 +4,7 @@ use crate::damage;
 use driftline_lab::check::{Ask, Assurance, Digest, FleetRecord, LastLook, Record};
 use driftline_lab::fleet::Fleet;
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::{Lost, Outcome, Reach, Rejection, Witness};
+use driftline_protocol::api::{Lost, Observation, Outcome, Reach, Rejection};
 use driftline_protocol::change::{Change, Index};
 use driftline_protocol::store::{Harm, Kind, Place};
 use driftline_protocol::time::Time;
@@ -29,7 +29,7 @@ impl Case<'_> {
         let insert =
             Edit::Insert { id: Id { stream: StreamId(7), counter: 0 }, anchor: None, clock: 999, text: text.into() };
         let change = Change { basis: Index(1), edits: [insert].into() };
-        self.witness(Witness::Issued { doc: Fleet::LOG.into(), change: change.clone(), stranded: false });
+        self.observe(Observation::Issued { doc: Fleet::LOG.into(), change: change.clone(), stranded: false });
         change
     }
 
@@ -37,8 +37,8 @@ impl Case<'_> {
         self.records[BASE].ask(Ask { doc: Fleet::LOG.into(), inserted: text.into(), deleted: 0, has_base: false })
     }
 
-    fn witness(&mut self, witness: Witness) {
-        self.records[BASE].witness(self.fleet_record, Time::default(), &witness);
+    fn observe(&mut self, observation: Observation) {
+        self.records[BASE].observe(self.fleet_record, Time::default(), &observation);
     }
 }
 
@@ -109,11 +109,11 @@ fn markers_go_neither_early_nor_never() {
     let (checkpoint, epoch) = (Index(1000), 1);
     finds("before peer-0 has it", |case| {
         let cut = case.looks[BASE].have.clone().into();
-        case.witness(Witness::MayDiscard { checkpoint, cut, epoch });
+        case.observe(Observation::MayDiscard { checkpoint, cut, epoch });
     });
-    finds("without leave", |case| case.witness(Witness::Discarded { doc: Fleet::LOG.into(), checkpoint }));
+    finds("without leave", |case| case.observe(Observation::Discarded { doc: Fleet::LOG.into(), checkpoint }));
     finds("behind an earlier one", |case| {
-        case.witness(Witness::Acknowledged { checkpoint, cut: Version::default().into() })
+        case.observe(Observation::Acknowledged { checkpoint, cut: Version::default().into() })
     });
     finds("still has 1 markers", |case| case.looks[2].markers = 1);
 }
@@ -149,8 +149,9 @@ fn each_edit_that_the_fleet_lacked_has_one_true_report() {
 
 #[test]
 fn a_write_off_with_no_cause_is_found() {
-    let write_off = Witness::WrittenOff { checkpoint: Index(999), cut: Default::default(), docs: Default::default() };
-    assert!(failures(|case| case.witness(write_off)).contains("though no disk was lost"));
+    let write_off =
+        Observation::WrittenOff { checkpoint: Index(999), cut: Default::default(), docs: Default::default() };
+    assert!(failures(|case| case.observe(write_off)).contains("though no disk was lost"));
 }
 
 /// A mate brings the edit back after the first blow, and has lost its own disk by the second.

@@ -1,6 +1,6 @@
 //! Damage to a disk in memory. Real files have a copy or parity, so this stands for what gets past those.
 
-use super::{Medium, MemoryDisk};
+use super::{DiskState, MemoryDisk};
 use crate::store::spare::spare_of;
 use crate::store::{Blob, Slot};
 use rand::Rng;
@@ -46,14 +46,14 @@ enum File {
 impl MemoryDisk {
     /// False if there is no such place.
     pub fn damage(&self, harm: Harm, place: Place, rng: &mut impl Rng) -> bool {
-        let medium = &mut *self.medium();
-        let spots = medium.find(place, rng);
-        spots.iter().for_each(|&(file, at)| medium.harm(file, at, harm, rng));
+        let state = &mut *self.state();
+        let spots = state.find(place, rng);
+        spots.iter().for_each(|&(file, at)| state.harm(file, at, harm, rng));
         !spots.is_empty()
     }
 }
 
-impl Medium {
+impl DiskState {
     fn find(&self, place: Place, rng: &mut impl Rng) -> Vec<(File, usize)> {
         let logs = self.logs.iter().enumerate().map(|(log, it)| (File::Log(log), &it.bytes[..]));
         let blobs = self.blobs.iter().map(|(&key, blob)| (File::Blob(key), &blob[..]));

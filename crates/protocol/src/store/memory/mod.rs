@@ -14,10 +14,10 @@ const SYNCS_BEHIND: u32 = 8;
 
 /// A handle: clones are the same disk, so a test keeps one while a peer has another.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<Medium>>);
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
 
 #[derive(Clone, Default)]
-struct Medium {
+struct DiskState {
     logs: [LogFile; 2],
     chosen: usize,
     blobs: BTreeMap<u64, Blob>,
@@ -48,7 +48,7 @@ enum Space {
     Stays,
 }
 
-impl Medium {
+impl DiskState {
     fn log(&mut self) -> &mut LogFile {
         &mut self.logs[self.chosen]
     }
@@ -90,23 +90,23 @@ impl MemoryDisk {
 
     /// Another disk, holding what this one has synced.
     pub fn fork(&self) -> MemoryDisk {
-        let mut copy = Medium { writes_until_crash: None, writes_until_full: None, ..self.medium().clone() };
+        let mut copy = DiskState { writes_until_crash: None, writes_until_full: None, ..self.state().clone() };
         copy.lose_power();
         MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 
     /// Unsynced writes vanish.
     pub fn lose_power(&self) {
-        self.medium().lose_power();
+        self.state().lose_power();
     }
 
     /// Unsynced writes survive in part: cut short, and perhaps with a hole.
     pub fn tear(&self, rng: &mut impl Rng) {
-        let medium = &mut *self.medium();
-        if !medium.undo.0.is_empty() && rng.random() {
-            medium.lose_blobs();
+        let state = &mut *self.state();
+        if !state.undo.0.is_empty() && rng.random() {
+            state.lose_blobs();
         }
-        let LogFile { bytes, synced, .. } = medium.log();
+        let LogFile { bytes, synced, .. } = state.log();
         let end = rng.random_range(*synced..=bytes.len());
         bytes.truncate(end);
         if rng.random() {
@@ -118,17 +118,17 @@ impl MemoryDisk {
 
     /// Lets this many writes and syncs succeed, then fails them all. `None` mends the disk.
     pub fn crash_after(&self, writes: Option<u64>) {
-        self.medium().writes_until_crash = writes;
+        self.state().writes_until_crash = writes;
     }
 
     /// Lets this many more writes fit, and then is full. `None` makes room again.
     pub fn fill_after(&self, writes: Option<u64>) {
-        self.medium().writes_until_full = writes;
+        self.state().writes_until_full = writes;
     }
 
     /// Flips one bit of one blob.
     pub fn flip_bit(&self, key: u64, rng: &mut impl Rng) {
-        if let Some(blob) = self.medium().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
+        if let Some(blob) = self.state().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
             let bytes = Arc::make_mut(blob);
             bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
         }
@@ -136,34 +136,34 @@ impl MemoryDisk {
 
     /// How many times it has been synced, for charging time.
     pub fn syncs(&self) -> u64 {
-        self.medium().syncs
+        self.state().syncs
     }
 
-    fn medium(&self) -> MutexGuard<'_, Medium> {
+    fn state(&self) -> MutexGuard<'_, DiskState> {
         self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
-    fn for_writing(&self, space: Space) -> Result<MutexGuard<'_, Medium>, DiskError> {
-        let mut medium = self.medium();
-        match &mut medium.writes_until_crash {
+    fn for_writing(&self, space: Space) -> Result<MutexGuard<'_, DiskState>, DiskError> {
+        let mut state = self.state();
+        match &mut state.writes_until_crash {
             Some(0) => return Err(DiskError::Failed("the power went".into())),
             Some(left) => *left -= 1,
             None => {}
         }
-        if let Some(left) = medium.writes_until_full.as_mut().filter(|_| space == Space::Grows) {
+        if let Some(left) = state.writes_until_full.as_mut().filter(|_| space == Space::Grows) {
             *left = left.checked_sub(1).ok_or(DiskError::Full)?;
         }
-        Ok(medium)
+        Ok(state)
     }
 }
 
 impl Disk for MemoryDisk {
     fn choose_log(&mut self, which: usize) {
-        self.medium().chosen = which;
+        self.state().chosen = which;
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.medium().log().bytes.clone())
+        Ok(self.state().log().bytes.clone())
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -172,19 +172,19 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_log(&mut self) -> Result<(), DiskError> {
-        let mut medium = self.for_writing(Space::Stays)?;
-        medium.log().synced = medium.log().bytes.len();
-        medium.syncs += 1;
-        match medium.undo.1.checked_sub(1) {
-            Some(left) => medium.undo.1 = left,
-            None => medium.undo = Default::default(),
+        let mut state = self.for_writing(Space::Stays)?;
+        state.log().synced = state.log().bytes.len();
+        state.syncs += 1;
+        match state.undo.1.checked_sub(1) {
+            Some(left) => state.undo.1 = left,
+            None => state.undo = Default::default(),
         }
         Ok(())
     }
 
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        let mut medium = self.medium();
-        let log = medium.log();
+        let mut state = self.state();
+        let log = state.log();
         Ok(log.bytes[..log.copied].to_vec())
     }
 
@@ -194,15 +194,15 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_log_copy(&mut self) -> Result<(), DiskError> {
-        let mut medium = self.for_writing(Space::Stays)?;
-        medium.log().copy_synced = medium.log().copied;
-        medium.syncs += 1;
+        let mut state = self.for_writing(Space::Stays)?;
+        state.log().copy_synced = state.log().copied;
+        state.syncs += 1;
         Ok(())
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
-        let mut medium = self.for_writing(Space::Stays)?;
-        let log = medium.log();
+        let mut state = self.for_writing(Space::Stays)?;
+        let log = state.log();
         log.bytes.truncate(len as usize);
         log.bytes.shrink_to_fit();
         (log.synced, log.copied) = (log.bytes.len(), log.copied.min(log.bytes.len()));
@@ -211,39 +211,39 @@ impl Disk for MemoryDisk {
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
-        let medium = self.medium();
-        if medium.unreadable.contains(&key) {
+        let state = self.state();
+        if state.unreadable.contains(&key) {
             return Err(DiskError::Damaged(format!("blob {key:#x}")));
         }
-        Ok(medium.blobs.get(&key).cloned())
+        Ok(state.blobs.get(&key).cloned())
     }
 
     /// Only a start asks, and what a start finds of the blobs is durable.
     fn blob_keys(&mut self) -> Result<Vec<u64>, DiskError> {
-        let mut medium = self.medium();
-        medium.undo = Default::default();
-        Ok(medium.blobs.keys().copied().collect())
+        let mut state = self.state();
+        state.undo = Default::default();
+        Ok(state.blobs.keys().copied().collect())
     }
 
     fn write_blobs(&mut self, blobs: Vec<(u64, Option<Blob>)>) -> Result<(), DiskError> {
-        let mut medium = self.for_writing(Space::Grows)?;
-        medium.syncs += u64::from(blobs.is_empty());
-        medium.undo = (medium.replace(blobs), SYNCS_BEHIND);
+        let mut state = self.for_writing(Space::Grows)?;
+        state.syncs += u64::from(blobs.is_empty());
+        state.undo = (state.replace(blobs), SYNCS_BEHIND);
         Ok(())
     }
 
     fn is_writing_blobs(&self) -> bool {
-        !self.medium().undo.0.is_empty()
+        !self.state().undo.0.is_empty()
     }
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {
-        let mut medium = self.for_writing(Space::Stays)?;
-        medium.syncs += u64::from(!std::mem::take(&mut medium.undo).0.is_empty());
+        let mut state = self.for_writing(Space::Stays)?;
+        state.syncs += u64::from(!std::mem::take(&mut state.undo).0.is_empty());
         Ok(())
     }
 
     fn used_bytes(&self) -> u64 {
-        let medium = self.medium();
-        medium.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + medium.blob_bytes
+        let state = self.state();
+        state.logs.iter().map(|log| (log.bytes.len() + log.copied) as u64).sum::<u64>() + state.blob_bytes
     }
 }

@@ -6,7 +6,7 @@ use crate::real::record_file::Entry;
 use crate::real::side_channel::Awaited;
 use anyhow::{Context, Result};
 use driftline_links::Lateness;
-use driftline_node::witness_log::{Reader, WitnessRecord};
+use driftline_node::observation_log::{ObservationRecord, Reader};
 use driftline_protocol::time::Time;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,7 +15,7 @@ pub struct Account {
     pub record: Record,
     pub look: Option<LastLook>,
     pub seen: Seen,
-    witness_bytes_read: u64,
+    observation_bytes_read: u64,
 }
 
 /// What was measured, which the checker has no use for.
@@ -46,7 +46,7 @@ impl Account {
         set: impl Fn(Time) -> Time,
     ) -> Result<Account> {
         let (mut record, mut look, mut seen) = (Record::new(peer, name, site), None, Seen::default());
-        let mut witness_bytes_read = 0;
+        let mut observation_bytes_read = 0;
         let (mut submitted, mut backups) = (BTreeMap::new(), BTreeMap::<usize, Backup>::new());
         for entry in entries {
             match entry.with_context(|| format!("cannot read what {name} did"))? {
@@ -58,7 +58,7 @@ impl Account {
                 Entry::Rejected { at, number, why } => record.rejected(set(at), number, &why),
                 Entry::TurnedAway(edits) => record.turned_away(edits),
                 Entry::Failed(at, what) => record.fail(set(at), what),
-                Entry::Witness(at, witness) => record.witness(fleet_record, set(at), &witness),
+                Entry::Observation(at, observation) => record.observe(fleet_record, set(at), &observation),
                 Entry::Acknowledged(at, checkpoint) => record.acknowledge(set(at), checkpoint),
                 Entry::MayDiscard { at, checkpoint, epoch } => {
                     record.allow_discarding(fleet_record, set(at), checkpoint, epoch)
@@ -86,19 +86,19 @@ impl Account {
                 Entry::MemoryMultiple(multiple) => {
                     seen.memory_multiple = Some(seen.memory_multiple.map_or(multiple, |worst| worst.max(multiple)));
                 }
-                Entry::WitnessBytesRead(bytes) => witness_bytes_read = bytes,
+                Entry::ObservationBytesRead(bytes) => observation_bytes_read = bytes,
                 Entry::Obeyed => {}
             }
         }
-        Ok(Account { record, look, seen, witness_bytes_read })
+        Ok(Account { record, look, seen, observation_bytes_read })
     }
 
-    /// Its host was destroyed. A peer runner reads a little behind its peer, so the end of the `witness` file is still news.
-    pub fn destroy(&mut self, witness: &Path, fleet_record: &FleetRecord, at: impl Fn(u64) -> Time) -> Result<()> {
-        let unread = Reader::resume(witness, self.witness_bytes_read);
-        for (unix_micros, said) in unread.with_context(|| format!("cannot read {}", witness.display()))?.read()? {
-            if let WitnessRecord::Witness(witness) = said {
-                self.record.witness(fleet_record, at(unix_micros), &witness);
+    /// Its host was destroyed. A peer runner reads a little behind its peer, so the end of the `observation` file is still news.
+    pub fn destroy(&mut self, observation: &Path, fleet_record: &FleetRecord, at: impl Fn(u64) -> Time) -> Result<()> {
+        let unread = Reader::resume(observation, self.observation_bytes_read);
+        for (unix_micros, said) in unread.with_context(|| format!("cannot read {}", observation.display()))?.read()? {
+            if let ObservationRecord::Observation(observation) = said {
+                self.record.observe(fleet_record, at(unix_micros), &observation);
             }
         }
         self.record.lose_disk(Backup::default());

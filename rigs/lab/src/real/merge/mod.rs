@@ -30,7 +30,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use summary::HostSummary;
 
-/// The `destroyed` hosts lost their disks where their records stop, and their witness files lie beside those.
+/// The `destroyed` hosts lost their disks where their records stop, and their observation files lie beside those.
 pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: Option<&Path>) -> Result<Report> {
     let read = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let bytes: Vec<Vec<u8>> = files.iter().map(read).collect::<Result<_>>()?;
@@ -52,7 +52,7 @@ pub fn merge(scenario: &Scenario, files: &[PathBuf], destroyed: &[usize], html: 
         let mut account = Account::read(peer, (name, site), entries, fleet_record, |at| clocks.set(host, at))?;
         if destroyed.contains(&host) {
             let at = |unix_micros| clocks.set(host, clock.at_unix_micros(unix_micros));
-            account.destroy(&files[host].with_file_name(setup::witness_name(name)), fleet_record, at)?;
+            account.destroy(&files[host].with_file_name(setup::observation_name(name)), fleet_record, at)?;
         }
         Ok(account)
     };

@@ -29,13 +29,13 @@ pub struct Applicant {
 }
 
 #[derive(Default)]
-pub struct Motions {
+pub struct Submissions {
     pending: BTreeMap<u64, Purpose>,
     made: u64,
     pub applicants: BTreeMap<LinkId, Applicant>,
 }
 
-impl Motions {
+impl Submissions {
     pub fn submit(&mut self, now: Time, council: &mut Council, purpose: Purpose, on_behalf_of: PeerId, motion: Motion) {
         self.made += 1;
         self.pending.insert(self.made, purpose);

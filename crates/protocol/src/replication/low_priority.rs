@@ -4,13 +4,13 @@
 //! that the neighbour has open. The rest wait here, uncoded, and go as the link has room.
 
 use crate::change::{Change, DocId};
-use crate::codec::{JournalReader, JournalWriter, Record};
+use crate::codec::{EncodedChange, JournalReader, JournalWriter};
 use driftline_text::coding::{put_varint, take_varint};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 
 #[derive(Default)]
-pub struct Siding {
+pub struct LowPriorityQueue {
     /// Each change after its document's number.
     entries: Vec<u8>,
     taken: usize,
@@ -20,11 +20,11 @@ pub struct Siding {
     edits: Vec<u8>,
 }
 
-impl Siding {
+impl LowPriorityQueue {
     pub fn push(&mut self, doc: DocId, name: &Arc<str>, change: &Change) {
         self.names.entry(doc).or_insert_with(|| name.clone());
         put_varint(&mut self.entries, doc.0.into());
-        self.writer.write(&mut self.entries, &Record::of(change, &mut self.edits));
+        self.writer.write(&mut self.entries, &EncodedChange::of(change, &mut self.edits));
     }
 
     /// Then that document's later changes must follow it through here.

@@ -1,11 +1,11 @@
 //! What `run --witness FILE` writes down, so that a checker can judge a peer from outside.
 //!
-//! Each entry is its length as a little-endian `u32`, then Unix microseconds and a [`WitnessRecord`] in postcard. The format
+//! Each entry is its length as a little-endian `u32`, then Unix microseconds and an [`ObservationRecord`] in postcard. The format
 //! is only good between programs of one build. An entry is in the file before anything that follows from it leaves the
-//! peer. A witness is there even before its commit, because a peer may be killed between the two.
+//! peer. An observation is there even before its commit, because a peer may be killed between the two.
 
 use crate::since_1970;
-use driftline_protocol::api::{State, Witness};
+use driftline_protocol::api::{Observation, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::{Ledger, Member};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum WitnessRecord {
-    Witness(Witness),
+pub enum ObservationRecord {
+    Observation(Observation),
     /// Whenever its state changes, or it reads a newer epoch. Each member comes with when it was last admitted.
     Standing {
         state: State,
@@ -24,11 +24,11 @@ pub enum WitnessRecord {
     },
 }
 
-impl WitnessRecord {
-    pub(crate) fn standing(state: State, ledger: Option<&Ledger>) -> WitnessRecord {
+impl ObservationRecord {
+    pub(crate) fn standing(state: State, ledger: Option<&Ledger>) -> ObservationRecord {
         let admission = |member: &Member| (member.profile.name.clone(), member.admitted);
         let epoch = ledger.map(|ledger| (ledger.epoch(), ledger.roster().members().map(admission).collect()));
-        WitnessRecord::Standing { state, epoch }
+        ObservationRecord::Standing { state, epoch }
     }
 }
 
@@ -40,22 +40,22 @@ impl Writer {
         Ok(Writer(File::options().create(true).append(true).open(path)?.into()))
     }
 
-    pub fn witness(&self, witness: &Witness) {
+    pub fn observe(&self, observation: &Observation) {
         // There is one of these for nearly every change that arrives, and an `await` tells the same.
-        if !matches!(witness, Witness::Grew { .. }) {
-            self.write(&WitnessRecord::Witness(witness.clone()));
+        if !matches!(observation, Observation::Grew { .. }) {
+            self.write(&ObservationRecord::Observation(observation.clone()));
         }
     }
 
     /// A gap would mislead the checker, so a peer that cannot write stops.
-    pub fn write(&self, record: &WitnessRecord) {
+    pub fn write(&self, record: &ObservationRecord) {
         let entry = postcard::to_allocvec(&(since_1970().as_micros() as u64, record)).expect("it is plain data");
         let framed = [&(entry.len() as u32).to_le_bytes()[..], &entry].concat();
-        (&*self.0).write_all(&framed).expect("the witness file can be written");
+        (&*self.0).write_all(&framed).expect("the observation file can be written");
     }
 }
 
-/// Follows a witness file as it grows.
+/// Follows an observation file as it grows.
 pub struct Reader {
     file: File,
     /// The start of an entry that is not all there yet.
@@ -79,7 +79,7 @@ impl Reader {
     }
 
     /// The entries since the last call.
-    pub fn read(&mut self) -> anyhow::Result<Vec<(u64, WitnessRecord)>> {
+    pub fn read(&mut self) -> anyhow::Result<Vec<(u64, ObservationRecord)>> {
         self.file.read_to_end(&mut self.unread)?;
         let (mut entries, mut rest) = (Vec::new(), &self.unread[..]);
         while let Some((len, after)) = rest.split_first_chunk()

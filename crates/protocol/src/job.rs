@@ -7,28 +7,28 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, TryLockError};
 
 /// A driver does one at a time, since each takes much memory, and polls the peer after each.
-pub struct Chore {
+pub struct Job {
     /// About how many markers it goes through.
     pub markers: u64,
     work: Box<dyn FnOnce() + Send>,
 }
 
-impl Chore {
+impl Job {
     /// Does the work. The peer finds the result at its next poll.
     pub fn run(self) {
         (self.work)();
     }
 }
 
-/// The result of a chore. Dropping it cancels one that has not begun.
-pub(crate) struct Pending<T>(Arc<Mutex<Job<T>>>);
+/// The result of a job. Dropping it cancels one that has not begun.
+pub(crate) struct Pending<T>(Arc<Mutex<Shared<T>>>);
 
-struct Job<T> {
+struct Shared<T> {
     work: Option<Box<dyn FnOnce() -> T + Send>>,
     result: Option<T>,
 }
 
-impl<T> Job<T> {
+impl<T> Shared<T> {
     fn run(&mut self) {
         if let Some(work) = self.work.take() {
             self.result = Some(work());
@@ -38,14 +38,14 @@ impl<T> Job<T> {
 
 impl<T: Send + 'static> Pending<T> {
     pub fn done(result: T) -> Pending<T> {
-        Pending(Arc::new(Mutex::new(Job { work: None, result: Some(result) })))
+        Pending(Arc::new(Mutex::new(Shared { work: None, result: Some(result) })))
     }
 
-    pub fn queue(chores: &mut VecDeque<Chore>, markers: u64, work: impl FnOnce() -> T + Send + 'static) -> Pending<T> {
-        let job = Arc::new(Mutex::new(Job { work: Some(Box::new(work)), result: None }));
+    pub fn queue(jobs: &mut VecDeque<Job>, markers: u64, work: impl FnOnce() -> T + Send + 'static) -> Pending<T> {
+        let job = Arc::new(Mutex::new(Shared { work: Some(Box::new(work)), result: None }));
         let awaited = Arc::downgrade(&job);
         let work = move || awaited.upgrade().into_iter().for_each(|job| job.lock().expect(PANICKED).run());
-        chores.push_back(Chore { markers, work: Box::new(work) });
+        jobs.push_back(Job { markers, work: Box::new(work) });
         Pending(job)
     }
 
@@ -65,4 +65,4 @@ impl<T: Send + 'static> Pending<T> {
     }
 }
 
-const PANICKED: &str = "a chore has panicked";
+const PANICKED: &str = "a job has panicked";

@@ -1,11 +1,11 @@
 //! The sending end of a link: its codecs, and the batch of changes that is gathering.
 
 use super::backlog::{Backlog, BacklogWarning};
-use super::context::Surroundings;
+use super::context::LinkContext;
 use super::dates::{CLOSELY, DateWriter, ROUGHLY};
-use super::message::{CHANGES, Mention, Message};
+use super::low_priority::LowPriorityQueue;
+use super::message::{CHANGES, CheckpointRef, Message};
 use super::repeat::LastSent;
-use super::siding::Siding;
 use crate::change::{Change, DocId, Index};
 use crate::codec::{ChangeEncoder, Coding, VersionEncoder};
 use crate::config::Thresholds;
@@ -34,9 +34,9 @@ const FAST_LINK_BATCHES: usize = 32;
 const KBIT_PER_BATCH: u32 = 48;
 const MOST_THIN_BATCHES: u32 = 8;
 /// For keystrokes. Longer inserts shrink less.
-const SIDING_BYTES_PER_BYTE_SENT: usize = 3;
+const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 /// Some three seconds' worth of keystrokes.
-const SIDING_CAPACITIES: usize = 10;
+const LOW_PRIORITY_CAPACITIES: usize = 10;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 const FAST_LINK_KBIT: u32 = 5_000;
 
@@ -57,14 +57,14 @@ impl Medium {
     }
 }
 
-pub struct Outbox {
+pub struct Batcher {
     pub link: LinkId,
     pub medium: Medium,
     thresholds: Thresholds,
     changes: ChangeEncoder,
     last_large: LastSent,
     /// None while it is empty.
-    siding: Option<Box<Siding>>,
+    low_priority: Option<Box<LowPriorityQueue>>,
     cuts: VersionEncoder,
     shared: VecDeque<Checkpoint>,
     dates: DateWriter,
@@ -74,19 +74,19 @@ pub struct Outbox {
     is_hurried: bool,
 }
 
-impl Outbox {
-    pub fn new(now: Time, link: LinkId, medium: Medium, thresholds: Thresholds) -> Outbox {
+impl Batcher {
+    pub fn new(now: Time, link: LinkId, medium: Medium, thresholds: Thresholds) -> Batcher {
         let (changes, cuts) = (
             ChangeEncoder::new(if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
             VersionEncoder::new(),
         );
-        Outbox {
+        Batcher {
             link,
             medium,
             thresholds,
             changes,
             last_large: LastSent::default(),
-            siding: None,
+            low_priority: None,
             cuts,
             shared: VecDeque::new(),
             dates: DateWriter::new(now),
@@ -97,12 +97,12 @@ impl Outbox {
     }
 
     /// Must come before any change or base of this document, so that the neighbour can tell when it was edited.
-    pub fn date(&mut self, doc: DocId, cx: &mut Surroundings) {
+    pub fn date(&mut self, doc: DocId, cx: &mut LinkContext) {
         if self.dates.is_tick_overdue(cx.now) {
-            self.clear_siding(cx.now, cx.network);
+            self.drain_low_priority(cx.now, cx.network);
             self.send_batch(cx.now, cx.network);
         }
-        if self.changes.is_empty() && self.siding.is_none() {
+        if self.changes.is_empty() && self.low_priority.is_none() {
             self.dates.tick_if_due(cx.now);
         }
         self.dates.note(doc, &cx.docs, if self.is_thin() { ROUGHLY } else { CLOSELY });
@@ -144,21 +144,23 @@ impl Outbox {
     }
 
     /// Whether so much has gathered that changes which nobody is waiting for should let the others pass.
-    pub fn is_sidetracking(&self) -> bool {
-        self.siding.is_some() || (self.is_thin() && self.batch_bytes() >= self.thresholds.siding_bytes)
+    pub fn is_deferring(&self) -> bool {
+        self.low_priority.is_some() || (self.is_thin() && self.batch_bytes() >= self.thresholds.low_priority_bytes)
     }
 
     /// Whether a change to this document has been put aside, so that its next must follow the same way.
-    pub fn has_sidetracked(&self, doc: DocId) -> bool {
-        self.siding.as_ref().is_some_and(|siding| siding.has_had(doc))
+    pub fn has_deferred(&self, doc: DocId) -> bool {
+        self.low_priority.as_ref().is_some_and(|low_priority| low_priority.has_had(doc))
     }
 
-    pub fn has_room_in_siding(&self, network: &Network) -> bool {
-        self.siding.as_ref().is_none_or(|siding| siding.bytes() < SIDING_CAPACITIES * self.capacity(network))
+    pub fn has_room_in_low_priority(&self, network: &Network) -> bool {
+        self.low_priority
+            .as_ref()
+            .is_none_or(|low_priority| low_priority.bytes() < LOW_PRIORITY_CAPACITIES * self.capacity(network))
     }
 
-    pub fn sidetrack(&mut self, doc: DocId, name: &Arc<str>, change: &Change) {
-        self.siding.get_or_insert_default().push(doc, name, change);
+    pub fn defer(&mut self, doc: DocId, name: &Arc<str>, change: &Change) {
+        self.low_priority.get_or_insert_default().push(doc, name, change);
     }
 
     pub fn batch_bytes(&self) -> usize {
@@ -186,7 +188,7 @@ impl Outbox {
     pub fn batch_due(&self) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match self.medium {
-            _ if self.siding.is_some() => self.last_batch,
+            _ if self.low_priority.is_some() => self.last_batch,
             _ if self.changes.is_empty() => Time::NEVER,
             Medium::Thin if self.is_hurried && fills_a_packet => self.last_batch,
             Medium::Thin => self.last_batch + THIN_LINK_PACE,
@@ -196,27 +198,28 @@ impl Outbox {
         }
     }
 
-    /// Fills it up from the siding first.
+    /// Fills it up from the low-priority queue first.
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
-        let (documents, bytes) = self.siding.as_ref().map_or((1, 0), |siding| (siding.documents(), siding.bytes()));
-        let waiting_bytes = self.batch_bytes() + bytes / SIDING_BYTES_PER_BYTE_SENT;
+        let (documents, bytes) =
+            self.low_priority.as_ref().map_or((1, 0), |low_priority| (low_priority.documents(), low_priority.bytes()));
+        let waiting_bytes = self.batch_bytes() + bytes / LOW_PRIORITY_BYTES_PER_BYTE_SENT;
         if self.warning.queued == 0 && waiting_bytes > self.capacity(network) + self.full_batch() {
             self.warning.queued = documents as u32;
             self.warn(network);
         }
         while self.batch_bytes() < self.thresholds.piece_bytes
-            && let Some(siding) = &mut self.siding
+            && let Some(low_priority) = &mut self.low_priority
         {
-            if let Some((doc, name, change)) = siding.take() {
+            if let Some((doc, name, change)) = low_priority.take() {
                 self.push(network, doc, &name, &change);
             }
-            self.siding.take_if(|siding| siding.is_empty());
+            self.low_priority.take_if(|low_priority| low_priority.is_empty());
         }
         if !self.changes.is_empty() {
             self.end_batch(network);
             (self.last_batch, self.is_hurried) = (now, false);
         }
-        if self.siding.is_none() {
+        if self.low_priority.is_none() {
             self.warning.queued = 0;
             self.warn(network);
         }
@@ -229,15 +232,15 @@ impl Outbox {
         }
     }
 
-    pub fn clear_siding(&mut self, now: Time, network: &mut Network) {
-        while self.siding.is_some() {
+    pub fn drain_low_priority(&mut self, now: Time, network: &mut Network) {
+        while self.low_priority.is_some() {
             self.send_batch(now, network);
         }
     }
 
     /// Sends it after the changes that came before it. Returns its size.
     pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
-        self.clear_siding(now, network);
+        self.drain_low_priority(now, network);
         self.send_batch(now, network);
         let bytes = store::encode(message);
         let len = bytes.len();
@@ -246,11 +249,11 @@ impl Outbox {
     }
 
     /// Mentions must be sent in the order that they are made.
-    pub fn mention(&mut self, checkpoint: &Checkpoint) -> Mention {
+    pub fn mention(&mut self, checkpoint: &Checkpoint) -> CheckpointRef {
         if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
-            Mention::Shared(checkpoint.index)
+            CheckpointRef::Shared(checkpoint.index)
         } else {
-            Mention::Coded(checkpoint.index, self.cuts.encode(&checkpoint.cut))
+            CheckpointRef::Coded(checkpoint.index, self.cuts.encode(&checkpoint.cut))
         }
     }
 

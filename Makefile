@@ -14,7 +14,7 @@ lint: toolchain page
 
 # The quick part of `make test`.
 check: lint
-	cargo test --workspace --locked --lib
+	cargo test --workspace --locked --lib --test architecture
 	cd web && npm run --silent check && npm test --silent
 
 SEEDS ?= 200000

@@ -73,7 +73,7 @@ impl Change {
 
     /// The most that it can come to take. Issued again, a delete names only what is left of its targets, which at worst
     /// is every other character.
-    pub fn most_unpacked_bytes(&self) -> u64 {
+    pub(crate) fn most_unpacked_bytes(&self) -> u64 {
         self.weigh(|target| target.len.div_ceil(2))
     }
 

@@ -1,7 +1,8 @@
-//! Work that is too long for a turn.
+//! Background jobs: work that would hold up a poll for too long.
 //!
 //! Coding the markers of three days takes seconds, in which nobody's edits would be saved or passed on. So the peer
-//! hands such work to its driver. It is a pure function of what it was given, and may run on any thread, at any time.
+//! hands such work to its driver. A job is a pure function of what it was given, and may run on any thread, at any
+//! time.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, TryLockError};

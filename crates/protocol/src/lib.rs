@@ -1,5 +1,17 @@
-//! Driftline's fleet protocol. It has no I/O, clock or threads of its own, so the daemon and the simulator run the very
-//! same code. `docs/protocol.md` explains it, and why it is safe.
+//! Driftline's fleet protocol: one [`Peer`], as a state machine.
+//!
+//! It has no I/O, clock or threads of its own, so the daemon and the simulator run the very same code. A driver opens it on
+//! a [`store::Disk`], hands it packets and [`api::Request`]s, calls [`Peer::poll`], and carries out the [`api::Output`]s.
+//! Nothing comes out before all that led to it is on disk. To embed a peer in a program, use `driftline-node`, which is
+//! such a driver.
+//!
+//! `ARCHITECTURE.md` lists the modules from the top down, and `tests/architecture` holds them to that order.
+//! `docs/protocol.md` explains the protocol, and why it is safe. It spreads edits by anti-entropy between neighbours
+//! (Demers and others, "Epidemic Algorithms for Replicated Database Maintenance", PODC 1987). It discards the markers of
+//! deleted text once they are causally stable (Baquero, Almeida and Shoker, "Pure Operation-Based Replicated Data Types",
+//! arXiv:1710.04469). That needs a known set of members, which the [`council`] agrees on.
+
+#![deny(missing_docs)]
 
 pub mod api;
 mod catch_up;
@@ -9,7 +21,7 @@ mod clients;
 pub mod codec;
 pub mod config;
 pub mod council;
-pub mod counts;
+mod counts;
 mod documents;
 mod env;
 #[doc(hidden)]

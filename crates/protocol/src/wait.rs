@@ -218,7 +218,7 @@ impl Cause {
     }
 
     /// The same, for peers of the roster.
-    pub fn about_peers(self, roster: &Roster, whom: impl IntoIterator<Item = PeerId>) -> Reason {
+    pub(crate) fn about_peers(self, roster: &Roster, whom: impl IntoIterator<Item = PeerId>) -> Reason {
         self.about(whom.into_iter().filter_map(|peer| Some(roster.get(peer)?.profile.key)))
     }
 }

@@ -102,7 +102,7 @@ impl Document {
                     Ok((edit, if exact { Outcome::Exact } else { Outcome::Moved }))
                 }
                 Edit::Delete { id, targets } => {
-                    let targets = new.still_needed(targets, &deleted_for_good);
+                    let targets = still_needed(&mut new, targets, &deleted_for_good);
                     let remove = if *is_private { Survivors::vacate } else { Survivors::remove };
                     targets.iter().for_each(|&target| remove(&mut survivors, target));
                     let (edit, len) = (Edit::Delete { id: *id, targets }, new.len());
@@ -153,16 +153,17 @@ impl Document {
         }
         Version::from(leaning)
     }
+}
 
-    fn still_needed(&mut self, targets: &[Span], deleted_for_good: &Version) -> SmallVec<[Span; 1]> {
-        let mut needed = SmallVec::new();
-        for &target in targets {
-            for wanted in Version::from_iter([target]).without(deleted_for_good).spans() {
-                self.for_each_present(wanted, |document, _, run| {
-                    push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
-                });
-            }
+/// The targets that the document has, and that a re-issued delete must still name.
+fn still_needed(document: &mut Document, targets: &[Span], deleted_for_good: &Version) -> SmallVec<[Span; 1]> {
+    let mut needed = SmallVec::new();
+    for &target in targets {
+        for wanted in Version::from_iter([target]).without(deleted_for_good).spans() {
+            document.for_each_present(wanted, |document, _, run| {
+                push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
+            });
         }
-        needed
     }
+    needed
 }

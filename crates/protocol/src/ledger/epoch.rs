@@ -27,7 +27,7 @@ pub enum EpochKind {
     Revoked,
     /// An operator gave up on the council, and began a new one. Nobody's standing changed.
     Restored,
-    /// A [write-off](WriteOff). Nor did this change anybody's standing.
+    /// A write-off. Nor did this change anybody's standing.
     Lost,
 }
 

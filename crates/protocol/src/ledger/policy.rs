@@ -22,7 +22,7 @@ impl Policy {
         Policy { warn_after: HOUR.saturating_mul(48), remove_after: None, hand_in: HOUR.saturating_mul(48) };
 
     /// Whether every removal would follow a warning.
-    pub fn is_valid(&self) -> bool {
+    pub(crate) fn is_valid(&self) -> bool {
         !self.warn_after.is_zero() && self.remove_after.is_none_or(|remove_after| remove_after > self.warn_after)
     }
 }

@@ -67,7 +67,7 @@ impl<'a> Silence<'a> {
     }
 
     /// The members that have been warned, and that the policy has no room to remove.
-    pub fn spared_by_policy_limit(self) -> Vec<PeerId> {
+    pub(crate) fn spared_by_policy_limit(self) -> Vec<PeerId> {
         let is_spared =
             |it: &Blocker| it.warned && it.removal_at.is_none() && self.ledger.policy().remove_after.is_some();
         self.blockers().into_iter().filter(is_spared).map(|blocker| blocker.peer).collect()

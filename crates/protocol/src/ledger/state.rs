@@ -257,7 +257,7 @@ impl Ledger {
     }
 
     /// Oldest first.
-    pub fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
+    pub(crate) fn write_offs_after(&self, index: Index) -> impl Iterator<Item = WriteOff> + '_ {
         let epochs = &self.history[self.history.partition_point(|epoch| epoch.index <= index)..];
         let write_offs = epochs.iter().filter(|epoch| epoch.event == EpochKind::Lost);
         write_offs.map(|epoch| WriteOff { index: epoch.index, ids: epoch.held.clone() })
@@ -274,7 +274,7 @@ impl Ledger {
     }
 
     /// The standing of the peer that writes this stream.
-    pub fn standing_of(&self, stream: StreamId) -> Option<Standing> {
+    pub(crate) fn standing_of(&self, stream: StreamId) -> Option<Standing> {
         self.roster.get(PeerId::author_of(stream)).map(|author| author.standing)
     }
 
@@ -283,7 +283,7 @@ impl Ledger {
     }
 
     /// The tickets that are still good.
-    pub fn tickets(&self) -> Tickets {
+    pub(crate) fn tickets(&self) -> Tickets {
         let is_good = |ticket: &&Ticket| self.wall() <= ticket.expires && self.stands_behind(ticket);
         Tickets(self.settings.value.tickets.iter().filter(is_good).map(|ticket| ticket.hash).collect())
     }

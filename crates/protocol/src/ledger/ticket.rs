@@ -21,7 +21,7 @@ pub struct Tickets(pub(super) Vec<[u8; 16]>);
 
 impl Tickets {
     /// Whether the council would admit a newcomer that shows this.
-    pub fn honour(&self, invitation: &Invitation) -> bool {
+    pub(crate) fn honour(&self, invitation: &Invitation) -> bool {
         self.0.contains(&digest(&invitation.0))
     }
 }

@@ -10,15 +10,18 @@ use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Id, Span, Version};
 
+/// What a new fleet begins with.
 #[derive(Clone, Debug)]
 pub struct Founding {
     /// Random. It tells this fleet from any other.
     pub fleet: u64,
     /// Each with whether it is an operator. There must be at least one.
     pub members: Vec<(Profile, bool)>,
+    /// What is done about silent members.
     pub policy: Policy,
     /// Names and texts. They are written in this order, in one stream of the first member.
     pub documents: Vec<(String, String)>,
+    /// When it is founded.
     pub wall: Wall,
     /// The disk's, as [`Config::storage_id`] will give it.
     pub storage_id: u64,

@@ -3,9 +3,12 @@
 use super::Peer;
 use crate::network::Event;
 
+/// By which way a message came.
 #[derive(Clone, Copy)]
 pub enum Heard {
+    /// From a neighbour's replication.
     OnLink,
+    /// Routed from some member's council.
     FromCouncil,
 }
 

@@ -25,18 +25,22 @@ impl Peer {
 }
 
 impl Inspector<'_> {
+    /// `None` until a peer that is joining has been sent one.
     pub fn ledger(&self) -> Option<&Ledger> {
         self.0.council.ledger()
     }
 
+    /// For its status.
     pub fn council(&self) -> &Council {
         &self.0.council
     }
 
+    /// For its links, and who is in contact.
     pub fn network(&self) -> &Network {
         &self.0.network
     }
 
+    /// Its number in the roster, once it has one.
     pub fn me(&self) -> Option<PeerId> {
         self.0.replica.documents.me()
     }
@@ -51,6 +55,7 @@ impl Inspector<'_> {
         self.0.replica.documents.have()
     }
 
+    /// How it stands with the fleet.
     pub fn state(&self) -> State {
         let peer = &*self.0;
         let passed_by = self.ledger().is_some_and(|ledger| self.held() < ledger.stable().index);
@@ -66,6 +71,7 @@ impl Inspector<'_> {
         }
     }
 
+    /// Whether it has caught up with another member since it started.
     pub fn is_confirmed(&self) -> bool {
         self.0.is_confirmed()
     }
@@ -158,6 +164,7 @@ impl Inspector<'_> {
         ))
     }
 
+    /// Where a character stands now, or would if it were not deleted.
     pub fn position_of(&mut self, doc: &str, id: Id) -> Option<usize> {
         let id = self.0.replica.documents.renames.current(id.into()).start;
         self.viewed(doc)?.position_of(id)
@@ -229,10 +236,12 @@ impl Inspector<'_> {
         elsewhere.peek().is_some() && !elsewhere.any(|member| self.0.network.contact().contains(member.id))
     }
 
+    /// What became of each of its edits that was stranded.
     pub fn reports(&mut self) -> Vec<Report> {
         self.0.replica.reports.all(&mut self.0.env.store, &self.0.replica.documents)
     }
 
+    /// What damage has cost it, until that is dismissed.
     pub fn losses(&self) -> impl Iterator<Item = &Loss> {
         self.0.replica.reports.losses.iter(&self.0.replica.documents)
     }
@@ -242,6 +251,7 @@ impl Inspector<'_> {
         self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).dropped
     }
 
+    /// How many [`Inspector::reports`] there are.
     pub fn report_count(&mut self) -> usize {
         self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).all
     }

@@ -99,6 +99,7 @@ impl Peer {
         self.env.effects.take_job()
     }
 
+    /// When to call [`Peer::poll`] again if no input comes.
     pub fn deadline(&self) -> Time {
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;

@@ -1,4 +1,7 @@
-//! The sending end of a link: its codecs, and the batch of changes that is gathering.
+//! The sending end of a link: it gathers changes into batches, and holds the codecs.
+//!
+//! Any other message is sent after the changes that were gathered before it, so the neighbour sees all in the order
+//! given.
 
 use super::backlog::{Backlog, BacklogWarning};
 use super::context::LinkContext;
@@ -248,7 +251,7 @@ impl Batcher {
         len
     }
 
-    /// Mentions must be sent in the order that they are made.
+    /// How to name a checkpoint to the neighbour. These must be sent in the order that they are made.
     pub fn mention(&mut self, checkpoint: &Checkpoint) -> CheckpointRef {
         if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
             CheckpointRef::Shared(checkpoint.index)

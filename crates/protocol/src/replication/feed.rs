@@ -78,12 +78,12 @@ pub struct Feed {
     /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
     pub(super) hiding: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
-    /// This peer cannot send these yet.
+    /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
     pub(super) told: ProgressSent,
 }
 
-/// One turn at the link.
+/// What a feed is lent while it sends.
 pub struct FeedContext<'a, 'b> {
     pub cx: &'a mut LinkContext<'b>,
     pub batcher: &'a mut Batcher,
@@ -181,7 +181,7 @@ impl Feed {
         }
     }
 
-    /// The documents have moved on, and may now have what was missing.
+    /// Gives the parked documents another try, since this peer may now have what they were waiting for.
     pub fn unpark(&mut self) {
         for doc in self.parked.drain(..).rev() {
             // A delta may be waiting for it in memory.
@@ -221,7 +221,8 @@ impl Feed {
         }
     }
 
-    /// Any newer preview will do: its cut has the hidden changes, or else it keeps their anchors.
+    /// Whether to send a newer preview of a wanted document whose present one cannot show some changes. Any newer one
+    /// will do: its cut has those changes, or else it keeps the markers that they name.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
         let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
         turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()

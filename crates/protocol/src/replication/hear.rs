@@ -18,9 +18,9 @@ use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 
 const MAX_WANTED: usize = 20_000;
 
-/// What a neighbour says that a link cannot act on by itself.
+/// What a neighbour has said that a link cannot act on by itself, and hands up to the peer.
 pub(crate) enum ForPeer {
-    /// The end of its ledger.
+    /// Where its ledger ends, to be compared with this peer's for a fork.
     Compare(Position),
     Learn(Update),
     Admit(Motion),

@@ -1,4 +1,7 @@
-//! The receiving end of a feed.
+//! The receiving end of a feed: whether this peer is subscribed, and the bases that are arriving.
+//!
+//! Documents are taken only in answer to the newest subscription. Messages that follow a base wait until it is in
+//! place.
 
 use super::access::DocAccess;
 use super::freshness::Freshness;

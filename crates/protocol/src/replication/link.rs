@@ -38,9 +38,11 @@ pub struct Link {
     pub upward: bool,
     pub local: bool,
     pub(super) trust: Trust,
-    /// It said more than an untrusted key may. What follows may lean on that, so none of it can be decoded.
+    /// While it was not believed, it sent something other than a greeting or a request to join. That was not decoded,
+    /// and later messages are coded against it, so none of them can be decoded either.
     pub(super) is_out_of_step: bool,
-    /// This peer is in its own roster. Until then its neighbour would not listen to what it wants.
+    /// This peer is in its own roster, and has told its parent which documents it wants. Before that, the parent would
+    /// not have listened.
     is_listed: bool,
     /// How far the neighbour has read, or will have. None before its greeting.
     pub(super) their_read: Option<Index>,
@@ -99,7 +101,7 @@ impl Link {
         self.batcher.link
     }
 
-    /// Decides afresh what may pass, and asks to be let in if this peer is not a member.
+    /// Works out the link's [`Trust`] from the roster, and asks to be let in if this peer is not a member.
     pub fn admit(&mut self, ledger: Option<&Ledger>, config: &Config, cx: &mut LinkContext) {
         let [me, them] = [&config.profile.key, &self.key].map(|key| ledger?.roster().by_key(key));
         let (ours, theirs) = (me.map(|me| me.standing), them.map(|them| them.standing));
@@ -196,13 +198,13 @@ impl Link {
         if told_by == Some(self.id()) { self.feed.iter_mut().for_each(Feed::reread) } else { self.start_over() }
     }
 
-    /// Both feeds must take stock again.
+    /// Subscribes again, and has the outgoing feed read again what it had taken from the journals.
     pub(super) fn start_over(&mut self) {
         self.intake.reset();
         self.feed.iter_mut().for_each(Feed::reread);
     }
 
-    /// Wishes only travel towards the root, where most edits come from.
+    /// Only the parent is told, since most edits come from that side.
     pub(super) fn tell_wanted(&mut self, doc: DocId, wish: Wish, cx: &mut LinkContext) {
         if self.upward && self.is_listed {
             let name = cx.docs.name(doc).clone();

@@ -1,7 +1,7 @@
-//! Where changes that nobody is waiting for let the others pass.
+//! A queue for changes that nobody is waiting for, so that the others can pass them.
 //!
 //! A site that comes back brings seconds' worth of every thin link at once, and few of those changes are to documents
-//! that the neighbour has open. The rest wait here, uncoded, and go as the link has room.
+//! that the neighbour has open. The rest wait here, and go as the link has room. Each document's changes stay in order.
 
 use crate::change::{Change, DocId};
 use crate::codec::{EncodedChange, JournalReader, JournalWriter};

@@ -1,4 +1,4 @@
-//! The messages of one link. They arrive in order and exactly once, so later ones may lean on earlier ones.
+//! The messages of one link. They arrive in order and exactly once, so later ones may refer to earlier ones.
 
 use super::backlog::Backlog;
 use crate::catch_up::{Fingerprint, Form};
@@ -26,7 +26,7 @@ impl From<Malformed> for Garbage {
 /// A checkpoint, as a link mentions it.
 #[derive(Serialize, Deserialize)]
 pub enum CheckpointRef {
-    /// One that a recent ledger update on this link carried.
+    /// One that a recent ledger update on this link has brought, in either direction.
     Shared(Index),
     Coded(Index, Vec<u8>),
 }

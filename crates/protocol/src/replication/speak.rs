@@ -82,7 +82,7 @@ impl Link {
         self.trust.passes_documents() && (level || !Rule::LedgerFirst.holds()) && cx.network.is_alive(self.id())
     }
 
-    /// Whether to say now what could as well be said later, and then only once.
+    /// Whether the link is fit for a message that can wait. One that is down or congested gets only the newest, later.
     fn is_listening(&self, network: &Network) -> bool {
         network.is_alive(self.id()) && !network.is_congested(self.id())
     }
@@ -135,7 +135,8 @@ impl Link {
         }
     }
 
-    /// It leans on no other message, so it goes past the batcher, which would send all that it has gathered first.
+    /// Tells the neighbour which of its own edits are on this disk. That depends on no other message, so it skips the
+    /// batcher, which would first send all that it has gathered.
     fn tell_custody(&mut self, cx: &mut LinkContext) -> Time {
         if self.local || self.trust != Trust::Member || !cx.network.is_alive(self.id()) {
             return Time::NEVER;

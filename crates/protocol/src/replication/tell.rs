@@ -43,7 +43,8 @@ impl Feed {
         if count > 0 && turn.cx.now < self.told.progress_at {
             return;
         }
-        // While nothing is owed this keeps moving on, so a debt is only worth a word if it lasts.
+        // While nothing is owed this is put off again and again, so the neighbour hears only of a debt that lasts a
+        // second.
         self.told.progress_at = turn.cx.now + PROGRESS_PACE;
         let is_fresh = |doc: &DocId| {
             !self.owed.contains_key(doc) && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))

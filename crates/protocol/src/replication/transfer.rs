@@ -1,4 +1,4 @@
-//! Paying off owed documents, a piece at a time.
+//! Sending owed documents, a piece at a time: which goes next, and whether as its changes or as a base.
 
 use super::access::DocAccess;
 use super::batcher::Medium;
@@ -98,7 +98,8 @@ impl Feed {
                 Some(transfer) => {
                     let is_base = matches!(transfer.payload, Payload::Base { .. });
                     let done = self.continue_transfer(lane, transfer, turn);
-                    // The journal that follows a base shows fewer edits for its bytes than the next base may.
+                    // After its base, a wanted document goes to the back of the queue: the next one's base is likely to
+                    // show more edits for its bytes than this one's journal.
                     let waits = |doc: &DocId| is_base && turn.wanted.contains(doc) && !self.wanted_queue.is_empty();
                     let (waiting, next) = (done.filter(waits), done.filter(|doc| !waits(doc)));
                     self.wanted_queue.extend(waiting);
@@ -134,7 +135,8 @@ impl Feed {
         if let Some(at) = (0..self.wanted_queue.len()).min_by_key(|&at| rank(self.wanted_queue[at])) {
             return Some(self.wanted_queue.swap_remove(at));
         }
-        // No wishes come from above, but the busiest documents are those that most people have open.
+        // A parent never says which documents it wants. So towards the root the busiest go first, as most people have
+        // those open.
         let busiest =
             (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(docs.demand.heat(self.queue[at])));
         self.queue.remove(busiest.unwrap_or(0)).or_else(|| self.marker_queue.pop_front())

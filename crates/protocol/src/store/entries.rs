@@ -35,7 +35,7 @@ impl Entries {
     }
 
     /// Adds an entry that shares a checksum, and so its fate, with a few of its neighbours.
-    pub fn push_packed(&mut self, entry: &[u8]) {
+    pub(crate) fn push_packed(&mut self, entry: &[u8]) {
         self.add(Holds::Packed, entry);
     }
 

@@ -26,12 +26,14 @@ mod spare;
 #[cfg(test)]
 mod tests;
 
-pub use contents::{Cursor, Damaged, Part, encode};
+pub use contents::Damaged;
+pub(crate) use contents::{Cursor, Part, encode};
 pub use disk::{Blob, Disk, DiskError, LogHealth};
-pub use entries::Entries;
-pub use log::Write;
+pub(crate) use entries::Entries;
+pub(crate) use log::Write;
 pub use memory::{Harm, MemoryDisk, Place};
-pub use recovery::{Loss, Orphan};
+pub use recovery::Loss;
+pub(crate) use recovery::Orphan;
 pub use slot::{Kind, Slot};
 
 use crate::config::Thresholds;
@@ -94,7 +96,7 @@ impl Store {
     }
 
     /// In order, with an error in place of each stretch of lost commits. The first commit drops them from the disk.
-    pub fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
+    pub(crate) fn take_orphans(&mut self) -> Vec<Result<Orphan, Damaged>> {
         std::mem::take(&mut self.orphans)
     }
 
@@ -104,7 +106,7 @@ impl Store {
     }
 
     /// Replaces a slot with several entries.
-    pub fn put_entries(&mut self, slot: Slot, entries: Entries) {
+    pub(crate) fn put_entries(&mut self, slot: Slot, entries: Entries) {
         self.put(slot, &[]);
         for (holds, bytes) in entries.blocks() {
             self.write(if holds == Holds::Packed { Write::AppendPacked } else { Write::Append }, slot, bytes);
@@ -112,7 +114,7 @@ impl Store {
     }
 
     /// Like `put_entries`. Contents that would fill a flush skip the log, and the next commit flushes them instead.
-    pub fn put_large(&mut self, slot: Slot, entries: impl Into<Entries>) {
+    pub(crate) fn put_large(&mut self, slot: Slot, entries: impl Into<Entries>) {
         let entries = entries.into();
         if entries.bytes().len() as u64 <= self.flush_at_bytes {
             return self.put_entries(slot, entries);
@@ -127,33 +129,33 @@ impl Store {
     }
 
     /// See [`Entries::push_packed`].
-    pub fn append_packed(&mut self, slot: Slot, bytes: &[u8]) {
+    pub(crate) fn append_packed(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::AppendPacked, slot, bytes);
     }
 
     /// Removes a slot, if it exists.
-    pub fn delete(&mut self, slot: Slot) {
+    pub(crate) fn delete(&mut self, slot: Slot) {
         self.write(Write::Delete, slot, &[]);
     }
 
     /// Replaces a slot with one value, for [`Self::load`].
-    pub fn save<T: Serialize + ?Sized>(&mut self, slot: Slot, value: &T) {
+    pub(crate) fn save<T: Serialize + ?Sized>(&mut self, slot: Slot, value: &T) {
         self.put(slot, &encode(value));
     }
 
     /// Appends one value, for [`Self::load_each`].
-    pub fn push<T: Serialize>(&mut self, slot: Slot, value: &T) {
+    pub(crate) fn push<T: Serialize>(&mut self, slot: Slot, value: &T) {
         self.append(slot, &encode(value));
     }
 
     /// Replaces a slot without logging it, for a rearrangement that changes no meaning. A crash before the next flush
     /// undoes all such writes together, and keeps later appends.
-    pub fn rearrange(&mut self, slot: Slot, entries: impl Into<Entries>) {
+    pub(crate) fn rearrange(&mut self, slot: Slot, entries: impl Into<Entries>) {
         self.contents.replace(slot.key(), entries.into());
     }
 
     /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
-    pub fn flush_after(&mut self, bytes: u64, seed: u64) {
+    pub(crate) fn flush_after(&mut self, bytes: u64, seed: u64) {
         self.flush_at_bytes = bytes + seed % bytes;
     }
 
@@ -165,17 +167,17 @@ impl Store {
     }
 
     /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
-    pub fn want_thorough_flush(&mut self) {
+    pub(crate) fn want_thorough_flush(&mut self) {
         self.flush = Flush::Thorough;
     }
 
     /// The next commit holds something that no other peer has yet. If none can be reached, it waits for the log's copy too.
-    pub fn note_irreplaceable(&mut self) {
+    pub(crate) fn note_irreplaceable(&mut self) {
         self.is_irreplaceable = true;
     }
 
     /// Reads a little cold data in search of damage, if that is due.
-    pub fn scrub(&mut self, now: Time) {
+    pub(crate) fn scrub(&mut self, now: Time) {
         // All that a damaged log says is in memory too, so a flush mends it.
         if self.scrub.advance(now, &mut self.contents) == LogHealth::Damaged {
             self.flush = self.flush.max(Flush::Now);
@@ -183,12 +185,12 @@ impl Store {
     }
 
     /// When [`Self::scrub`] is next due.
-    pub fn scrub_deadline(&self) -> Time {
+    pub(crate) fn scrub_deadline(&self) -> Time {
         self.scrub.deadline()
     }
 
     /// The slots in which the scrub has found damage since this was last asked.
-    pub fn take_damaged(&mut self) -> Vec<Slot> {
+    pub(crate) fn take_damaged(&mut self) -> Vec<Slot> {
         self.scrub.take_damaged()
     }
 
@@ -198,27 +200,27 @@ impl Store {
     }
 
     /// Fails the next commit, and gives the caller something to carry on with until then.
-    pub fn fail<T: Default>(&mut self, failure: DiskError) -> T {
+    pub(crate) fn fail<T: Default>(&mut self, failure: DiskError) -> T {
         self.contents.fail(failure)
     }
 
     /// What waits in memory for the next flush.
-    pub fn memory_bytes(&self) -> usize {
+    pub(crate) fn memory_bytes(&self) -> usize {
         self.contents.unflushed_bytes() as usize
     }
 
     /// What the logs and the blobs take.
-    pub fn disk_bytes(&self) -> u64 {
+    pub(crate) fn disk_bytes(&self) -> u64 {
         self.contents.disk.used_bytes()
     }
 
     /// Fails if a read has failed.
-    pub fn check(&self) -> Result<(), DiskError> {
+    pub(crate) fn check(&self) -> Result<(), DiskError> {
         self.contents.check()
     }
 
     /// Panics if what the store has in memory contradicts itself. It is slow, and meant for tests.
-    pub fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self) {
         self.contents.check_invariants();
         assert!(self.wal.log < 2 && self.wal.synced_bytes <= self.wal.bytes, "no more is synced than was written");
     }
@@ -231,6 +233,6 @@ impl Store {
 }
 
 /// The error that says that this slot is damaged.
-pub fn damaged(slot: Slot) -> DiskError {
+pub(crate) fn damaged(slot: Slot) -> DiskError {
     DiskError::Damaged(format!("{:?} {}", slot.kind, slot.number).to_lowercase())
 }

@@ -1,7 +1,7 @@
 //! The ways to read a slot: whole or in parts, as bytes or as values, and with damage reported or fatal.
 
 use super::contents::{Cursor, Damaged, Part};
-use super::disk::{Blob, DiskError};
+use super::disk::DiskError;
 use super::entries::Entries;
 use super::slot::{Kind, Slot};
 use super::{Store, damaged};
@@ -20,12 +20,12 @@ impl Store {
     }
 
     /// Adds the next entries of a slot to `out`, so that a long one need never be in memory whole.
-    pub fn read_part(&mut self, slot: Slot, cursor: &mut Cursor, out: &mut Vec<u8>) -> Part {
+    pub(crate) fn read_part(&mut self, slot: Slot, cursor: &mut Cursor, out: &mut Vec<u8>) -> Part {
         self.contents.visit_part(slot.key(), cursor, |entries| out.extend_from_slice(entries))
     }
 
     /// Every sound entry, with an error in place of each hole. Packed entries come several together.
-    pub fn read_entries(&mut self, slot: Slot) -> Vec<Result<Vec<u8>, Damaged>> {
+    pub(crate) fn read_entries(&mut self, slot: Slot) -> Vec<Result<Vec<u8>, Damaged>> {
         let (mut cursor, mut all) = (Cursor::default(), Vec::new());
         loop {
             match self.contents.visit_part(slot.key(), &mut cursor, |entries| all.push(Ok(entries.to_vec()))) {
@@ -56,7 +56,7 @@ impl Store {
     }
 
     /// Writes a slot again without its holes, if it has any. That is for a slot whose entries each stand by themselves.
-    pub fn close_holes(&mut self, slot: Slot) -> Result<(), Damaged> {
+    pub(crate) fn close_holes(&mut self, slot: Slot) -> Result<(), Damaged> {
         let (all, mut sound) = (self.read_entries(slot), Entries::default());
         if all.iter().all(Result::is_ok) {
             return Ok(());
@@ -66,28 +66,23 @@ impl Store {
         Err(Damaged)
     }
 
-    /// Like `read`, as bytes that can be shared.
-    pub fn get(&mut self, slot: Slot) -> Option<Blob> {
-        self.read(slot).map(Blob::from)
-    }
-
     /// Like `try_read`, but damage fails the next commit.
     pub fn read(&mut self, slot: Slot) -> Option<Vec<u8>> {
         self.try_read(slot).map(|bytes| bytes.map(Cow::into_owned)).unwrap_or_else(|_| self.fail(damaged(slot)))
     }
 
     /// Like `try_load`, but damage fails the next commit.
-    pub fn load<T: DeserializeOwned>(&mut self, slot: Slot) -> Option<T> {
+    pub(crate) fn load<T: DeserializeOwned>(&mut self, slot: Slot) -> Option<T> {
         self.try_load(slot).unwrap_or_else(|_| self.fail(damaged(slot)))
     }
 
     /// Like `load_each`, but damage fails the next commit.
-    pub fn load_all<T: DeserializeOwned>(&mut self, slot: Slot) -> Vec<T> {
+    pub(crate) fn load_all<T: DeserializeOwned>(&mut self, slot: Slot) -> Vec<T> {
         Result::from_iter(self.load_each(slot)).unwrap_or_else(|_| self.fail(damaged(slot)))
     }
 
     /// What the blobs have of a slot, with headers and damage, for a person to pick through.
-    pub fn read_unchecked(&mut self, slot: Slot) -> Result<Vec<u8>, DiskError> {
+    pub(crate) fn read_unchecked(&mut self, slot: Slot) -> Result<Vec<u8>, DiskError> {
         self.contents.read_blocks(slot.key())
     }
 

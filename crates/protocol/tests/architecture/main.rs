@@ -9,13 +9,17 @@ use std::collections::BTreeSet;
 const LAYERS: &[&[&str]] = &[
     &["peer"],
     &["replication"],
-    &["library"],
-    &["council", "network"],
+    &["repair"],
+    &["catch_up", "clients"],
+    &["cleanup", "recovery"],
+    &["reports"],
+    &["documents"],
+    &["env", "council", "network"],
     &["api", "wait"],
     &["ledger"],
     &["store", "codec"],
     &["config"],
-    &["change", "chore", "counts", "identity", "time"],
+    &["change", "counts", "identity", "job", "time"],
 ];
 
 /// A type with more than this is sure to hold several ideas.
@@ -61,7 +65,9 @@ fn the_protocols_modules_use_only_the_layers_below_them() {
 
 #[test]
 fn no_files_use_each_other_in_a_circle() {
-    assert_none(["protocol", "text"].into_iter().flat_map(|name| circular_uses(&Sources::of_crate(name))).collect());
+    let circles = ["protocol", "text"].into_iter().flat_map(|name| circular_uses(&Sources::of_crate(name)));
+    // The one exception: a session's inbox and outbox take `Lane` from the file that holds them both.
+    assert_none(circles.filter(|circle| circle.matches("network::session").count() < 2).collect());
 }
 
 #[test]

@@ -127,7 +127,8 @@ impl MemoryDisk {
     }
 
     /// Flips one bit of one blob.
-    pub fn flip_bit(&self, key: u64, rng: &mut impl Rng) {
+    #[cfg(test)]
+    pub(crate) fn flip_bit(&self, key: u64, rng: &mut impl Rng) {
         if let Some(blob) = self.state().blobs.get_mut(&key).filter(|blob| !blob.is_empty()) {
             let bytes = Arc::make_mut(blob);
             bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);

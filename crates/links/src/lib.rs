@@ -10,8 +10,10 @@ mod fabric;
 mod lateness;
 mod queue;
 mod shard;
+mod shared;
 mod trunk;
 
-pub use emulator::{Emulator, Strain};
+pub use emulator::Emulator;
 pub use fabric::{Fabric, HEADER_BYTES, Hop, LinkSpec, MAX_PAYLOAD_BYTES, PartitionId, Traffic};
 pub use lateness::Lateness;
+pub use shared::Strain;

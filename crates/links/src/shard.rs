@@ -1,7 +1,7 @@
 //! One thread of the emulator. It reads the fronts of some sites, and holds their packets until they are due.
 
-use crate::emulator::{Behind, Ports, Shared, TRUNK};
 use crate::fabric::{Hop, MAX_PAYLOAD_BYTES};
+use crate::shared::{Behind, Ports, Shared, TRUNK};
 use crate::trunk::{self, LABEL_BYTES, Label};
 use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};

@@ -1,6 +1,6 @@
 //! A ticket: an invitation, and whom to show it to. It is one word, which survives e-mail and a double click.
 
-use crate::folder::{Contact, Contacts};
+use crate::folder::{Contact, Contacts, Folder, Settings};
 use data_encoding::BASE32_DNSSEC;
 use driftline_protocol::identity::Invitation;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,14 @@ pub struct Ticket {
     pub issued: u64,
     /// Members to dial, the best first.
     pub contacts: Vec<Contact>,
+}
+
+impl Folder {
+    /// Makes a new peer here, which joins the fleet that issued `ticket` when it is first run.
+    pub fn join(&self, ticket: Ticket, settings: &Settings) -> anyhow::Result<()> {
+        self.create(settings)?;
+        self.save_contacts(&ticket.into())
+    }
 }
 
 /// What a peer knows that has only this ticket.

@@ -1,6 +1,5 @@
 //! A file as pages, which nothing checks. Writes can be kept in memory, to leave the file as it is.
 
-use super::parity::{PAGE_BYTES, Page, ZEROS};
 use super::sectors::{forget_cached, read_or_zero};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -8,6 +7,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+
+pub const PAGE_BYTES: usize = 4096;
+pub type Page = [u8; PAGE_BYTES];
+pub const ZEROS: Page = [0; PAGE_BYTES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writes {

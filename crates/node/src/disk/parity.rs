@@ -2,21 +2,17 @@
 //!
 //! Page `n` is in stripe `n % STRIPES`. However scattered the pages of a flush are, they change only so many pages here.
 
-use super::pages::Pages;
+use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
 use super::sectors::SECTOR_BYTES;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::LazyLock;
 
-pub const PAGE_BYTES: usize = 4096;
 /// So many damaged pages in a row can be mended. It is prime, because redb puts like things at powers of two.
 pub const STRIPES: usize = 61;
 const SUMS_START: usize = STRIPES * PAGE_BYTES;
 const SUM_BYTES: usize = 4;
 const SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
-
-pub type Page = [u8; PAGE_BYTES];
-pub const ZEROS: Page = [0; PAGE_BYTES];
 
 pub struct Parity {
     /// As in its file: the stripes, and then the checksums.

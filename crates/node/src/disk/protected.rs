@@ -1,8 +1,8 @@
 //! The file beneath redb, with its parity. Every page is checked as it is read, and mended in place if need be, so redb
 //! never sees a damaged one, whether that holds text, a branch of its tree or its own header.
 
-use super::pages::{Pages, Writes};
-use super::parity::{PAGE_BYTES, Page, Parity, ZEROS};
+use super::pages::{PAGE_BYTES, Page, Pages, Writes, ZEROS};
+use super::parity::Parity;
 use super::survey::{Survey, mend_page};
 use redb::{BackendError, StorageBackend};
 use std::path::{Path, PathBuf};

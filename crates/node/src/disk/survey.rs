@@ -3,8 +3,8 @@
 //! Parity is written after each sync of the file. So a crash leaves pages that differ from it too, and they cannot be told
 //! from damaged ones. That does no harm: to mend one undoes a write that was not synced, as a power cut might have.
 
-use super::pages::Pages;
-use super::parity::{PAGE_BYTES, Page, Parity, STRIPES, ZEROS, xor};
+use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
+use super::parity::{Parity, STRIPES, xor};
 use std::io;
 
 /// With more pages of one stripe wrong than a page has sectors, it is not worth trying to tell their errors apart.

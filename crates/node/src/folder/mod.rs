@@ -14,7 +14,6 @@ pub use founding::{found_fleet, found_in};
 pub use settings::Settings;
 pub use spares::DamagedFile;
 
-use crate::ticket::Ticket;
 use crate::transport::Secret;
 use crate::{disk, hex, random};
 use anyhow::{Context, Result, bail, ensure};
@@ -95,12 +94,6 @@ impl Folder {
         self.ensure_token()?;
         self.save_settings(settings)?;
         Ok(secret)
-    }
-
-    /// Makes a new peer here, which joins the fleet that issued `ticket` when it is first run.
-    pub fn join(&self, ticket: Ticket, settings: &Settings) -> Result<()> {
-        self.create(settings)?;
-        self.save_contacts(&ticket.into())
     }
 
     /// Takes the lock, and mends the small files and their permissions.

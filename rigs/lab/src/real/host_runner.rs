@@ -26,9 +26,9 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 /// For all founding members to find each other, in real time.
 const WARM_UP_LIMIT: Duration = Duration::from_secs(120);
 /// For every peer runner to open its socket and its documents before the scenario starts.
-const CURTAIN: Duration = Duration::from_secs(1);
+const TIME_TO_CONNECT: Duration = Duration::from_secs(1);
 /// A pair that takes longer to reach its peer runner, in real time, is left out: it would time the side channel, and not the edit.
-const SLOWEST_POST: Duration = Duration::from_secs(2);
+const SLOWEST_MESSAGE: Duration = Duration::from_secs(2);
 
 /// What the peer runners share while the scenario plays.
 pub struct HostRunner<'a> {
@@ -58,7 +58,7 @@ impl HostRunner<'_> {
     }
 
     fn deliver(&self, message: Message) {
-        let is_stale = |saved| self.clock.instant(saved).elapsed() > SLOWEST_POST;
+        let is_stale = |saved| self.clock.instant(saved).elapsed() > SLOWEST_MESSAGE;
         if !matches!(&message, Message::Awaited(awaited) if is_stale(awaited.pair.saved)) {
             // A peer runner that has ended has failed the run.
             let _ = self.inboxes.get(&message.receiver()).map(|inbox| inbox.send(message));
@@ -88,7 +88,7 @@ pub fn play(setup: &HostSetup, start: Option<Duration>) -> Result<Instant> {
     }
     let start = match start {
         Some(start) => start,
-        None => runtime.block_on(warm_up(setup)).map(|()| since_1970() + CURTAIN)?,
+        None => runtime.block_on(warm_up(setup)).map(|()| since_1970() + TIME_TO_CONNECT)?,
     };
     let opening = Opening::new(setup.scenario, start, setup.hosts.count());
     let is_same = |(host, earlier): (usize, &Opening)| (host, earlier) == (setup.hosts.own, &opening);

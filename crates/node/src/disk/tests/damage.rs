@@ -1,7 +1,8 @@
 //! Damage to the files, and what their copies and parity mend of it.
 
 use super::*;
-use crate::disk::parity::{PAGE_BYTES, STRIPES};
+use crate::disk::pages::PAGE_BYTES;
+use crate::disk::parity::STRIPES;
 use crate::disk::protected::parity_of;
 use driftline_protocol::store::Loss;
 use std::os::unix::fs::{FileExt, MetadataExt};

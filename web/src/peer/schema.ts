@@ -34,9 +34,9 @@ export type FromPeer =
   | {
       confirmed: boolean;
       doc: string;
-      lacks?: Ids[];
+      lacks?: Version[];
       markers: number;
-      runs?: Ids[];
+      runs?: Version[];
       text: string;
       type: "text";
       version: Version;
@@ -45,16 +45,16 @@ export type FromPeer =
       author: string | null;
       doc: string;
       id: string | null;
-      ids: Ids | null;
+      ids: Version | null;
       patches: Patch[];
-      runs?: Ids[];
+      runs?: Version[];
       type: "change";
       version: Version;
     }
   | {
       doc: string;
       id: string;
-      ids: Ids;
+      ids: Version;
       type: "saved";
       version: Version;
     }
@@ -78,8 +78,6 @@ export type FromPeer =
       status: number;
       type: "error";
     };
-
-export type Ids = string;
 
 export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records";
 
@@ -259,7 +257,7 @@ export interface Hit {
 }
 
 export interface Holdings {
-  ids: Ids[];
+  ids: Version[];
   ledger: number;
 }
 
@@ -320,7 +318,7 @@ export interface Report {
   author: string | null;
   doc: string;
   id: string;
-  ids: Ids;
+  ids: Version;
   outcome: "exact" | "moved" | "already-gone" | "refused";
   position: number | null;
   stretches: [number, number][];
@@ -341,7 +339,7 @@ export interface Sample {
 }
 
 export interface Saved {
-  ids: Ids;
+  ids: Version;
   version: Version;
 }
 

@@ -32,7 +32,7 @@ impl TryFrom<String> for RevisionTag {
 /// Names a saved edit for good, on every peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
-#[schema(as = Version, value_type = String, pattern = "^[0-9a-f]{16}:[0-9]+:[0-9]+$")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{16}:[0-9]+:[0-9]+$")]
 pub struct Ids(pub Span);
 
 impl From<Ids> for String {

@@ -34,9 +34,9 @@ export type FromPeer =
   | {
       confirmed: boolean;
       doc: string;
-      lacks?: Version[];
+      lacks?: Ids[];
       markers: number;
-      runs?: Version[];
+      runs?: Ids[];
       text: string;
       type: "text";
       version: Version;
@@ -45,16 +45,16 @@ export type FromPeer =
       author: string | null;
       doc: string;
       id: string | null;
-      ids: Version | null;
+      ids: Ids | null;
       patches: Patch[];
-      runs?: Version[];
+      runs?: Ids[];
       type: "change";
       version: Version;
     }
   | {
       doc: string;
       id: string;
-      ids: Version;
+      ids: Ids;
       type: "saved";
       version: Version;
     }
@@ -78,6 +78,8 @@ export type FromPeer =
       status: number;
       type: "error";
     };
+
+export type Ids = string;
 
 export type LossKind = "unknown" | "edit" | "text" | "given-up" | "records";
 
@@ -257,7 +259,7 @@ export interface Hit {
 }
 
 export interface Holdings {
-  ids: Version[];
+  ids: Ids[];
   ledger: number;
 }
 
@@ -318,7 +320,7 @@ export interface Report {
   author: string | null;
   doc: string;
   id: string;
-  ids: Version;
+  ids: Ids;
   outcome: "exact" | "moved" | "already-gone" | "refused";
   position: number | null;
   stretches: [number, number][];
@@ -339,7 +341,7 @@ export interface Sample {
 }
 
 export interface Saved {
-  ids: Version;
+  ids: Ids;
   version: Version;
 }
 

@@ -6,6 +6,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::{EpochKind, Standing};
+use driftline_protocol::store::{Harm, Kind, Place};
 use std::time::Duration;
 
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
@@ -378,4 +379,151 @@ fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
         last.event == EpochKind::Returned && it.held() >= last.index
     };
     fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
+}
+
+#[test]
+fn an_authors_own_delete_moves_nothing_though_it_is_purged_during_a_second_removal() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.connect(&[0, 1, 2, ship]);
+    let has_returned = |it: &mut Inspector| it.ledger().unwrap().history().last().unwrap().peers == [it.me().unwrap()];
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, has_returned) == Some(true));
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.keep_away(None);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), []);
+
+    fleet.isolate(&[ship]);
+    fleet.connect(&[0, 1, 2, mate, camp]);
+    fleet.settle();
+    assert_eq!((fleet.text(base), fleet.markers(base)), ("Day 1. Ice.".into(), 0));
+    fleet.heal();
+    fleet.settle();
+    assert!(outcomes(&mut fleet, ship).contains(&(" Ice.".into(), Exact)));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_that_its_author_issued_again_before_it_had_caught_up_is_looked_at_again() {
+    let (mut fleet, [base, mate, ship, _]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.settle();
+    // The ship has its log from the mate, and this keeps the mate from holding any newer checkpoint for a while.
+    fleet.isolate(&[mate]);
+    fleet.create(base, "ice");
+    for page in 0..40u64 {
+        let (ice, numbers) = (fleet.read(base, "ice").unwrap(), page * 3000..(page + 1) * 3000);
+        fleet.append_to(base, &ice, &String::from_iter(numbers.map(|it| format!("{} ", it.pow(3) % 1_000_003))));
+    }
+    fleet.settle();
+
+    fleet.toggle_watch(ship, Fleet::LOG, true);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Exact)]);
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [(" Ice.".into(), Moved)]);
+    fleet.assert_promises_kept();
+}
+
+/// " Ice." stands just before text that dies with a thief's, so the ship gives it up. The mate never had that text.
+#[test]
+fn an_edit_that_was_given_up_and_lived_on_is_judged_like_any_other() {
+    let (mut fleet, [base, ship, mate, stolen]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(2));
+    fleet.isolate(&[ship, mate, stolen]);
+    fleet.append(ship, " Ice.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.append(stolen, " thief");
+    fleet.settle();
+    fleet.append(ship, " Calm.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.delete(base, " Fog.");
+    fleet.isolate(&[stolen]);
+    fleet.connect(&[0, 1, ship]);
+    run_until_caught_up(&mut fleet, ship);
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.connect(&[0, 1, mate]);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Day 1. Ice.");
+
+    fleet.heal();
+    fleet.start(ship);
+    fleet.settle();
+    assert!(outcomes(&mut fleet, ship).contains(&(" Ice.".into(), Moved)));
+    assert!(fleet.counts()["given up with a dead right neighbour"] > 0);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.stop(mate);
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Man overboard.");
+    fleet.splice(ship, 0..0, "Log. ");
+    fleet.run_for(Duration::from_secs(5));
+    fleet.lose_a_commit(ship, " Man overboard.");
+    fleet.start(ship);
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    (0..3).for_each(|voter| fleet.cut(ship, voter));
+    fleet.start(mate);
+    fleet.settle();
+    assert!(fleet.counts().contains_key("stranded changes renamed") && fleet.text(mate) == "Log. Day 1.");
+
+    fleet.isolate(&[mate]);
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.settle();
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Outcome::Refused)]);
+    // The report cannot be made again.
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Stranded.slot(0))]));
+    fleet.start(ship);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// The ship still has stranded edits, so it has not yet reported the one that its mate has carried.
+#[test]
+fn an_edit_whose_stranded_entry_is_damaged_stays_in_the_text_and_the_damage_is_reported() {
+    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(ship, " Ice.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Fog.");
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.settle();
+    fleet.heal();
+    run_until_caught_up(&mut fleet, ship);
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Stranded.slot(0))]));
+    fleet.start(ship);
+    fleet.settle();
+    assert!(fleet.text(ship).contains(" Ice.") && !fleet.losses(ship).is_empty());
+    fleet.assert_promises_kept();
 }

@@ -18,8 +18,17 @@ pub struct Damage {
     pub unreportable: Version,
     /// What each blow has spoilt, and the least number that a report of it can have. An older report is about something else.
     pub blows: Vec<(Version, u64)>,
-    /// What the disk answered for at the first blow since its peer last started.
-    pub had_when_struck: Option<Version>,
+    /// If a blow has struck since its peer last started.
+    pub aftermath: Option<Aftermath>,
+}
+
+/// What a blow may yet turn out to have spoilt, if it made a hole in a journal and its peer ran on.
+#[derive(Clone, Default)]
+pub struct Aftermath {
+    /// What the disk had then. Others' changes that came later may lean on what was in the hole.
+    pub had: Version,
+    /// A disk without its head reads its old logs too. The running peer writes a new head, and empties those.
+    pub in_old_logs: Version,
 }
 
 impl Damage {

@@ -20,6 +20,7 @@ mod reports;
 mod survival;
 mod write_off;
 
+pub use damage::Aftermath;
 pub use destruction::GRACE;
 pub use fleet_record::FleetRecord;
 pub use look::{Audit, Digest, LastLook, Shown};

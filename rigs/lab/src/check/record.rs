@@ -1,6 +1,6 @@
 //! What one peer was asked and what it said, over all its starts.
 
-use super::damage::Damage;
+use super::damage::{Aftermath, Damage};
 use super::history::{Entry, Origin};
 use super::reach::{Arrivals, Assurance};
 use super::renames::Renames;
@@ -284,7 +284,6 @@ impl Record {
     /// report of a loss will have at least the number `next_loss`.
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
         self.damage.is_any = true;
-        self.damage.had_when_struck.get_or_insert_with(|| self.entrusted.clone());
         self.damage.blows.push((self.renames.first_ids(spoilt).into_owned(), next_loss));
         // What an earlier blow had spoilt may have come back since, and must then be handed back like the rest.
         self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(nameless));
@@ -295,9 +294,15 @@ impl Record {
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
     }
 
-    /// The others' changes that it has taken in since a blow. None if there has been none since the last call.
-    pub fn take_arrivals_since_damage(&mut self) -> Option<Version> {
-        Some(self.entrusted.without(&self.damage.had_when_struck.take()?).without(&self.saved))
+    /// Follows [`Record::damaged`] if the peer has not stopped.
+    pub fn runs_on_damaged(&mut self, in_old_logs: &Version) {
+        let new = || Aftermath { had: self.entrusted.clone(), ..Aftermath::default() };
+        self.damage.aftermath.get_or_insert_with(new).in_old_logs.merge(in_old_logs);
+    }
+
+    /// For its next start.
+    pub fn take_aftermath(&mut self) -> Option<Aftermath> {
+        self.damage.aftermath.take()
     }
 
     /// Damage has taken reports of earlier losses, and with them any text that was handed back.

@@ -2,6 +2,7 @@
 
 use super::trace::ids;
 use super::{Crash, Fleet};
+use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Reply, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::readable_changes;
@@ -100,6 +101,7 @@ impl Fleet {
         let spoilt = readable.without(&after.named).without(&after.nameless);
         self.say(format_args!("that spoils [{}], and leaves nameless [{}]", ids(&spoilt), ids(&after.nameless)));
         self.machines[peer].is_damaged = true;
+        let is_running = self.machines[peer].host.is_running();
         let record = &mut self.machines[peer].host.record;
         // The survey shares the peer's decoders. If they gave up at a hole, it would excuse all that follows.
         let own = before.changes.iter().filter(|&&ids| spoilt.covers(ids) && record.remembers(ids));
@@ -119,19 +121,24 @@ impl Fleet {
             record.may_forget_deletes();
         }
         record.damaged(&spoilt, &after.nameless, next_loss);
+        if is_running {
+            record.runs_on_damaged(&if after.has_loss { after.named } else { Version::default() });
+        }
         true
     }
 
-    /// Before a start. Others' changes that a running peer journalled behind a hole may lean on what was in it.
-    pub(super) fn note_changes_behind_holes(&mut self, peer: usize) {
+    /// Before a start: what a hole in a journal has spoilt beyond what showed at once, since its peer ran on.
+    pub(super) fn note_later_spoils(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;
-        let Some(arrived) = host.record.take_arrivals_since_damage() else { return };
+        let Some(Aftermath { had, in_old_logs }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
+        let mut at_risk = host.record.answers_for().without(&had).without(host.record.saved_ids());
+        at_risk.merge(&if survey.has_loss { Version::default() } else { in_old_logs });
         let journalled = survey.holed.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten();
-        let spoilt = arrived.intersection(&journalled.copied().collect()).without(&survey.named);
+        let spoilt = at_risk.intersection(&journalled.copied().collect()).without(&survey.named);
         if !spoilt.is_empty() {
             host.record.damaged(&spoilt, &Version::default(), survey.next_loss());
-            self.say(format_args!("that has also spoilt [{}], which came later", ids(&spoilt)));
+            self.say(format_args!("that has also spoilt [{}]", ids(&spoilt)));
         }
     }
 

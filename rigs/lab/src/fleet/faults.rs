@@ -96,7 +96,7 @@ impl Fleet {
         }
         self.say(format_args!("{peer} starts or resumes"));
         if !self.machines[peer].host.is_running() {
-            self.note_changes_behind_holes(peer);
+            self.note_later_spoils(peer);
         }
         let Machine { host, frozen, .. } = &mut self.machines[peer];
         frozen.take().into_iter().flatten().for_each(|packet| host.receive(self.now, packet.from, &packet.bytes));

@@ -458,17 +458,16 @@ fn an_edit_that_was_given_up_and_lived_on_is_judged_like_any_other() {
     fleet.delete(base, " Fog.");
     fleet.isolate(&[stolen]);
     fleet.connect(&[0, 1, ship]);
-    run_until_caught_up(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("given up with a dead right neighbour"));
     fleet.crash(ship, Crash::PowerLoss);
     fleet.connect(&[0, 1, mate]);
     fleet.settle();
-    assert_eq!(fleet.text(base), "Day 1. Ice.");
+    assert!(fleet.text(base) == "Day 1. Ice." && !fleet.counts().contains_key("carried for another"));
 
     fleet.heal();
     fleet.start(ship);
     fleet.settle();
     assert!(outcomes(&mut fleet, ship).contains(&(" Ice.".into(), Moved)));
-    assert!(fleet.counts()["given up with a dead right neighbour"] > 0);
     fleet.assert_promises_kept();
 }
 

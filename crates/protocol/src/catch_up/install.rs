@@ -115,9 +115,7 @@ pub fn install_base(
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
     documents.replace_base(env, doc, &base, at, purged.index);
-    if documents.previews.at(doc).is_some_and(|preview| preview.index <= at.index) {
-        documents.previews.remove(&mut env.store, doc);
-    }
+    documents.previews.remove_up_to(&mut env.store, doc, at.index);
     if documents.previews.get(doc).is_none() {
         documents.show_base(env, doc, base);
     }
@@ -162,6 +160,7 @@ fn do_without(env: &mut Env, documents: &mut Documents, doc: DocId, at: &Checkpo
         let least = documents.catalog[doc].least_base().max(at.index);
         documents.catalog[doc].base.at = at.index;
         documents.catalog.mark_incomplete(&mut env.store, doc, least);
+        documents.previews.remove_up_to(&mut env.store, doc, at.index);
         documents.rebuild_view(env, doc);
     }
     Ok(())

@@ -53,6 +53,13 @@ impl Previews {
         store.delete(Kind::Preview.slot(doc.0));
     }
 
+    /// For a document whose base has reached this checkpoint. Only a newer preview stays.
+    pub fn remove_up_to(&mut self, store: &mut Store, doc: DocId, checkpoint: Index) {
+        if self.at(doc).is_some_and(|at| at.index <= checkpoint) {
+            self.remove(store, doc);
+        }
+    }
+
     /// None if the document shows its base.
     pub fn get(&self, doc: DocId) -> Option<&Preview> {
         self.0.get(&doc)

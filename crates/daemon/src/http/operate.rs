@@ -9,7 +9,7 @@ use driftline_node::engine::NodeView;
 use driftline_node::problem::{Code, Problem};
 use driftline_node::{hex, random};
 use driftline_protocol::identity::{Invitation, PeerId};
-use driftline_protocol::ledger::{Ledger, Motion, Standing};
+use driftline_protocol::ledger::{Ledger, Member, Motion, Standing};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -142,6 +142,10 @@ async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) 
         let peers = find(node.ledger()?, &names, &sites, is_revoking)?;
         if peers.is_empty() {
             return Err(Code::Malformed.because("name a member or a site"));
+        }
+        let is_revoked = |peer: &&Member| peer.standing == Standing::Revoked && peers.contains(&peer.id);
+        if let Some(peer) = node.ledger()?.roster().iter().find(is_revoked).filter(|_| !is_revoking) {
+            return Err(Code::Denied.because(format!("{} is revoked, which cannot be undone", peer.profile.name)));
         }
         Ok((foresee(node, node.ledger()?, &peers), peers))
     });

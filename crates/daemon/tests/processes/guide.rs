@@ -77,11 +77,12 @@ async fn a_retired_laptop_is_revoked_by_its_key_once_another_has_its_name() {
 }
 
 #[tokio::test]
-async fn revoking_a_site_revokes_its_retired_keys() {
+async fn revoking_a_site_revokes_its_retired_keys_for_good() {
     let [ada, _bo, _cy, mut old] = fleet(["ada", "bo", "cy", "old"], "one").await;
     old.stop();
     ada.says("retire old");
     ada.says("revoke --site old");
     let Fleet { members, .. } = ada.client().get("/v1/fleet").await.unwrap();
     assert!(members.iter().any(|it| it.name == "old" && it.standing == Standing::Revoked));
+    ada.refuses("retire old", "is revoked");
 }

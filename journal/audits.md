@@ -68,7 +68,7 @@ That found 12 faults. None is in the agreement itself: they are in what a person
 
 **Suspicions left.** After a restoration, `reach` went back from `another-site` to `this-peer`, and said so until the next checkpoint, since a claim makes links forget
 what they delivered. It errs on the safe side. Naming one absent voter shrinks the council to its leader before that one is back. While an idle
-council is stuck on a voter's restart, only the voters say so. `remove` and `retire` of a revoked peer say that they were done, and change nothing. The
+council is stuck on a voter's restart, only the voters say so. The
 fuzzer takes most causes that need a person, such as a fork or a lost cut, to be true without looking, and cannot judge the wording of any.
 
 **What held,** by reading: the checks on motions, petitions and their repeats, seating, confirmation, the policy's limit, fork detection and the write-off.
@@ -170,19 +170,17 @@ An independent reader found 7 faults, all in the simulator or by reading, and th
 | `moved`, of an edit that kept its place. | The new look took an anchor that damage had taken, and that a shipmate had yet to bring, for a purged one. | Only what a cut holds can have been purged. |
 | `exact`, though a member had deleted the text first. | That delete had reached the removed ship before any cut held it, and so passed for a shipmate's. | The own side is only those who were out of the fleet too. |
 | The fuzzer failed a true `moved`. | A re-issue had given the insert a new anchor, which another peer deleted during a second removal. No text had shown the two together. | The check follows the anchors of re-issues. |
-| `moved`, after a second removal, though only the author had deleted the anchor. | That delete was stranded and purged before the look, and so was not known as its own. | Each admission notes the own side of every document that is still owed a look. Only a seed showed it, and it has no script. |
+| `moved`, after a second removal, though only the author had deleted the anchor. | That delete was stranded and purged before the look, and so was not known as its own. | Each admission notes the own side of every document that is still owed a look. |
 | The check failed two true reports. | The last holder of a damaged edit was away. And cleanup had passed a peer that was removed again, before its crew brought it up to date. | It waits for that holder, and knows that those markers are gone. |
 | A revoked laptop never reported edits that a shipmate had delivered. | It waited for its damaged document to be mended, which nobody would do. | It reports without the document. |
-| By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. This one has no test. |
+| By reading: a refusal could outlive the delivery of an edit that had been renamed. | It was held against the cut under its first ids. | Its present ids. |
 
-Three earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. Two have none: the second look at an
-author's own re-issue, and the look at an edit that was given up and lived on.
+Five earlier fixes that only seeds had shown now have scripts, each seen to fail without its fix. So do the two above that first had none.
 
 **Left open,** as stated limits. A retired or revoked laptop says `exact` of edits that merely arrived. A shipmate that is admitted again
 exchanges nothing with the rest of its crew until they are too.
 
-**Suspicions left,** from reading alone. A document that is damaged just when its peer catches up is looked at later, perhaps after cleanup.
-`revoke --site` passes over the
-retired keys of that site. The look at stranded changes reads all such documents in one poll, and was not timed on a large vessel.
+**Suspicions left,** from reading alone. The look at stranded changes reads all such documents in one poll, and was not timed on a large vessel.
+Two others are settled in [the long tail](the-long-tail-of-reports.md#suspicions-from-the-audits).
 
 **What held,** by reading: the dropping of a thief's text, the deferral of a removed crew, and the order of its links.

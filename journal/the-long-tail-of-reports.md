@@ -1,0 +1,63 @@
+# The long tail of reports, order and damage
+
+## The problem
+
+About one fresh seed in 19,000 failed on a report, the order of the text or damage (4 of 75,000 at `28d556f`), and nearly each in another way.
+At that rate 200,000 in a row cannot pass, and each kind shows too seldom to be mended by waiting for it. All figures here are simulated.
+
+## How we looked
+
+| Option | |
+|---|---|
+| Mend each seed as it comes | Needed, but a sibling of a kind that shows once in 100,000 seeds costs a million to find. |
+| Rebuild reports around one durable record of findings | It would remove the special cases for stranded changes. But a finding would then be final before the edit is issued, and `already-gone` would outlive a rival that is revoked. Not built. |
+| **Also run a fuzzer that only does returns** | Chosen, as a throwaway. It has a steady council and one or two documents. It waits until a returning peer's state has changed one to six times, and then crashes, damages, removes, retires or revokes that very peer. |
+
+That one found five failures of five kinds in its first 27,500 seeds. One of them the ordinary fuzzer found too.
+
+## Faults of the peers
+
+Each has a scripted test that fails without its fix.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Two characters changed sides, unreported (3678920554, 1257983109). | A refresh applied a thief's delete, and put a later insert before its targets. The delete was then dropped. The claim was older than the refresh. | In a refresh, a delete's targets stay as anchors. |
+| `moved`, of an insert that need not have moved (2022844870, 1257982015). | An insert that the fleet had seen passed what others had typed in its gap. One that followed it, and was issued first, did not. | An insert passes that text if anything seen stands on its left in the gap. |
+| No report (682096131). | A removed peer compacted its journal, in order to send a shipmate a base. Only the background compactor knew not to. | Every compaction keeps what is owed a report. |
+| `exact`, after a second removal (682090373). | What the first return had found counted only if the fleet lacked the edit at the *last* removal. | It always counts. |
+| `exact`, of an edit that did nothing (2022859525). | Its outcome depended on the way that it came home, and damage had taken the receipt that a second report needs. | It is always `already-gone`. |
+| A thief's empty document on some peers only (3606344464). | Damage had it fetched as an empty base, which looks like that of any empty document. | The peer creates it for all, as it did when the creation was lost. |
+| A peer held a checkpoint whose documents it lacked (3831949588). | It had one base of a lost cut. The leader had never heard of the others, and so owed nothing. | Nobody is told that it holds a checkpoint which a write-off has passed. |
+| A delete was never finished. | Its note went by the document's number, and was dropped when more damage took the name. | It goes by the name, and nothing drops it. |
+| A revoked laptop showed its old text for good. | It read of its revocation in the turn that mended it, and such a peer never let go of an old copy. | It does, if nothing of its own is in it. |
+| A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
+
+## Faults of the checks
+
+| Seen | What the check had missed | Now |
+|---|---|---|
+| `exact` was called false (682097234). | A shipmate's delete was on the disk, but the peer crashed before it had said so. | The first poll of a start is noted too. |
+| A retry was wrongly turned down (2022853925). | The creation of a document passed for the first try of a delete. | Only what was issued during that request does. |
+| A needless `moved` (4005902617). | A crash took the count that said there had been a patchwork. | Counts need no disk. |
+| A needless `moved` (3831957843, 248301842). | It looked three characters to the left for the text that the edit hangs on. | It follows the anchors too. |
+| A needless `moved`. | The insert did arrive beyond its neighbour, and both were deleted in the same poll. | It also looks at the text as it was on that arrival. |
+| No report (4005907792, 1019374542, 3606321116). | Damage took the stranded entry from which the report is made. A later version was readable, so nothing counted as spoilt. | That report is excused. The edit is not. |
+| A refused edit was in the text (2022859966). | The fleet was judged two seconds after a shipmate delivered it. | Retired and revoked peers get time to read the ledger. |
+| No rest while a member was away (682092009). | All others who had part of the cut were retired or revoked. | That fleet is judged once the member is back. |
+| A lost edit (3831947139, 2720337287). | The peer ran on after the damage. A later change leaned on the hole, or the last sound copy was in an old log. | The disk is read again at the next start. |
+| A report of an edit that no member holds (1600679879). | Damage had taken it, and its other holder was retired or revoked. | It was true when it was made. |
+
+Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
+And a report of the first blow did for the second. Both are now judged by the last blow.
+
+## Suspicions from the audits
+
+- `revoke --site` passed over that site's retired keys, whose tickets still work. It now takes them.
+- `retire` of a revoked peer said that it was done, as though its edits would be carried. It is refused, and so is `remove`.
+- A document that is damaged just as its peer catches up is looked at when it is mended, perhaps after cleanup. The peer could hold back its row until
+  then. But one document that nobody can supply would stop cleanup for the whole fleet, to spare a delete from being called `exact`. It is a stated limit.
+
+## Wrong guesses
+
+- That most of these were faults of the peers. Half were of the checks, and most of those came of looking only after a poll or only at the moment of damage.
+- That the two reports of empty edits were the same triviality. One of them lost a real finding, and would have for any delete.

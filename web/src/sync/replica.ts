@@ -15,7 +15,7 @@ import { describe, type Hunk, identify, newestDeleted, place, standIns } from ".
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
 import { formatSpan, parseSpan, type Span } from "./runs";
-import { SAVED, SENT, SHOWN, Weave } from "./weave";
+import { PieceTable, SAVED, SENT, SHOWN } from "./piece-table";
 
 const TRAIL_LENGTH = 512;
 
@@ -58,7 +58,7 @@ export interface Effect {
 export class Replica {
   private saved = Copy.empty;
   private version = "";
-  private weave = new Weave(ChangeSet.empty(0));
+  private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
   private nextId: string;
   private shownText = Copy.empty.text;
@@ -95,7 +95,7 @@ export class Replica {
 
   type(typed: ChangeSet): void {
     const changes = inWholeCharacters(this.shown, typed);
-    this.weave.type(changes);
+    this.table.type(changes);
     this.show(changes);
   }
 
@@ -104,7 +104,7 @@ export class Replica {
     if (this.sent || this.unsent.empty) return undefined;
     const [batch, rest] = splitOffBatch(this.saved.text, this.unsent);
     // Woven anew from just what the peer will be told.
-    this.weave = new Weave(batch, rest);
+    this.table = new PieceTable(batch, rest);
     if (batch.empty) return undefined;
     const request = { id: this.nextId, base: this.version, patches: toPatches(this.saved.text, batch) };
     this.sent = { request, at: now };
@@ -145,7 +145,7 @@ export class Replica {
   /** Takes all the pending typing out of the editor, because the peer will not have it. */
   giveUp(): Effect {
     const effect = { changes: this.pending.invert(this.saved.text), unplaced: this.hunks() };
-    this.weave = new Weave(ChangeSet.empty(this.saved.text.length));
+    this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
     this.sent = this.inherited = undefined;
     this.nextId = `${freshId()}-0`;
     this.show(effect.changes);
@@ -173,15 +173,15 @@ export class Replica {
   }
 
   private get pending(): ChangeSet {
-    return this.weave.between(SAVED, SHOWN);
+    return this.table.between(SAVED, SHOWN);
   }
 
   private get sentChanges(): ChangeSet {
-    return this.weave.between(SAVED, SENT);
+    return this.table.between(SAVED, SENT);
   }
 
   private get unsent(): ChangeSet {
-    return this.weave.between(SENT, SHOWN);
+    return this.table.between(SENT, SHOWN);
   }
 
   /** The id alone is not enough: a tab that took this one for dead may have used it too. */
@@ -191,15 +191,15 @@ export class Replica {
 
   /** Step by step, as the peer does: their sum does not say which side of a deletion an insert was made on. */
   private carry(steps: ChangeSet[], sum: ChangeSet): Effect {
-    if (!this.isSaved) return { changes: composeAll(steps.map((step) => this.weave.receive(step))), unplaced: [] };
-    this.weave = new Weave(ChangeSet.empty(sum.newLength));
+    if (!this.isSaved) return { changes: composeAll(steps.map((step) => this.table.receive(step))), unplaced: [] };
+    this.table = new PieceTable(ChangeSet.empty(sum.newLength));
     return { changes: sum, unplaced: [] };
   }
 
   /** `changes` is what the peer made of the sent edit. If that is not what this tab expected, the peer is right. */
   private settle(copy: Copy, changes: ChangeSet, ids: string): Effect {
     if (rangesOf(changes) !== rangesOf(this.sentChanges)) return this.rebase(copy, { savedAs: ids });
-    this.weave = new Weave(ChangeSet.empty(copy.text.length), this.unsent);
+    this.table = new PieceTable(ChangeSet.empty(copy.text.length), this.unsent);
     this.sent = undefined;
     return { changes: ChangeSet.empty(this.shown.length), unplaced: [] };
   }
@@ -214,7 +214,7 @@ export class Replica {
     }
     const certainty = answer === "forgotten" ? "perhaps-saved" : "not-saved";
     const { changes, ids, unplaced } = place(copy, hunks, certainty, incomplete);
-    this.weave = new Weave(ChangeSet.empty(copy.text.length), changes);
+    this.table = new PieceTable(ChangeSet.empty(copy.text.length), changes);
     this.sent = this.inherited = undefined;
     return { changes: base.apply(typing, standIns("typed")).changesTo(copy.apply(changes, ids)), unplaced };
   }

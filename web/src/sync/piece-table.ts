@@ -17,7 +17,7 @@ interface Piece {
 }
 
 /** Every method takes one pass over the row, however many places a change has. */
-export class Weave {
+export class PieceTable {
   private row?: Piece[];
   /** What `between` has worked out since the last change. */
   private readonly known = new Map<number, ChangeSet>();

@@ -1,7 +1,7 @@
 //! Where stranded changes are kept: out of the journal, and with the *old copy* of the document that they were made on.
 //!
 //! This file only stores them. [`recovery`](crate::recovery) puts them here, and lets them go once this peer holds a live
-//! version of each, whoever issued it. Should that version die too, it is stranded afresh from the journal. So a saved
+//! copy of each, whoever issued it. Should that copy die too, it is stranded afresh from the journal. So a saved
 //! change is always in one of the two places.
 
 use crate::change::{Change, DocId, Index};
@@ -85,7 +85,7 @@ impl Provenance {
 pub enum Outstanding {
     /// Something has happened since it was last worked out.
     Unknown,
-    /// A version of one of them is on its way here, and nothing is done until it has come.
+    /// A copy of one of them is on its way here, and nothing is done until it has come.
     Arriving,
     /// These must be issued again. There may be none.
     Ids(Arc<Version>),

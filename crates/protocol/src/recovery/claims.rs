@@ -1,7 +1,7 @@
 //! Claims: how one of a dead change's holders gets the sole right to issue it again.
 //!
 //! Only a claim made since this start gives that right, and any later claim on the same ids ends it (`fresh-claim`). So
-//! two live versions of one change never meet.
+//! two live copies of one change never meet.
 
 use super::reanchor::{carrying, reanchor};
 use super::reconstruct::after_gaps;
@@ -30,7 +30,7 @@ impl Claims {
         &self.may_issue
     }
 
-    /// For a change that was stranded from birth. No other version of it can exist, so it needs no claim.
+    /// For a change that was stranded from birth. No other copy of it can exist, so it needs no claim.
     pub(super) fn allow(&mut self, ids: Span) {
         self.may_issue.insert(ids);
     }

@@ -223,7 +223,7 @@ fn give_back(env: &mut Env, documents: &mut Documents, reports: &mut Reports, do
     }
 }
 
-/// The stranded ids that are still to be issued. None while a version of one is on its way here.
+/// The stranded ids that are still to be issued. None while a copy of one is on its way here.
 fn outstanding(documents: &mut Documents, ledger: &Ledger, doc: DocId) -> Option<Arc<Version>> {
     let stranded = &documents.stranded[doc];
     if let Outstanding::Unknown = stranded.outstanding {

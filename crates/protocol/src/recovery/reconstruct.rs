@@ -105,7 +105,7 @@ fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change]) -> Vec<&
     rest
 }
 
-/// Keeps the first version of each change. Each stream's changes are sorted among the places that they have.
+/// Keeps the first copy of each change. Each stream's changes are sorted among the places that they have.
 pub fn in_stream_order(mut changes: Vec<Change>) -> Vec<Change> {
     let mut seen = BTreeSet::new();
     changes.retain(|change| seen.insert(change.span().start));

@@ -123,7 +123,7 @@ impl Store {
         self.want_flush();
     }
 
-    /// See [`Entries::push`].
+    /// Adds an entry with a checksum of its own.
     pub fn append(&mut self, slot: Slot, bytes: &[u8]) {
         self.write(Write::Append, slot, bytes);
     }

@@ -14,7 +14,7 @@ impl Store {
         self.contents.try_read(slot)
     }
 
-    /// The value that was given to [`Self::save`], if the slot exists.
+    /// The value that was given to `save`, if the slot exists.
     pub fn try_load<T: DeserializeOwned>(&mut self, slot: Slot) -> Result<Option<T>, Damaged> {
         self.try_read(slot)?.map(|bytes| postcard::from_bytes(&bytes).map_err(|_| Damaged)).transpose()
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub struct Oracle {
     pub ledgers: BTreeMap<Index, Ledger>,
     pub cuts: BTreeMap<Index, Arc<Version>>,
-    /// The newest version of each edit.
+    /// The newest copy of each edit.
     pub issues: BTreeMap<Id, Issue>,
     /// The newest checkpoint that each peer has really held.
     pub acknowledged: BTreeMap<PeerId, Index>,

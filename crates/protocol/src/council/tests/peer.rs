@@ -9,7 +9,7 @@ use crate::time::Time;
 use driftline_text::{Id, Version};
 use std::collections::BTreeMap;
 
-/// One version of an edit.
+/// One copy of an edit.
 #[derive(Clone, Copy, Debug)]
 pub struct Issue {
     pub basis: Index,

@@ -105,7 +105,7 @@ impl Shelf {
         ids
     }
 
-    /// Another member's version of an insert arrives, anchored at that character of "ice", or else at the start.
+    /// Another member's copy of an insert arrives, anchored at that character of "ice", or else at the start.
     fn receive(&mut self, id: Id, anchor: Option<u64>, text: &str) -> Span {
         let anchor = anchor.map(|counter| Id { stream: PeerId(0).stream(0), counter });
         let edit = Edit::Insert { id, anchor, clock: 99, text: text.into() };

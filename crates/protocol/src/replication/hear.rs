@@ -63,6 +63,11 @@ impl Link {
                 self.hear_subscription(subscription, docs)?;
                 return Ok(Some(ForPeer::Stable(stable)));
             }
+            Message::Presume(theirs) => {
+                self.presumption.hear(theirs, docs.progress.held());
+                let is_right = self.presumption.checkpoint().is_some();
+                docs.counts().bump(if is_right { "cut presumed rightly" } else { "cut presumed wrongly" });
+            }
             Message::Want { .. } if self.upward => {}
             Message::Want { doc, wish: Wish::Wanted } => self.hear_wanted(doc, docs)?,
             Message::Want { doc, wish: Wish::Unwanted } => docs
@@ -186,10 +191,16 @@ impl Link {
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
         let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
-        let held = self.resolve(held)?;
+        let held = held.map(|held| self.resolve(held)).transpose()?;
+        let (ahead, previews) = (self.resolve_all(ahead, docs)?, self.resolve_all(previews, docs)?);
+        // Of a parent's first subscription there may be two, and the first that can be read counts.
+        let is_new = self.feed.as_ref().is_none_or(|feed| feed.serial != serial);
+        let Some(held) = held.or_else(|| self.presumption.checkpoint().cloned()).filter(|_| is_new) else {
+            return Ok(());
+        };
         let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
-        theirs.ahead.extend(self.resolve_all(ahead, docs)?);
-        for (doc, at) in self.resolve_all(previews, docs)? {
+        theirs.ahead.extend(ahead);
+        for (doc, at) in previews {
             let (index, base) = (at.index, theirs.ahead.insert(doc, at));
             theirs.previews.insert(doc, TheirPreview { at: index, whole: base.unwrap_or_default() });
         }

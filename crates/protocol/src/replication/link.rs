@@ -10,6 +10,7 @@ use super::feed::Feed;
 use super::freshness::Freshness;
 use super::intake::Intake;
 use super::message::{Message, Wish};
+use super::presumption::Presumption;
 use super::trust::Trust;
 use crate::change::{DocId, Index};
 use crate::codec::{ChangeDecoder, VersionDecoder};
@@ -58,6 +59,7 @@ pub struct Link {
     pub(super) custody: Custody,
     pub(super) changes: ChangeDecoder,
     pub(super) cuts: VersionDecoder,
+    pub(super) presumption: Presumption,
     pub(super) dates: DateReader,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
@@ -85,6 +87,7 @@ impl Link {
             custody: Custody::default(),
             changes: ChangeDecoder::new(cx.docs.thresholds().limits.unpacked_batch_bytes),
             cuts: VersionDecoder::new(),
+            presumption: Presumption::default(),
             dates: DateReader::new(cx.now),
             backlog: Backlog::default(),
         };

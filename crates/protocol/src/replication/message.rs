@@ -129,6 +129,8 @@ pub enum Message<'a> {
 
     /// The sender has these edits of the receiver's on its disk.
     Custody(Vec<Span>),
+    /// The checkpoint that the sender holds, and [presumes](super::presumption) the receiver to hold.
+    Presume(Fingerprint),
 }
 
 impl Message<'_> {
@@ -146,7 +148,8 @@ pub struct Subscription {
     pub read: Index,
     /// The sender takes no change with an older basis. Only removed peers can differ in this when they have read alike.
     pub stable: Index,
-    pub held: CheckpointRef,
+    /// None for the presumed one. A receiver that does not have that waits for the same subscription in full.
+    pub held: Option<CheckpointRef>,
     /// Coded against the held cut.
     pub have: Vec<u8>,
     /// The documents whose bases are ahead of it, and those that have previews.

@@ -103,7 +103,7 @@ impl Link {
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
-        if self.trust.passes_documents() && self.intake.stage == Stage::Unsubscribed && self.is_listening(cx.network) {
+        if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
         while self.batcher.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
@@ -147,17 +147,36 @@ impl Link {
         self.custody.deadline()
     }
 
+    /// A parent's greeting comes right behind its welcome, and with it what the parent presumes.
+    fn may_subscribe(&self, network: &Network) -> bool {
+        let awaits_greeting = self.upward && self.batcher.is_thin() && self.first_read.is_none();
+        self.trust.passes_documents() && !awaits_greeting && self.is_listening(network)
+    }
+
     fn subscribe(&mut self, cx: &mut LinkContext) {
-        let docs = &cx.docs;
-        let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
-        self.custody.subscribed(self.neighbour, docs.have());
+        self.custody.subscribed(self.neighbour, cx.docs.have());
         self.intake.serial += 1;
         self.intake.stage = Stage::Asked;
+        let held = cx.docs.progress.held().clone();
+        if self.intake.serial == 1 && !self.upward && self.batcher.is_thin() {
+            let fingerprint = self.presumption.make(&held);
+            self.send(&Message::Presume(fingerprint), cx);
+            self.send_subscription(None, cx);
+        }
+        let is_presumed = self.upward && self.presumption.checkpoint() == Some(&held);
+        let held = (!is_presumed).then(|| self.batcher.mention(&held));
+        self.send_subscription(held, cx);
+        cx.docs.previews.hiding().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
+    }
+
+    fn send_subscription(&mut self, held: Option<CheckpointRef>, cx: &mut LinkContext) {
+        let docs = &cx.docs;
+        let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
         let subscription = Subscription {
             serial: self.intake.serial,
             read: docs.progress.read(),
             stable: docs.stability.stable(),
-            held: self.batcher.mention(docs.progress.held()),
+            held,
             have: encode_version(docs.have(), &docs.progress.held().cut),
             ahead: self.by_checkpoint(docs, Documents::ahead),
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
@@ -165,7 +184,6 @@ impl Link {
             partial: docs.partial_bases(),
         };
         self.send(&Message::Subscribe(subscription), cx);
-        cx.docs.previews.hiding().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
     }
 
     fn by_checkpoint(

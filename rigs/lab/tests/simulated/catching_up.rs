@@ -179,3 +179,25 @@ fn a_newcomer_that_does_without_a_document_lets_go_of_its_older_preview() {
     assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(false));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_new_link_carries_edits_both_ways_whether_or_not_its_ends_hold_the_same_checkpoint() {
+    for outcome in ["cut presumed rightly", "cut presumed wrongly"] {
+        let (mut fleet, [station, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "ice");
+        fleet.settle();
+        fleet.stop(ship);
+        fleet.append(station, " floe");
+        if outcome == "cut presumed wrongly" {
+            fleet.settle();
+        }
+        let times = |fleet: &mut Fleet| fleet.counts().get(outcome).copied().unwrap_or(0);
+        let before = times(&mut fleet);
+        fleet.start(ship);
+        fleet.insert_after(ship, "i", "c");
+        fleet.run_for(Duration::from_secs(5));
+
+        assert!(times(&mut fleet) > before, "never {outcome}");
+        assert_eq!([station, ship].map(|peer| fleet.text(peer)), ["icce floe"; 2]);
+        fleet.assert_promises_kept();
+    }
+}

@@ -59,3 +59,10 @@ which most took 40 ms. So the wait became part of the fleet's policy, and the fu
 Once we blamed the checker wrongly. A delete on an old `base` did nothing, because its character had been withdrawn and
 had come back. We called that new text, and excused it. But the user's delete was lost, so the peer now refuses such a
 base, and the excuse is gone.
+
+## What a seed costs
+
+By 28d556f a seed took 155 ms of processor time, and half of that was the looks after each poll. Most polls change nothing, yet each had the checker
+compare all that the peer holds with all that had ever arrived, work out afresh which edits to ask `reach` about, and lock the disk a dozen times.
+The checker now keeps those answers until their inputs change, and still asks the peer the same questions. 500 seeds took 59 s where they had taken 84, with the
+same output. A build for the native processor with a profile of 120 seeds took 41 s, where a plain release of the old code took 72.

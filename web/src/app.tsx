@@ -10,6 +10,7 @@ import { contact, status } from "./peer/status";
 import { LossesPage } from "./report/losses-page";
 import { ReportPage } from "./report/report-page";
 import { route } from "./route";
+import { Attempts } from "./status/attempts";
 import { Notices } from "./status/notices";
 import { StatusLine } from "./status/status-line";
 import { UnsavedTyping } from "./status/unsaved-typing";
@@ -81,9 +82,12 @@ function Page() {
   }
   if (state === "joining") {
     return (
-      <Empty title="Joining the fleet">
-        The documents are on their way. You can close this page: it carries on, and picks up again if the link drops.
-      </Empty>
+      <div class="page fleet">
+        <Empty title="Joining the fleet">
+          The documents are on their way. You can close this page: it carries on, and picks up again if the link drops.
+        </Empty>
+        <Attempts />
+      </div>
     );
   }
   const name = query.get("name");

@@ -6,6 +6,7 @@ import { useTitle } from "../parts/hooks";
 import { usePolled } from "../peer/polling";
 import { status } from "../peer/status";
 import type { Fleet, Sample } from "../peer/types";
+import { Attempts } from "../status/attempts";
 import { Waits } from "../status/waits";
 import { Cleanup } from "./cleanup";
 import { InviteDialog, LeaveDialog, type Leaving } from "./dialogs";
@@ -43,6 +44,7 @@ export function FleetPage() {
       </div>
       <Cleanup fleet={fleet} onRemove={onRemove} />
       <Waits />
+      <Attempts />
       <dl class="tiles">
         {tile("Members in contact", number(present.length), `of ${number(members.length)}`)}
         {tile("Sites in contact", siteCount(present), `of ${siteCount(members)}`)}

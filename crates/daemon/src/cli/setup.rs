@@ -17,12 +17,18 @@ pub struct Place {
     /// Peers at one site share its link, and reach each other without it [default: the name]
     #[arg(long)]
     site: Option<String>,
-    /// The UDP address on which to talk to other peers [default: 0.0.0.0:7701]
+    /// Where to talk to other peers, by UDP and TCP [default: [::]:7701, for IPv4 and IPv6]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
     /// What others dial, if it differs; "none" behind a NAT
     #[arg(long, value_name = "ADDR")]
     advertise: Option<String>,
+    /// Listen on TCP port 443 too, for peers whose firewall passes nothing else
+    #[arg(long)]
+    listen_on_443: bool,
+    /// The HTTP proxy for when UDP is blocked, or "none" [default: from HTTPS_PROXY]
+    #[arg(long, value_name = "URL")]
+    proxy: Option<String>,
     /// The address of the API and the page [default: 127.0.0.1:7700]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
@@ -56,6 +62,8 @@ impl Place {
             name,
             listen: self.listen.unwrap_or(base.listen),
             advertise: self.advertise.or(base.advertise),
+            listen_on_443: self.listen_on_443 || base.listen_on_443,
+            proxy: self.proxy.or(base.proxy),
             http: self.http.unwrap_or(base.http),
             up_kbit: self.up_kbit.unwrap_or(base.up_kbit),
             down_kbit: self.down_kbit.unwrap_or(base.down_kbit),

@@ -32,8 +32,11 @@ pub async fn status(peer: &Client, ask: Ask) -> Result<()> {
         let fleet: Fleet = peer.get("/v1/fleet").await?;
         lines.extend([("Your edits", edits(&status, &fleet)), ("Contact", contact(&status, &fleet))]);
         lines.extend(links(&fleet).into_iter().map(|link| ("", link)));
+        lines.extend(attempts(&status));
         lines.push(("Documents", documents(&status)));
         lines.extend(cleanup(peer, &status, &fleet).await?);
+    } else {
+        lines.extend(attempts(&status));
     }
     for wait in status.waits.iter().filter(|wait| !wait.problem) {
         lines.extend([("Waiting", wait.reason.clone()), ("", wait.advice.clone())]);
@@ -141,6 +144,13 @@ fn links(fleet: &Fleet) -> Vec<String> {
         format!("Link to {}: {state}; {sent} sent, {received} received, {queued} waiting.", link.name)
     });
     links.collect()
+}
+
+fn attempts(status: &Status) -> impl Iterator<Item = (&'static str, String)> {
+    status.attempts.iter().enumerate().map(|(at, it)| {
+        let line = format!("{} at {} {}, {}: {}.", it.name, it.carrier, it.address, ago(it.at), it.outcome);
+        (if at == 0 { "Tried" } else { "" }, line)
+    })
 }
 
 fn documents(status: &Status) -> String {

@@ -1,5 +1,6 @@
 //! The HTTP API and the page. `docs/api.md` is their manual.
 
+pub mod attempts;
 mod cleanup;
 pub mod documents;
 pub mod fleet;

@@ -1,5 +1,6 @@
 //! How this peer is doing.
 
+use super::attempts::{Attempt, attempts};
 use super::waits::{Wait, waits};
 use super::{Answer, App, Body, cleanup, losses};
 use axum::Json;
@@ -57,6 +58,8 @@ pub struct Status {
     pub removal: Option<Removal>,
     /// Whatever is waiting: for what or whom, and what to do.
     pub waits: Vec<Wait>,
+    /// While no other site is in contact, each address that is being tried. Otherwise those of peers that only TCP reaches.
+    pub attempts: Vec<Attempt>,
     /// Something that its user should know, in a sentence.
     pub problem: Option<String>,
     /// The fleet will not let this peer in as things are, and `problem` says why.
@@ -161,6 +164,7 @@ impl Status {
                 reason: epoch.reason.clone(),
                 at: epoch.wall.unix_seconds,
             }),
+            attempts: attempts(node),
             problem,
             refused: waits.iter().any(|wait| wait.remedy == Remedy::JoinAgain),
             waits,

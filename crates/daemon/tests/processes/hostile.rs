@@ -2,7 +2,7 @@
 
 use crate::api::Socket;
 use crate::station::{Station, fleet};
-use driftline_node::transport::{Event, Secret, Transport, WIRE_FORMAT};
+use driftline_node::transport::{Event, Listing, Secret, Transport, WIRE_FORMAT};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -125,8 +125,9 @@ async fn malformed_requests_get_a_clear_error_and_change_nothing() {
 fn babble(victim: &Station, secret: &Secret, rng: &mut SmallRng) -> Vec<Vec<u8>> {
     let (key, socket) = (victim.folder.secret().unwrap().key(), UdpSocket::bind("127.0.0.1:0").unwrap());
     socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
-    let mut transport = Transport::new(secret, WIRE_FORMAT, false, 1.0).unwrap();
-    transport.set_addresses([(key, Some(victim.settings.listen.to_string()))]);
+    let mut transport = Transport::new(secret, WIRE_FORMAT, 1.0).unwrap();
+    transport
+        .set_addresses([(key, Listing { addresses: vec![victim.settings.listen.to_string()], ..Listing::default() })]);
     let (mut heard, mut buffer, mut sent, started) = (Vec::<Vec<u8>>::new(), [0; 2048], 0, Instant::now());
     while sent < 5000 {
         assert!(started.elapsed() < Duration::from_secs(120), "it could not connect");
@@ -142,12 +143,12 @@ fn babble(victim: &Station, secret: &Secret, rng: &mut SmallRng) -> Vec<Vec<u8>>
         }
         transport.advance(Instant::now());
         while let Some((to, bytes)) = transport.next_datagram() {
-            socket.send_to(&bytes, to).unwrap();
+            socket.send_to(&bytes, to.remote).unwrap();
         }
         socket.send_to(&rng.random::<[u8; 1300]>()[..rng.random_range(0..1300)], victim.settings.listen).unwrap();
         for _ in 0..50 {
             let Ok((len, from)) = socket.recv_from(&mut buffer) else { break };
-            transport.handle_datagram(Instant::now(), from, &buffer[..len]);
+            transport.handle_datagram(Instant::now(), from.into(), &buffer[..len]);
         }
         while let Some(event) = transport.next_event() {
             heard.extend(if let Event::Packet { bytes, .. } = event { Some(bytes.into()) } else { None });

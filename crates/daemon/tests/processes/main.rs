@@ -13,6 +13,7 @@ mod guide;
 mod hostile;
 mod losses;
 mod mistakes;
+mod paths;
 mod privacy;
 mod search;
 mod station;

@@ -11,17 +11,25 @@ const LONGEST_SLEEP_SECONDS: f64 = 3600.0;
 /// Smaller steps of the wall clock are taken for corrections.
 const LEAST_LOST_TIME: Duration = Duration::from_secs(5);
 
+/// A shorter one matters to no link, and is added to the next.
+const LEAST_SLEEP: Duration = Duration::from_secs(2);
+
 pub struct Clock {
     pub started: Instant,
     /// How many times faster than real time the protocol's time runs.
     pub scale: f64,
     pub wall_offset_seconds: i64,
     boot: Boot,
+    /// The uptime at the start.
+    started_at_uptime: Duration,
+    /// How long the machine has been suspended since, which an [`Instant`] does not count.
+    slept: Duration,
 }
 
 impl Clock {
     pub fn new(scale: f64) -> Clock {
-        Clock { started: Instant::now(), scale, wall_offset_seconds: 0, boot: Boot::read() }
+        let (started, started_at_uptime) = (Instant::now(), uptime());
+        Clock { started, scale, wall_offset_seconds: 0, boot: Boot::read(), started_at_uptime, slept: Duration::ZERO }
     }
 
     pub fn now(&self) -> Time {
@@ -29,7 +37,7 @@ impl Clock {
     }
 
     pub fn time(&self, instant: Instant) -> Time {
-        Time { micros: ((instant - self.started).as_secs_f64() * self.scale * 1e6) as u64 }
+        Time { micros: ((instant - self.started + self.slept).as_secs_f64() * self.scale * 1e6) as u64 }
     }
 
     pub fn wall(&self) -> Wall {
@@ -41,6 +49,18 @@ impl Clock {
     pub fn has_lost_time(&mut self) -> bool {
         let before = std::mem::replace(&mut self.boot, Boot::read());
         self.boot.earliest > before.latest + LEAST_LOST_TIME
+    }
+
+    /// Whether the machine has been suspended since the last call. If so the protocol's time jumps by as much, so that it
+    /// takes nothing that it heard before for recent.
+    pub fn has_slept(&mut self) -> bool {
+        // In this order, a delay between the two readings cannot pass for sleep.
+        let slept = uptime().saturating_sub(self.started_at_uptime).saturating_sub(self.started.elapsed());
+        let has_slept = slept > self.slept + LEAST_SLEEP;
+        if has_slept {
+            self.slept = slept;
+        }
+        has_slept
     }
 
     /// When `time` comes.
@@ -59,14 +79,18 @@ struct Boot {
 
 impl Boot {
     fn read() -> Boot {
-        #[cfg(target_os = "linux")]
-        const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
-        #[cfg(not(target_os = "linux"))]
-        const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
-        let uptime = || clock_gettime(COUNTS_SUSPENDS).try_into().unwrap_or_default();
         let (before, wall, after) = (uptime(), since_1970(), uptime());
         Boot { earliest: wall.saturating_sub(after), latest: wall.saturating_sub(before) }
     }
+}
+
+/// Suspends included.
+fn uptime() -> Duration {
+    #[cfg(target_os = "linux")]
+    const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
+    clock_gettime(COUNTS_SUSPENDS).try_into().unwrap_or_default()
 }
 
 /// The machine's wall clock, as the protocol takes it.
@@ -77,6 +101,15 @@ pub fn system_wall() -> Wall {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_protocols_time_counts_a_suspend() {
+        let mut clock = Clock::new(1.0);
+        assert!(!clock.has_slept());
+        clock.started_at_uptime -= Duration::from_secs(10);
+        assert!(clock.has_slept() && !clock.has_slept());
+        assert!(clock.now() - Time::default() > Duration::from_secs(9));
+    }
 
     #[test]
     fn a_wall_clock_that_runs_ahead_of_the_uptime_is_noticed_once() {

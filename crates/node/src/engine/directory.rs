@@ -1,6 +1,7 @@
 //! Who is where. It comes from the contacts at first and from the roster later, and keeps the contacts up to date.
 
 use crate::folder::{Contact, Contacts, Folder};
+use crate::transport::Listing;
 use driftline_protocol::change::Index;
 use driftline_protocol::identity::{Key, PeerId, Profile};
 use driftline_protocol::ledger::{Ledger, Standing};
@@ -14,6 +15,8 @@ pub struct Directory {
     overrides: BTreeMap<String, String>,
     /// Everyone in the roster but the retired and the revoked. Those that may return are not strangers.
     roster: Vec<Contact>,
+    /// Those at this site.
+    mates: Vec<Key>,
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
     is_unsaved: bool,
@@ -25,6 +28,7 @@ impl Directory {
             contacts,
             overrides,
             roster: Vec::new(),
+            mates: Vec::new(),
             names: FxHashMap::default(),
             read: None,
             is_unsaved: false,
@@ -39,19 +43,26 @@ impl Directory {
         self.contacts.peers.iter().map(|contact| contact.key).collect()
     }
 
+    pub fn contact(&self, key: &Key) -> Option<&Contact> {
+        self.roster.iter().chain(&self.contacts.peers).find(|known| known.key == *key)
+    }
+
     /// Each key with what it advertises, and then where it was reached before. Of two entries for a key, the later counts.
-    pub fn addresses(&self) -> impl Iterator<Item = (Key, Vec<String>)> {
+    pub fn addresses(&self) -> impl Iterator<Item = (Key, Listing)> {
         self.roster.iter().chain(&self.contacts.peers).map(|it| {
+            let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let known = [it].into_iter().chain(reached).filter_map(|contact| contact.address.clone());
-            (it.key, self.overrides.get(&it.name).map_or_else(|| known.collect(), |address| vec![address.clone()]))
+            let overridden = self.overrides.get(&it.name);
+            let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
+            let fallback = overridden.or(it.address.as_ref()).filter(|_| !is_mate).cloned();
+            (it.key, Listing { is_mate, addresses, fallback })
         })
     }
 
     pub fn note_reached(&mut self, key: Key, address: SocketAddr) {
-        let known = self.roster.iter().chain(&self.contacts.peers).find(|known| known.key == key);
-        if let Some(known) = known.filter(|known| !self.overrides.contains_key(&known.name)) {
-            let address = Some(SocketAddr::new(address.ip().to_canonical(), address.port()).to_string());
+        if let Some(known) = self.contact(&key).filter(|known| !self.overrides.contains_key(&known.name)) {
+            let address = Some(address.to_string());
             self.is_unsaved |= self.contacts.note_reached(Contact { address, ..known.clone() });
         }
     }
@@ -72,6 +83,7 @@ impl Directory {
         let roster = ledger.roster();
         self.names = roster.iter().map(|member| (member.id, member.profile.name.clone())).collect();
         self.roster = roster.iter().filter(|it| !it.standing.is_final()).map(|it| (&it.profile).into()).collect();
+        self.mates = roster.iter().filter(|it| it.profile.site == me.site).map(|it| it.profile.key).collect();
         let invitation = self.contacts.invitation.filter(|_| roster.by_key(&me.key).is_none());
         let among = |standing| {
             Contacts::among(me, roster.iter().filter(|it| it.standing == standing).map(|it| &it.profile)).peers

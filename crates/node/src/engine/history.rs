@@ -1,5 +1,6 @@
 //! What a peer has seen of itself since its start, for plots and estimates.
 
+use super::clock::Clock;
 use super::wire::Traffic;
 use crate::heap;
 use driftline_protocol::Inspector;
@@ -62,8 +63,7 @@ impl History {
         }
     }
 
-    pub fn record(&mut self, now: Instant, wall: Wall, peer: &Inspector, health: &Health, traffic: Traffic) {
-        self.last_contact.extend(peer.network().contact().iter().map(|member| (member, wall)));
+    pub fn record(&mut self, now: Instant, wall: Wall, health: &Health, traffic: Traffic) {
         if health.behind > 0 {
             tracing::info!(
                 documents_left = health.behind,
@@ -90,6 +90,15 @@ impl History {
             });
         }
         self.periods += 1;
+    }
+
+    /// Those in contact were so when all of this peer's links were last heard. After a sleep that is long ago.
+    pub fn note_contact(&mut self, clock: &Clock, peer: &Inspector) {
+        let links = peer.network().links(clock.now());
+        let silence = links.iter().filter(|link| link.alive).map(|link| link.silent_for).max().unwrap_or_default();
+        let heard =
+            Wall { unix_seconds: clock.wall().unix_seconds.saturating_sub(silence.div_f64(clock.scale).as_secs()) };
+        self.last_contact.extend(peer.network().contact().iter().map(|member| (member, heard)));
     }
 
     /// Whether a period has ended.

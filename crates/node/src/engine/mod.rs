@@ -25,7 +25,7 @@ use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
 use crate::observation_log::{ObservationRecord, Writer};
 use crate::problem::{Code, Problem};
-use crate::transport::{Event, Transport, WIRE_FORMAT};
+use crate::transport::{Attempt, Event, Transport, WIRE_FORMAT};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
@@ -66,7 +66,7 @@ pub struct Engine {
     /// The state and epoch that were last logged.
     logged: Option<(State, u64)>,
     /// Who was last found to have another wire format, and when.
-    mismatch: Option<(SocketAddr, Instant)>,
+    mismatch: Option<(String, Instant)>,
     observation: Option<Writer>,
     job: Option<JoinHandle<()>>,
 }
@@ -91,6 +91,8 @@ pub struct NodeView<'a> {
     pub trouble: Option<String>,
     /// The peer is a stand-in, which only serves reads.
     disk_has_failed: bool,
+    transport: &'a Transport,
+    directory: &'a Directory,
     /// How many the transport has.
     pub connections: usize,
     /// How many clients have a live socket.
@@ -110,6 +112,12 @@ impl NodeView<'_> {
     /// Those that are worth a word, each with how long it has lasted in the protocol's time.
     pub fn waits(&self) -> Vec<(Wait, Duration)> {
         self.history.waits.lasting(self.clock.now(), all_waits(&self.peer, self.disk_has_failed))
+    }
+
+    /// Each address that is being tried, with the name of whoever is sought there.
+    pub fn attempts(&self) -> Vec<(String, Attempt)> {
+        let attempts = self.transport.attempts().into_iter();
+        attempts.filter_map(|attempt| Some((self.directory.contact(&attempt.key)?.name.clone(), attempt))).collect()
     }
 
     /// See [`NodeView::name_of`].
@@ -137,14 +145,13 @@ impl Engine {
         observation: Option<Writer>,
     ) -> Result<(Engine, Handle)> {
         let (secret, clock) = (folder.secret()?, Clock::new(clock_scale));
-        let socket = wire::bind(settings.listen)?;
-        let mut transport = Transport::new(&secret, WIRE_FORMAT, settings.listen.is_ipv6(), clock_scale)?;
+        let mut wire = Wire::open(&secret, settings, clock_scale)?;
         // The roster will say it all again.
         let contacts = folder.contacts().inspect_err(|error| tracing::warn!("{error:#}")).unwrap_or_default();
         let directory = Directory::new(contacts, settings.addresses.clone());
-        transport.set_addresses(directory.addresses());
+        wire.transport.set_addresses(directory.addresses());
         let (mut profile, guesses_address) =
-            (settings.profile(secret.key(), socket.local_addr()?), settings.guesses_address());
+            (settings.profile(secret.key(), wire.address()), settings.guesses_address());
         // The first turn guesses, once it can see what the roster has.
         profile.address.take_if(|_| guesses_address);
         let config = Config {
@@ -161,7 +168,7 @@ impl Engine {
             folder: folder.clone(),
             profile: config.profile.clone(),
             supervisor: Supervisor::open(folder.clone(), config, observation.clone(), &clock)?,
-            wire: Wire { socket, transport, traffic: Traffic::default() },
+            wire,
             history: History::new(clock.started, clock_scale),
             clock,
             clients: Clients::default(),
@@ -178,7 +185,7 @@ impl Engine {
 
     /// Where its socket is bound.
     pub fn address(&self) -> Result<SocketAddr> {
-        Ok(self.wire.socket.local_addr()?)
+        Ok(self.wire.address())
     }
 
     /// Runs until `stop`, or until the disk is beyond hope.
@@ -203,7 +210,7 @@ impl Engine {
                     done.context("a background job failed")?;
                 }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
-                _ = self.wire.socket.readable() => {}
+                () = self.wire.readable() => {}
                 () = &mut alarm => {}
             }
         }
@@ -223,6 +230,10 @@ impl Engine {
             // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
             tracing::warn!("the wall clock has jumped ahead, so this peer starts afresh from its disk");
             self.supervisor.reopen(now);
+        }
+        if self.clock.has_slept() {
+            tracing::info!("this machine has slept");
+            self.wire.transport.start_afresh(now);
         }
         if self.supervisor.retry(now, &self.clock)? {
             self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
@@ -256,7 +267,7 @@ impl Engine {
                 }
                 (Event::Reset { from }, Ok(peer)) => peer.handle_reset(time, from),
                 (Event::Mismatch { address }, _) => {
-                    if self.mismatch.is_none_or(|(_, at)| now - at > MISMATCH_MEMORY / 2) {
+                    if self.mismatch.as_ref().is_none_or(|(_, at)| now - *at > MISMATCH_MEMORY / 2) {
                         tracing::warn!(%address, ours = WIRE_FORMAT, "a peer runs another version of Driftline");
                         self.mismatch = Some((address, now));
                     }
@@ -349,6 +360,10 @@ impl Engine {
         let now = Instant::now();
         let period_ended = self.history.tick(now);
         if period_ended {
+            if self.wire.has_moved() {
+                tracing::info!("this machine's network has changed");
+                self.wire.transport.start_afresh(now);
+            }
             self.review_address()?;
             self.directory.save(&self.folder);
         }
@@ -362,7 +377,8 @@ impl Engine {
         };
         self.clients.subscribers.review(now, &peer, stirred);
         if period_ended {
-            self.history.record(now, self.clock.wall(), &peer, &peer.health(), self.wire.traffic);
+            self.history.note_contact(&self.clock, &peer);
+            self.history.record(now, self.clock.wall(), &peer.health(), self.wire.traffic);
             self.history.waits.observe(self.clock.now(), &all_waits(&peer, disk_has_failed));
             heap::trim();
         }
@@ -376,6 +392,8 @@ impl Engine {
             traffic: self.wire.traffic,
             trouble,
             disk_has_failed,
+            transport: &self.wire.transport,
+            directory: &self.directory,
             connections: self.wire.transport.connection_count(),
             subscribers: self.clients.subscribers.len(),
             saved_edits: self.clients.saved_edits,
@@ -405,7 +423,7 @@ impl Engine {
 
     fn trouble(&mut self, now: Instant) -> Option<String> {
         self.supervisor.trouble().or_else(|| {
-            let (address, _) = self.mismatch.filter(|(_, at)| now - *at < MISMATCH_MEMORY)?;
+            let (address, _) = self.mismatch.as_ref().filter(|(_, at)| now - *at < MISMATCH_MEMORY)?;
             Some(format!("the peer at {address} runs another version of Driftline, so the two cannot talk"))
         })
     }

@@ -11,6 +11,14 @@ struct Candidate {
     is_doubtful: bool,
 }
 
+/// Whether an address means something only inside one network: private, behind a carrier's NAT, or link-local.
+pub fn is_local(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => ip.is_private() || ip.is_link_local() || matches!(ip.octets(), [100, 64..128, ..]),
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_unicast_link_local(),
+    }
+}
+
 /// What to advertise for a socket that is `bound` to every interface, if `current` is what the fleet has been told.
 /// Never a loopback address. None leaves the current one standing, as while the network is down.
 pub fn guess_address(bound: SocketAddr, current: Option<&str>) -> Option<String> {

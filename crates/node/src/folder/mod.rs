@@ -8,7 +8,7 @@ mod settings;
 mod spares;
 mod storage_id;
 
-pub(crate) use address::guess_address;
+pub(crate) use address::{guess_address, is_local};
 pub use contacts::{Contact, Contacts};
 pub use founding::{found_fleet, found_in};
 pub use settings::Settings;

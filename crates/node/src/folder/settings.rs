@@ -6,11 +6,9 @@ use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile};
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use toml::Value;
 
-/// The `advertise` of a peer that only dials out.
-const NOWHERE: &str = "none";
 const MAX_NAME_BYTES: usize = 64;
 
 /// What an administrator chooses for one peer. It is read at each start.
@@ -23,8 +21,14 @@ pub struct Settings {
     pub site: String,
     /// The address on which this peer talks to others.
     pub listen: SocketAddr,
-    /// What others dial, if that differs. `none` if this peer only dials out.
+    /// Where other sites can dial it, if that differs. With `none`, it tells the fleet no address at all.
     pub advertise: Option<String>,
+    /// Whether it listens on TCP port 443 too, for those whose firewall passes nothing else.
+    pub listen_on_443: bool,
+    /// The HTTP proxy for when UDP is blocked, or `none`. If there is no such setting, the environment says.
+    pub proxy: Option<String>,
+    /// Whether to find peers on the local network, and be found, by multicast DNS.
+    pub mdns: bool,
     /// The address of the API and the page. A [`Node`](crate::Node) serves neither.
     pub http: SocketAddr,
     /// The rate at which the site's link sends, in kbit/s.
@@ -46,8 +50,11 @@ impl Default for Settings {
         Settings {
             name: String::new(),
             site: String::new(),
-            listen: (Ipv4Addr::UNSPECIFIED, 7701).into(),
+            listen: (Ipv6Addr::UNSPECIFIED, 7701).into(),
             advertise: None,
+            listen_on_443: false,
+            proxy: None,
+            mdns: true,
             http: (Ipv4Addr::LOCALHOST, 7700).into(),
             up_kbit: 352,
             down_kbit: 352,
@@ -60,6 +67,9 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The `advertise` of a peer that only dials out, and the `proxy` of one that ignores its environment's.
+    pub const NONE: &str = "none";
+
     /// With the defaults for all else.
     pub fn new(name: impl Into<String>, site: impl Into<String>) -> Settings {
         Settings { name: name.into(), site: site.into(), ..Settings::default() }
@@ -78,10 +88,14 @@ impl Settings {
             ensure!(fits, "a {what} has 1 to {MAX_NAME_BYTES} bytes and no control characters");
         }
         ensure!(self.up_kbit > 0 && self.down_kbit > 0, "a link's rate is at least 1 kbit/s");
-        for address in self.advertise.iter().filter(|address| *address != NOWHERE).chain(self.addresses.values()) {
+        for address in self.advertise.iter().filter(|address| *address != Settings::NONE).chain(self.addresses.values())
+        {
             let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();
             ensure!(address.rsplit_once(':').is_some_and(fits), "{address:?} is not an address; write HOST:PORT");
         }
+        let is_http = |url: &str| url.parse::<http::Uri>().is_ok_and(|url| url.scheme_str() == Some("http"));
+        let fits = self.proxy.as_deref().is_none_or(|proxy| proxy == Settings::NONE || is_http(proxy));
+        ensure!(fits, "write a proxy as http://HOST:PORT or http://USER:PASSWORD@HOST:PORT");
         Ok(())
     }
 
@@ -93,7 +107,7 @@ impl Settings {
     /// What this peer tells the fleet about itself, when its socket is `bound` there.
     pub fn profile(&self, key: Key, bound: SocketAddr) -> Profile {
         let address = match &self.advertise {
-            Some(address) => Some(address.clone()).filter(|address| address != NOWHERE),
+            Some(address) => Some(address.clone()).filter(|address| address != Settings::NONE),
             None if self.guesses_address() => guess_address(bound, None),
             None => Some(bound.to_string()),
         };
@@ -108,12 +122,19 @@ impl Settings {
             Some(address) => format!("advertise = {}", quoted(address)),
             None => "# advertise = \"station.example:7701\"".into(),
         };
+        let proxy = match &self.proxy {
+            Some(url) => format!("proxy = {}", quoted(url)),
+            None => "# proxy = \"http://user:password@proxy.example:3128\"".into(),
+        };
         format!(
             include_str!("settings.toml"),
             name = quoted(&self.name),
             site = quoted(&self.site),
             listen = quoted(&self.listen),
             advertise = advertise,
+            listen_on_443 = self.listen_on_443,
+            proxy = proxy,
+            mdns = self.mdns,
             http = quoted(&self.http),
             up_kbit = self.up_kbit,
             down_kbit = self.down_kbit,
@@ -134,6 +155,7 @@ mod tests {
         let mut settings = Settings::new("Åsa \"the\" O'Neill", "ny-ålesund");
         assert_eq!(Settings::parse(&settings.commented()).unwrap(), settings);
         settings.advertise = Some("[::1]:9".into());
+        (settings.proxy, settings.listen_on_443) = (Some("http://ada:secret@proxy:3128".into()), true);
         settings.allowed_origins.push("http://localhost:5173".into());
         settings.addresses.insert("ship.3.0".into(), "ship.example:7701".into());
         assert_eq!(Settings::parse(&settings.commented()).unwrap(), settings);

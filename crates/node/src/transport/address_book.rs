@@ -1,84 +1,136 @@
 //! Which keys are known, and where to dial them.
 
+use super::allowance::Allowance;
 use driftline_protocol::identity::Key;
 use std::collections::HashMap;
+use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(60);
 const FAILED_LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
+/// Of one name, or of one peer on the local network.
+const MAX_ADDRESSES: usize = 4;
+const MAX_SIGHTINGS: usize = 1024;
 
-pub struct AddressBook {
-    /// The likeliest first.
-    addresses: HashMap<Key, Vec<String>>,
-    lookups: HashMap<String, Lookup>,
-    /// Whether our socket is IPv6, and so reaches both families.
-    ipv6: bool,
+/// The first bytes of a key, by which a peer announces itself on the local network.
+pub type KeyPrefix = [u8; 8];
+
+/// How to reach one key.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Listing {
+    /// It is at this site, so reaching it says nothing about the satellite link.
+    pub is_mate: bool,
+    /// Each is `HOST:PORT`. The likeliest comes first.
+    pub addresses: Vec<String>,
+    /// The one that is worth trying by TCP, if UDP does not pass.
+    pub fallback: Option<String>,
 }
 
+pub struct AddressBook {
+    listings: HashMap<Key, Listing>,
+    lookups: HashMap<String, Lookup>,
+    /// What the local network says. Anyone there can say anything, so these only ever add to a listing.
+    sightings: HashMap<KeyPrefix, Vec<SocketAddr>>,
+}
+
+/// Where a key may be, as far as is known now.
+#[derive(Default)]
+pub struct Resolved {
+    /// The likeliest first.
+    pub addresses: Vec<SocketAddr>,
+    /// The names that have given none, each with the reason.
+    pub unresolved: Vec<(String, String)>,
+}
+
+#[derive(Default)]
 struct Lookup {
     found: Vec<SocketAddr>,
-    started: Instant,
-    running: Option<JoinHandle<Vec<SocketAddr>>>,
+    error: Option<String>,
+    started: Option<Instant>,
+    running: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+}
+
+pub fn key_prefix(key: &Key) -> KeyPrefix {
+    *key.0.first_chunk().expect("a key is longer")
 }
 
 impl AddressBook {
-    pub fn new(ipv6: bool) -> AddressBook {
-        AddressBook { addresses: HashMap::new(), lookups: HashMap::new(), ipv6 }
+    pub fn new() -> AddressBook {
+        AddressBook { listings: HashMap::new(), lookups: HashMap::new(), sightings: HashMap::new() }
     }
 
-    pub fn replace(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
-        self.addresses = addresses.into_iter().map(|(key, addresses)| (key, Vec::from_iter(addresses))).collect();
+    pub fn replace(&mut self, listings: impl IntoIterator<Item = (Key, Listing)>) {
+        self.listings = listings.into_iter().collect();
+        self.lookups.retain(|name, _| self.listings.values().any(|listing| listing.addresses.contains(name)));
     }
 
-    pub fn knows(&self, key: &Key) -> bool {
-        self.addresses.contains_key(key)
+    pub fn get(&self, key: &Key) -> Option<&Listing> {
+        self.listings.get(key)
     }
 
-    /// Every other attempt goes to the likeliest address, and the rest take the others in turn.
-    pub fn address(&mut self, now: Instant, key: &Key, attempt: u32) -> Option<SocketAddr> {
-        let mut found = self.addresses.get(key)?.clone().into_iter().map(|text| self.resolve(now, &text));
-        let likeliest = found.next()?;
-        let others: Vec<_> = found.flatten().filter(|address| !likeliest.contains(address)).collect();
-        let (choice, turn) = match (&likeliest[..], &others[..]) {
-            (only, []) | ([], only) => (only, attempt),
-            (likeliest, others) => (if attempt.is_multiple_of(2) { likeliest } else { others }, attempt / 2),
-        };
-        Some(match choice[(turn as usize).checked_rem(choice.len())?] {
-            SocketAddr::V4(address) if self.ipv6 => (address.ip().to_ipv6_mapped(), address.port()).into(),
-            address => address,
-        })
+    /// It is kept even if the key is unknown, since the roster that has it may come later.
+    pub fn note_sighting(&mut self, prefix: KeyPrefix, mut addresses: Vec<SocketAddr>) {
+        if self.sightings.len() >= MAX_SIGHTINGS {
+            let known: Vec<_> = self.listings.keys().map(key_prefix).collect();
+            self.sightings.retain(|prefix, _| known.contains(prefix));
+        }
+        addresses.truncate(MAX_ADDRESSES);
+        self.sightings.insert(prefix, addresses);
+    }
+
+    /// Names may mean something else on another network.
+    pub fn expire_lookups(&mut self) {
+        self.lookups.values_mut().for_each(|lookup| lookup.started = None);
     }
 
     /// Never waits: a host name is looked up in the background, for a later call.
-    fn resolve(&mut self, now: Instant, text: &str) -> Vec<SocketAddr> {
-        let mut found = match text.parse() {
-            Ok(address) => vec![address],
-            Err(_) => self.lookups.entry(text.into()).or_insert_with(|| Lookup::start(now, text)).poll(now, text),
-        };
-        found.retain(|address| self.ipv6 || address.is_ipv4());
-        found
+    pub fn resolve(&mut self, now: Instant, key: &Key, allowance: &mut Allowance) -> Resolved {
+        let mut resolved = Resolved::default();
+        let Some(listing) = self.listings.get(key) else { return resolved };
+        for text in &listing.addresses {
+            if let Ok(address) = text.parse() {
+                resolved.add(&[address]);
+                continue;
+            }
+            let lookup = self.lookups.entry(text.clone()).or_default();
+            lookup.poll(now, text, allowance);
+            resolved.add(&lookup.found);
+            if lookup.found.is_empty() {
+                let why = lookup.error.as_deref().unwrap_or("no name server has answered yet");
+                resolved.unresolved.push((text.clone(), why.into()));
+            }
+        }
+        resolved.add(self.sightings.get(&key_prefix(key)).map_or(&[], Vec::as_slice));
+        resolved
+    }
+}
+
+impl Resolved {
+    fn add(&mut self, addresses: &[SocketAddr]) {
+        for address in addresses {
+            if !self.addresses.contains(address) {
+                self.addresses.push(*address);
+            }
+        }
     }
 }
 
 impl Lookup {
-    fn start(now: Instant, name: &str) -> Lookup {
-        let name = name.to_owned();
-        let running = thread::Builder::new().spawn(move || name.to_socket_addrs().into_iter().flatten().collect());
-        Lookup { found: Vec::new(), started: now, running: running.ok() }
-    }
-
     /// The last answer outlives a failed lookup: name servers are behind the same bad link.
-    fn poll(&mut self, now: Instant, name: &str) -> Vec<SocketAddr> {
-        let finished = self.running.take_if(|running| running.is_finished()).and_then(|running| running.join().ok());
-        if let Some(found) = finished.filter(|found| !found.is_empty()) {
-            self.found = found;
+    fn poll(&mut self, now: Instant, name: &str, allowance: &mut Allowance) {
+        match self.running.take_if(|running| running.is_finished()).and_then(|running| running.join().ok()) {
+            Some(Ok(found)) => self.found = found,
+            Some(Err(error)) => self.error = error.to_string().rsplit(": ").next().map(str::to_lowercase),
+            None => {}
         }
         let lifetime = if self.found.is_empty() { FAILED_LOOKUP_LIFETIME } else { LOOKUP_LIFETIME };
-        if self.running.is_none() && now - self.started > lifetime {
-            *self = Lookup { found: self.found.clone(), ..Lookup::start(now, name) };
+        if self.running.is_none() && self.started.is_none_or(|started| now - started > lifetime) && allowance.take(now)
+        {
+            let name = name.to_owned();
+            let look_up = move || Ok(name.to_socket_addrs()?.take(MAX_ADDRESSES).collect());
+            (self.started, self.running) = (Some(now), thread::Builder::new().spawn(look_up).ok());
         }
-        self.found.clone()
     }
 }

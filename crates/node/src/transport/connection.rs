@@ -3,10 +3,12 @@
 //! QUIC's timers send probes and lone acknowledgements, which a handshake needs and datagrams don't. So once a connection
 //! is *settled* they are left to lie: it sends only when the protocol does, and an outage of any length costs no backoff.
 
+use super::attempt::Carrier;
 use super::tuning::Patience;
+use super::tunnel::{TunnelId, carrier_of};
 use driftline_protocol::identity::Key;
 use std::net::{IpAddr, Ipv6Addr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
 const MAX_UNANSWERED_PACKETS: u32 = 32_768;
@@ -55,15 +57,24 @@ impl Connection {
         }
     }
 
+    pub fn carrier(&self) -> Carrier {
+        carrier_of(self.quic.remote_address())
+    }
+
+    pub fn tunnel(&self) -> Option<TunnelId> {
+        TunnelId::at(self.quic.remote_address())
+    }
+
     pub fn is_settled(&mut self) -> bool {
         self.settled = self.settled
             || self.established && (self.quic.side().is_server() || self.quic.stats().frame_rx.handshake_done > 0);
         self.settled
     }
 
-    /// Whether anything at all has come from the other end.
+    /// Whether the other end has got anything of ours.
     pub fn is_answered(&self) -> bool {
-        self.quic.side().is_server() || self.quic.stats().udp_rx.datagrams > 0
+        let stats = self.quic.stats();
+        if self.quic.side().is_server() { stats.frame_rx.acks > 0 } else { stats.udp_rx.datagrams > 0 }
     }
 
     pub fn hear(&mut self, now: Instant) {
@@ -80,7 +91,17 @@ impl Connection {
 
     /// Whether it may be dead without our having been told, as when the other end has moved.
     pub fn is_doubtful(&self, now: Instant, patience: &Patience) -> bool {
-        self.unanswered.is_some_and(|(since, packets)| packets > 3 && now - since > patience.doubt)
+        self.is_unanswered_for(now, patience.doubt)
+    }
+
+    /// Whether it has been silent for so long that it is worth only a packet now and then, which keeps it from
+    /// counting as idle.
+    pub fn is_dormant(&self, now: Instant, patience: &Patience) -> bool {
+        self.is_unanswered_for(now, patience.dormancy) && now - self.used < patience.disuse / 2
+    }
+
+    fn is_unanswered_for(&self, now: Instant, time: Duration) -> bool {
+        self.unanswered.is_some_and(|(since, packets)| packets > 3 && now - since > time)
     }
 
     pub fn is_hopeless(&mut self, now: Instant, patience: &Patience) -> bool {
@@ -89,7 +110,7 @@ impl Connection {
         overdue || unheard || now - self.heard > patience.silence
     }
 
-    /// A dial that nothing has answered is not resent either: a fresh one follows, sooner and smaller.
+    /// Neither end resends its first packet: the dialler decides what follows, and a deep queue holds no copies.
     pub fn deadline(&mut self, patience: &Patience) -> Option<Instant> {
         if self.is_settled() {
             return None;

@@ -2,29 +2,41 @@
 //!
 //! A packet from a key came from its holder, and only the holder of a key reads what is sent to it. Packets may be lost,
 //! and none is kept for long. Connections are dialled when there is something to send, and outlive outages. Like the
-//! protocol, this does no I/O: UDP payloads go in and out as values.
+//! protocol, this does no I/O: datagrams go in and out as values, and so do orders to open and close tunnels.
 
 mod address_book;
+mod allowance;
+mod attempt;
 mod connection;
+mod dialler;
+mod echo;
 mod tls;
 mod tuning;
+mod tunnel;
 
+pub use address_book::Listing;
+pub(crate) use address_book::{KeyPrefix, key_prefix};
+pub use attempt::{Attempt, Carrier, Outcome};
+pub(crate) use dialler::HTTPS_PORT;
+pub(crate) use tls::Tls;
 pub use tls::{Secret, WIRE_FORMAT};
+pub use tunnel::{TunnelId, TunnelOrder};
 
-use address_book::AddressBook;
 use anyhow::Result;
 use connection::Connection;
+use dialler::{Dialler, Need, Step};
 use driftline_protocol::identity::Key;
+use echo::Echo;
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, ServerConfig,
     Transmit, TransportConfig, TransportErrorCode,
 };
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
-use tls::Tls;
-use tuning::Patience;
+use tuning::{Patience, Rates};
+use tunnel::Tunnel;
 
 /// Keys that the roster lacks may connect, to join. Beyond this many, one is forgotten.
 const MAX_STRANGERS: usize = 64;
@@ -36,9 +48,10 @@ const MAX_CONNECTIONS_PER_KEY: usize = 4;
 /// A connection takes some 60 kB, and sooner or later every member solicits a hub.
 const MAX_IDLE_CONNECTIONS: usize = 16;
 const MAX_WAITING_PACKETS: usize = 4;
-const QUICK_DIALS: u32 = 60;
 /// TLS's alert for having no protocol in common.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
+/// The one that we raise when the other end shows the wrong key.
+const ACCESS_DENIED: u8 = 49;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -52,7 +65,7 @@ pub enum Event {
     },
     /// The peer there has another wire format.
     Mismatch {
-        address: SocketAddr,
+        address: String,
     },
 }
 
@@ -61,31 +74,44 @@ pub struct Transport {
     tls: Tls,
     config: Arc<TransportConfig>,
     patience: Patience,
-    address_book: AddressBook,
+    key: Key,
+    dialler: Dialler,
     /// Boxed, because each is kilobytes, and the table never shrinks.
     connections: HashMap<ConnectionHandle, Box<Connection>>,
     /// The connection to send on: the one that was last heard from.
     routes: HashMap<Key, ConnectionHandle>,
-    dials: HashMap<Key, Dial>,
+    /// The last few packets for each key that is being dialled.
+    waiting: HashMap<Key, VecDeque<(Instant, Vec<u8>)>>,
+    tunnels: HashMap<TunnelId, Tunnel>,
+    tunnels_made: u64,
+    tunnel_orders: VecDeque<TunnelOrder>,
     reached: HashMap<Key, SocketAddr>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
     swept: Option<Instant>,
+    tidied: Option<Instant>,
     events: VecDeque<Event>,
-    outgoing: VecDeque<(SocketAddr, Vec<u8>)>,
+    outgoing: VecDeque<(Ends, Vec<u8>)>,
     buffer: Vec<u8>,
 }
 
-/// Our efforts to reach a key, since it last answered.
-#[derive(Default)]
-struct Dial {
-    attempts: u32,
-    last: Option<Instant>,
-    waiting: VecDeque<(Instant, Vec<u8>)>,
+/// The two ends of a datagram's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ends {
+    /// The other end, which may be a tunnel's address.
+    pub remote: SocketAddr,
+    /// Which of this machine's addresses a caller used. A reply from any other would not be taken for one.
+    pub local: Option<IpAddr>,
+}
+
+impl From<SocketAddr> for Ends {
+    fn from(remote: SocketAddr) -> Ends {
+        Ends { remote, local: None }
+    }
 }
 
 impl Transport {
-    pub fn new(secret: &Secret, wire_format: &'static str, ipv6: bool, clock_scale: f64) -> Result<Transport> {
+    pub fn new(secret: &Secret, wire_format: &'static str, clock_scale: f64) -> Result<Transport> {
         let (tls, patience) = (Tls::new(secret, wire_format)?, Patience::new(clock_scale));
         let config = tuning::connection(patience);
         let mut server = ServerConfig::with_crypto(tls.server()?);
@@ -95,13 +121,18 @@ impl Transport {
             tls,
             config,
             patience,
-            address_book: AddressBook::new(ipv6),
+            key: secret.key(),
+            dialler: Dialler::new(patience, Rates::new(clock_scale)),
             connections: HashMap::new(),
             routes: HashMap::new(),
-            dials: HashMap::new(),
+            waiting: HashMap::new(),
+            tunnels: HashMap::new(),
+            tunnels_made: 0,
+            tunnel_orders: VecDeque::new(),
             reached: HashMap::new(),
             deadline: None,
             swept: None,
+            tidied: None,
             events: VecDeque::new(),
             outgoing: VecDeque::new(),
             buffer: Vec::new(),
@@ -109,9 +140,18 @@ impl Transport {
     }
 
     /// Says which keys are not strangers, and where those with an address can be dialled.
-    pub fn set_addresses(&mut self, addresses: impl IntoIterator<Item = (Key, impl IntoIterator<Item = String>)>) {
-        self.address_book.replace(addresses);
-        self.dials.retain(|key, _| self.address_book.knows(key));
+    pub fn set_addresses(&mut self, listings: impl IntoIterator<Item = (Key, Listing)>) {
+        self.dialler.book.replace(listings);
+    }
+
+    /// Somebody on the local network claims that such a key is there.
+    pub(crate) fn note_sighting(&mut self, prefix: KeyPrefix, addresses: Vec<SocketAddr>) {
+        self.dialler.book.note_sighting(prefix, addresses);
+    }
+
+    /// This machine has slept or is on another network, so whatever did not work may work now.
+    pub fn start_afresh(&mut self, now: Instant) {
+        self.dialler.start_afresh(now);
     }
 
     /// This stranger has shown a good ticket, so no other stranger takes its place.
@@ -120,17 +160,36 @@ impl Transport {
     }
 
     pub fn send(&mut self, now: Instant, to: Key, bytes: Vec<u8>) {
-        let Some(&handle) = self.routes.get(&to) else { return self.dial(now, to, Some(bytes)) };
+        let route = self.routes.get(&to).filter(|handle| !self.connections[handle].is_dormant(now, &self.patience));
+        let Some(&handle) = route else {
+            if self.is_known(&to) {
+                let waiting = self.waiting.entry(to).or_default();
+                waiting.drain(..(waiting.len() + 1).saturating_sub(MAX_WAITING_PACKETS));
+                waiting.push_back((now, bytes));
+            }
+            return self.dial(now, to, Need::Connection);
+        };
         let connection = self.connections.get_mut(&handle).expect("routes lead to connections");
         connection.send(now, bytes);
-        if connection.is_doubtful(now, &self.patience) {
-            self.dial(now, to, None);
-        }
+        let is_our_tunnel = connection.carrier() == Carrier::Tcp && connection.quic.side().is_client();
+        let need = connection.is_doubtful(now, &self.patience).then_some(Need::Spare);
         self.drive(now, handle);
+        need.or(is_our_tunnel.then_some(Need::Udp)).into_iter().for_each(|need| self.dial(now, to, need));
     }
 
-    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
-        match self.endpoint.handle(now, from, None, None, bytes.into(), &mut self.buffer) {
+    pub fn handle_datagram(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
+        match Echo::decode(bytes) {
+            Some(Echo::Request(token)) => self.outgoing.push_back((from, Echo::reply(token, &self.key).encode())),
+            Some(reply @ Echo::Reply(token, _)) => {
+                let step = self.dialler.hear_echo(now, from.remote, token, reply);
+                step.into_iter().for_each(|step| self.take_step(now, step));
+            }
+            None => self.handle_quic(now, from, bytes),
+        }
+    }
+
+    fn handle_quic(&mut self, now: Instant, from: Ends, bytes: &[u8]) {
+        match self.endpoint.handle(now, from.remote, from.local, None, bytes.into(), &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(connection) = self.connections.get_mut(&handle) {
                     connection.quic.handle_event(event);
@@ -146,6 +205,12 @@ impl Transport {
     pub fn advance(&mut self, now: Instant) {
         if self.deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.handles(|_| true).into_iter().for_each(|handle| self.drive(now, handle));
+        }
+        if self.tidied.is_none_or(|tidied| now - tidied >= self.patience.redial) {
+            self.tidied = Some(now);
+            self.dialler.sweep(now);
+            self.waiting.retain(|_, packets| packets.back().is_some_and(|(at, _)| now - *at < self.patience.staleness));
+            self.close_needless_tunnels(now);
         }
         // Idle means unused from one sweep to the next, so a peer that wakes from a long sleep keeps its links.
         let swept = *self.swept.get_or_insert(now);
@@ -163,8 +228,18 @@ impl Transport {
         self.events.pop_front()
     }
 
-    pub fn next_datagram(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+    pub fn next_datagram(&mut self) -> Option<(Ends, Vec<u8>)> {
         self.outgoing.pop_front()
+    }
+
+    /// This machine would not send a datagram there, for this reason.
+    pub fn note_unsendable(&mut self, to: SocketAddr, why: String) {
+        self.dialler.note_udp_outcome(None, to, &Outcome::Failed(why));
+    }
+
+    /// Each address of each key that is wanted and that UDP does not reach, in no order.
+    pub fn attempts(&self) -> Vec<Attempt> {
+        self.dialler.attempts()
     }
 
     /// Where keys have answered a dial, since the last call.
@@ -184,28 +259,23 @@ impl Transport {
         }
     }
 
-    /// Each packet for a key that has no connection is a reason to dial it again, if the last try has had its time.
-    fn dial(&mut self, now: Instant, key: Key, packet: Option<Vec<u8>>) {
-        if !self.address_book.knows(&key) {
-            return;
+    fn is_known(&self, key: &Key) -> bool {
+        self.dialler.book.get(key).is_some()
+    }
+
+    fn dial(&mut self, now: Instant, key: Key, need: Need) {
+        self.dialler.want(now, key, need).into_iter().for_each(|step| self.take_step(now, step));
+    }
+
+    fn take_step(&mut self, now: Instant, step: Step) {
+        match step {
+            Step::Echo(address, echo) => self.outgoing.push_back((address.into(), echo.encode())),
+            Step::Handshake(key, address) => self.connect(now, key, address),
+            Step::Tunnel(key, address) => self.open_tunnel(now, key, address),
         }
-        let dial = self.dials.entry(key).or_default();
-        let gap = match packet {
-            None => self.patience.doubt,
-            // Most first dials succeed, in a round trip that may be longer than the gap.
-            Some(_) if dial.attempts == 1 => self.patience.redial * 2,
-            Some(_) if dial.attempts < QUICK_DIALS => self.patience.redial,
-            Some(_) => self.patience.slow_redial,
-        };
-        dial.waiting.extend(packet.map(|packet| (now, packet)));
-        if dial.waiting.len() > MAX_WAITING_PACKETS {
-            dial.waiting.pop_front();
-        }
-        if dial.last.is_some_and(|last| now - last < gap) {
-            return;
-        }
-        let Some(address) = self.address_book.address(now, &key, dial.attempts) else { return };
-        (dial.attempts, dial.last) = (dial.attempts.saturating_add(1), Some(now));
+    }
+
+    fn connect(&mut self, now: Instant, key: Key, address: SocketAddr) {
         let connected = self.tls.client(key).and_then(|tls| {
             let mut config = ClientConfig::new(tls);
             config.transport_config(self.config.clone());
@@ -257,6 +327,7 @@ impl Transport {
             && let Some(bytes) = connection.quic.datagrams().recv()
         {
             connection.hear(now);
+            self.dialler.hear(now, from, connection.carrier());
             self.routes.insert(from, handle);
             self.events.push_back(Event::Packet { from, bytes });
         }
@@ -282,20 +353,29 @@ impl Transport {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
         tracing::debug!(?key, address = %connection.quic.remote_address(), "connected");
         (connection.key, connection.established) = (Some(key), true);
-        if connection.quic.side().is_client() {
-            self.reached.insert(key, connection.quic.remote_address());
+        match connection.tunnel().map(|id| self.tunnels.get(&id).and_then(|tunnel| tunnel.dialled.as_ref())) {
+            None if connection.quic.side().is_client() => {
+                _ = self.reached.insert(key, connection.quic.remote_address())
+            }
+            Some(Some((dialled, address))) if *dialled == key => {
+                self.dialler.note_tunnel_outcome(key, address, Outcome::Connected)
+            }
+            _ => {}
         }
         connection.hear(now);
+        self.dialler.hear(now, key, connection.carrier());
         self.routes.insert(key, handle);
-        for (since, packet) in self.dials.remove(&key).unwrap_or_default().waiting {
+        for (since, packet) in self.waiting.remove(&key).unwrap_or_default() {
             if now - since < self.patience.staleness {
                 connection.send(now, packet);
             }
         }
-        self.keep_at_most(0, |other| other.key == Some(key) && !other.established);
+        // A handshake by UDP is still worth finishing after one through a tunnel.
+        let is_needless = |other: &Connection| connection.carrier() == Carrier::Udp || other.carrier() == Carrier::Tcp;
+        self.keep_at_most(0, |other| other.key == Some(key) && !other.established && is_needless(other));
         self.keep_at_most(MAX_CONNECTIONS_PER_KEY - 1, |other| other.key == Some(key));
-        if !self.address_book.knows(&key) {
-            let strangers = self.handles(|other| other.key.is_some_and(|key| !self.address_book.knows(&key)));
+        if !self.is_known(&key) {
+            let strangers = self.handles(|other| other.key.is_some_and(|key| !self.is_known(&key)));
             self.thin_out(strangers, MAX_STRANGERS - 1);
         }
     }
@@ -321,15 +401,28 @@ impl Transport {
                 if self.routes.get(&from) == Some(&handle) =>
             {
                 self.keep_at_most(0, |other| other.key == Some(from) && other.established);
-                self.dials.remove(&from);
                 self.events.push_back(Event::Reset { from });
             }
-            (ConnectionError::ConnectionClosed(close), Some(_))
+            (ConnectionError::ConnectionClosed(close), Some(key))
                 if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
             {
-                self.events.push_back(Event::Mismatch { address });
+                let dialled = TunnelId::at(address).and_then(|id| self.tunnels.get(&id)?.dialled.clone());
+                self.events.push_back(Event::Mismatch { address: dialled.map_or(address.to_string(), |it| it.1) });
+                self.note_refusal(key, address, Outcome::AnotherVersion);
+            }
+            (ConnectionError::TransportError(error), Some(key))
+                if error.code == TransportErrorCode::crypto(ACCESS_DENIED) =>
+            {
+                self.note_refusal(key, address, Outcome::AnotherPeer);
             }
             _ => {}
+        }
+    }
+
+    fn note_refusal(&mut self, key: Key, address: SocketAddr, outcome: Outcome) {
+        match TunnelId::at(address) {
+            Some(tunnel) => self.close_tunnel(tunnel, outcome),
+            None => self.dialler.note_udp_outcome(Some(key), address, &outcome),
         }
     }
 
@@ -342,9 +435,15 @@ impl Transport {
 
     /// Silently. If the other end still uses the connection, it gets a reset.
     fn forget(&mut self, handle: ConnectionHandle) {
-        self.connections.remove(&handle);
+        let key = self.connections.remove(&handle).and_then(|connection| connection.key);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
-        self.routes.retain(|_, route| *route != handle);
+        if let Some(key) = key.filter(|key| self.routes.get(key) == Some(&handle)) {
+            let others = self.handles(|other| other.key == Some(key) && other.established);
+            match others.into_iter().max_by_key(|other| self.connections[other].heard) {
+                Some(other) => self.routes.insert(key, other),
+                None => self.routes.remove(&key),
+            };
+        }
     }
 
     fn handles(&self, matches: impl Fn(&Connection) -> bool) -> Vec<ConnectionHandle> {
@@ -352,7 +451,8 @@ impl Transport {
     }
 
     fn emit(&mut self, transmit: Transmit) {
-        self.outgoing.push_back((transmit.destination, self.buffer[..transmit.size].to_vec()));
+        let ends = Ends { remote: transmit.destination, local: transmit.src_ip };
+        self.outgoing.push_back((ends, self.buffer[..transmit.size].to_vec()));
         self.buffer.clear();
     }
 }

@@ -32,6 +32,8 @@ impl Secret {
     }
 }
 
+/// This peer's side of TLS, for QUIC and for tunnels.
+#[derive(Clone)]
 pub struct Tls {
     provider: Arc<CryptoProvider>,
     own: Arc<CertifiedKey>,
@@ -50,26 +52,38 @@ impl Tls {
 
     /// Lets in the holder of any key.
     pub fn server(&self) -> Result<Arc<QuicServerConfig>> {
-        let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(self.verifier(None))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own.clone())));
+        let mut config = self.tunnel_server()?;
         config.alpn_protocols = vec![self.wire_format.into()];
-        config.send_tls13_tickets = 0;
         Ok(Arc::new(config.try_into()?))
     }
 
     /// Talks only to the holder of `key`.
     pub fn client(&self, key: Key) -> Result<Arc<QuicClientConfig>> {
+        let mut config = self.tunnel_client(key)?;
+        config.alpn_protocols = vec![self.wire_format.into()];
+        config.enable_sni = false;
+        Ok(Arc::new(config.try_into()?))
+    }
+
+    /// Talks only to the holder of `key`, and names the host, since some firewalls go by that.
+    pub fn tunnel_client(&self, key: Key) -> Result<rustls::ClientConfig> {
         let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(self.verifier(Some(key)))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.own.clone())));
-        config.alpn_protocols = vec![self.wire_format.into()];
-        config.enable_sni = false;
         config.resumption = Resumption::disabled();
-        Ok(Arc::new(config.try_into()?))
+        Ok(config)
+    }
+
+    /// Lets in the holder of any key. It names no wire format, since the handshake inside the tunnel says whether the two can talk.
+    pub fn tunnel_server(&self) -> Result<rustls::ServerConfig> {
+        let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(self.verifier(None))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own.clone())));
+        config.send_tls13_tickets = 0;
+        Ok(config)
     }
 
     fn verifier(&self, expected: Option<Key>) -> Arc<Verifier> {

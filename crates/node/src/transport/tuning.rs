@@ -1,5 +1,6 @@
 //! QUIC, told to do nothing but authenticate and encrypt datagrams. The protocol paces, acknowledges and resends.
 
+use super::allowance::Rate;
 use super::tls::Secret;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig};
@@ -17,16 +18,22 @@ const PACKETS_PER_LONE_ACK: u32 = 64;
 /// How long the transport waits for things, in real time.
 #[derive(Clone, Copy)]
 pub struct Patience {
-    /// Between dials of a peer that does not answer.
+    /// Between echoes at one address. Handshakes begin at twice this, and back off.
     pub redial: Duration,
-    /// The same, once it has not answered for a while.
-    pub slow_redial: Duration,
-    /// For a handshake to finish.
+    /// What they back off to.
+    pub slowest_redial: Duration,
+    /// For UDP to answer, before tunnels are tried too.
+    pub fallback: Duration,
+    /// The most between tries of a tunnel that has worked before.
+    pub proven_tunnel: Duration,
+    /// For a handshake to finish. It takes two round trips, and a modem's queue may hold each for half a minute.
     pub handshake: Duration,
-    /// For a packet that waits on a handshake. Later, the protocol has a better one.
+    /// For a packet that waits on a dial. Later, the protocol has a better one.
     pub staleness: Duration,
     /// For an answer on a connection, before a second one is tried beside it.
     pub doubt: Duration,
+    /// The same, before the protocol's probes are held back, and cheaper echoes ask in their place.
+    pub dormancy: Duration,
     /// Between runs of a settled connection's timers, which only retire old keys.
     pub housekeeping: Duration,
     /// Before a connection that carries nothing either way counts as idle.
@@ -42,14 +49,50 @@ impl Patience {
         let scaled = |seconds: f64, floor: f64| Duration::from_secs_f64((seconds / clock_scale).max(floor));
         Patience {
             redial: scaled(1.0, 0.1),
-            slow_redial: scaled(3.0, 0.1),
-            handshake: scaled(15.0, 3.0),
-            staleness: scaled(3.0, 0.1),
-            doubt: scaled(30.0, 1.0),
+            slowest_redial: scaled(1200.0, 1.0),
+            fallback: scaled(8.0, 2.0),
+            proven_tunnel: scaled(30.0, 1.0),
+            handshake: scaled(150.0, 5.0),
+            staleness: scaled(8.0, 1.0),
+            doubt: scaled(15.0, 1.0),
+            dormancy: scaled(3000.0, 30.0),
             housekeeping: scaled(600.0, 10.0),
             disuse: scaled(300.0, 5.0),
             silence: scaled(7.0 * 86_400.0, 60.0),
             first_round_trip: scaled(0.7, 0.02),
+        }
+    }
+}
+
+/// How often each kind of try is allowed. At their slowest they add up to under 5 MB a day, also on IPv6.
+#[derive(Clone, Copy)]
+pub struct Rates {
+    /// 36 or 56 bytes each, with the headers of IPv4 or IPv6.
+    pub echoes: Rate,
+    pub echoes_to_mates: Rate,
+    /// Those at an address that has not just answered: some 1,250 bytes each.
+    pub handshakes: Rate,
+    /// Up to nine SYNs each.
+    pub tunnels: Rate,
+    /// Up to four queries each.
+    pub lookups: Rate,
+}
+
+impl Rates {
+    pub fn new(clock_scale: f64) -> Rates {
+        let scaled = |seconds: f64| Duration::from_secs_f64(seconds / clock_scale);
+        let rate = |burst, shortest_gap, longest_gap| Rate {
+            burst,
+            shortest_gap: scaled(shortest_gap),
+            longest_gap: scaled(longest_gap),
+            slows_over: Patience::new(clock_scale).dormancy,
+        };
+        Rates {
+            echoes: rate(16, 0.1, 2.0),
+            echoes_to_mates: rate(32, 0.02, 15.0),
+            handshakes: rate(6, 0.25, 1200.0),
+            tunnels: rate(4, 1.0, 300.0),
+            lookups: rate(8, 0.25, 90.0),
         }
     }
 }

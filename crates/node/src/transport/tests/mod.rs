@@ -1,5 +1,9 @@
 //! Transports on a satellite link in virtual time.
 
+mod dialling;
+mod isolation;
+mod tunnels;
+
 use super::*;
 use driftline_protocol::network::MAX_PACKET_BYTES;
 use rand::rngs::SmallRng;
@@ -13,11 +17,21 @@ struct Sky {
     now: Instant,
     ends: Vec<Transport>,
     events: Vec<Vec<Event>>,
+    /// When each arrives, at which end, and from where.
     in_flight: VecDeque<(Instant, usize, SocketAddr, Vec<u8>)>,
+    one_way: Duration,
+    /// Of UDP datagrams.
     loss: f64,
     rng: SmallRng,
     /// The size of every UDP payload sent.
     sent: Vec<usize>,
+    /// The TCP port that tunnels can be opened to.
+    open_port: Option<u16>,
+    /// Each one's two ends.
+    tunnels: Vec<[(usize, TunnelId); 2]>,
+    /// Those that get no answer, and when they give up.
+    opening: Vec<(Instant, usize, TunnelId)>,
+    tunnels_tried: usize,
 }
 
 fn key(end: usize) -> Key {
@@ -29,10 +43,14 @@ fn address(end: usize) -> SocketAddr {
     ([127, 0, 0, if end == 2 { 2 } else { 1 }], 1000 + end as u16).into()
 }
 
+fn listing(end: usize) -> Listing {
+    Listing { is_mate: false, addresses: vec![address(end).to_string()], fallback: Some(address(end).to_string()) }
+}
+
 /// Ends 0 and 1 know each other. The rest are strangers to them.
 fn start(end: usize, wire_format: &'static str) -> Transport {
-    let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, false, 1.0).unwrap();
-    transport.set_addresses([0, 1].map(|end| (key(end), Some(address(end).to_string()))));
+    let mut transport = Transport::new(&Secret([end as u8; 32]), wire_format, 1.0).unwrap();
+    transport.set_addresses([0, 1].map(|end| (key(end), listing(end))));
     transport
 }
 
@@ -43,9 +61,14 @@ impl Sky {
             ends: (0..ends).map(|end| start(end, WIRE_FORMAT)).collect(),
             events: (0..ends).map(|_| Vec::new()).collect(),
             in_flight: VecDeque::new(),
+            one_way: ONE_WAY,
             loss: 0.0,
             rng: SmallRng::seed_from_u64(1),
             sent: Vec::new(),
+            open_port: None,
+            tunnels: Vec::new(),
+            opening: Vec::new(),
+            tunnels_tried: 0,
         }
     }
 
@@ -66,25 +89,70 @@ impl Sky {
     fn run(&mut self, seconds: f64) {
         let until = self.now + Duration::from_secs_f64(seconds);
         while self.now < until {
-            for (end, transport) in self.ends.iter_mut().enumerate() {
-                while let Some((to, bytes)) = transport.next_datagram() {
-                    self.sent.push(bytes.len());
-                    if !self.rng.random_bool(self.loss) {
-                        self.in_flight.push_back((self.now + ONE_WAY, end, to, bytes));
-                    }
+            for end in 0..self.ends.len() {
+                while let Some((to, bytes)) = self.ends[end].next_datagram() {
+                    let arrival = self.route(end, to.remote, bytes.len());
+                    self.in_flight.extend(arrival.map(|(at, from)| (self.now + self.one_way, at, from, bytes)));
+                }
+                while let Some(order) = self.ends[end].next_tunnel_order() {
+                    self.obey(end, order);
                 }
             }
             self.now += STEP;
-            while let Some((_, from, to, bytes)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
-                if let Some(end) = self.ends.get_mut(usize::from(to.port() - 1000)) {
-                    end.handle_datagram(self.now, address(from), &bytes);
-                }
+            while let Some((_, at, from, bytes)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
+                self.ends[at].handle_datagram(self.now, from.into(), &bytes);
+            }
+            for (_, end, id) in self.opening.extract_if(.., |(until, ..)| *until <= self.now) {
+                self.ends[end].close_tunnel(id, Outcome::NoAnswer);
             }
             for (transport, events) in self.ends.iter_mut().zip(&mut self.events) {
                 transport.advance(self.now);
                 events.extend(std::iter::from_fn(|| transport.next_event()));
             }
         }
+    }
+
+    /// The end at which a datagram arrives, and where it seems to come from.
+    fn route(&mut self, from: usize, to: SocketAddr, len: usize) -> Option<(usize, SocketAddr)> {
+        if let Some(id) = TunnelId::at(to) {
+            return self.other_end((from, id)).map(|(end, id)| (end, id.address()));
+        }
+        self.sent.push(len);
+        let end = (0..self.ends.len()).find(|&end| address(end) == to).filter(|_| !self.rng.random_bool(self.loss));
+        end.map(|end| (end, address(from)))
+    }
+
+    fn other_end(&self, own: (usize, TunnelId)) -> Option<(usize, TunnelId)> {
+        self.tunnels.iter().find(|ends| ends.contains(&own))?.iter().copied().find(|end| *end != own)
+    }
+
+    /// Tunnels run between ends 0 and 1.
+    fn obey(&mut self, end: usize, order: TunnelOrder) {
+        match order {
+            TunnelOrder::Open(id, _, to) if self.open_port.is_some_and(|port| to.ends_with(&format!(":{port}"))) => {
+                let accepted = self.ends[1 - end].accept_tunnel(self.now, address(end).ip());
+                self.tunnels.push([(end, id), (1 - end, accepted)]);
+                self.ends[end].note_tunnel_open(self.now, id);
+            }
+            TunnelOrder::Open(id, ..) => {
+                self.tunnels_tried += 1;
+                self.opening.push((self.now + Duration::from_secs(34), end, id));
+            }
+            TunnelOrder::Close(id) => {
+                if let Some((other, its_id)) = self.other_end((end, id)) {
+                    self.tunnels.retain(|ends| !ends.contains(&(end, id)));
+                    self.ends[other].close_tunnel(its_id, Outcome::NoAnswer);
+                }
+            }
+        }
+    }
+
+    /// What an end has to say about each address, in order.
+    fn outcomes(&self, end: usize) -> Vec<String> {
+        let attempts = self.ends[end].attempts().into_iter();
+        let mut lines: Vec<_> = attempts.map(|it| format!("{} {}: {}", it.carrier, it.address, it.outcome)).collect();
+        lines.sort();
+        lines
     }
 
     /// Sends twice a second until something arrives.
@@ -139,19 +207,6 @@ fn the_first_packet_after_an_outage_arrives() {
 }
 
 #[test]
-fn dialling_through_an_outage_does_not_back_off() {
-    let mut sky = Sky::new(2);
-    sky.loss = 1.0;
-    for _ in 0..1200 {
-        sky.send(0, 1, 20);
-        sky.run(0.5);
-    }
-    assert!(sky.sent.len() < 250, "{}", sky.sent.len());
-    sky.loss = 0.0;
-    assert!(sky.seconds_to_deliver(0, 1) <= 5.5);
-}
-
-#[test]
 fn either_end_notices_a_restart_in_one_round_trip() {
     for (survivor, restarted) in [(0, 1), (1, 0)] {
         let mut sky = Sky::connected();
@@ -196,7 +251,7 @@ fn another_wire_format_is_named() {
     sky.ends[1] = start(1, "driftline/0");
     sky.send(0, 1, 20);
     sky.run(5.0);
-    assert_eq!(sky.events, [vec![Event::Mismatch { address: address(1) }], vec![]]);
+    assert_eq!(sky.events, [vec![Event::Mismatch { address: address(1).to_string() }], vec![]]);
 }
 
 #[test]
@@ -238,9 +293,9 @@ fn handshakes_that_one_host_never_finishes_keep_nobody_else_out() {
         stranger.send(sky.now, key(0), vec![0]);
         let mut hello = stranger.next_datagram();
         while let Some((_, bytes)) = hello.take() {
-            sky.ends[0].handle_datagram(sky.now, host(port), &bytes);
+            sky.ends[0].handle_datagram(sky.now, host(port).into(), &bytes);
             for (_, retry) in std::iter::from_fn(|| sky.ends[0].next_datagram()).filter(|it| it.1[0] >> 4 & 3 == 3) {
-                stranger.handle_datagram(sky.now, address(0), &retry);
+                stranger.handle_datagram(sky.now, address(0).into(), &retry);
                 hello = stranger.next_datagram();
             }
         }
@@ -252,7 +307,7 @@ fn handshakes_that_one_host_never_finishes_keep_nobody_else_out() {
 #[test]
 fn members_that_once_knocked_are_forgotten_and_can_knock_again() {
     let mut sky = Sky::new(60);
-    sky.ends[0].set_addresses((0..60).map(|end| (key(end), None)));
+    sky.ends[0].set_addresses((0..60).map(|end| (key(end), Listing::default())));
     (1..60).for_each(|member| sky.send(member, 0, 20));
     sky.run(30.0);
     assert_eq!(sky.ends[0].connections.len(), 59);
@@ -274,7 +329,7 @@ fn mangled_and_replayed_datagrams_deliver_nothing() {
     let mut sky = Sky::connected();
     sky.send(0, 1, 100);
     let (_, data) = sky.ends[0].next_datagram().unwrap();
-    sky.ends[1].handle_datagram(sky.now, address(0), &data);
+    sky.ends[1].handle_datagram(sky.now, address(0).into(), &data);
     assert!(sky.ends[1].next_event().is_some());
     let mut stranger = start(5, WIRE_FORMAT);
     stranger.send(sky.now, key(1), vec![0]);
@@ -286,7 +341,7 @@ fn mangled_and_replayed_datagrams_deliver_nothing() {
             bytes[at] = sky.rng.random();
         }
         bytes.truncate(sky.rng.random_range(0..3000));
-        sky.ends[1].handle_datagram(sky.now, address(0), &bytes);
+        sky.ends[1].handle_datagram(sky.now, address(0).into(), &bytes);
     }
     assert_eq!(sky.ends[1].next_event(), None);
     sky.run(5.0);

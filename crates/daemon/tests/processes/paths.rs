@@ -1,0 +1,91 @@
+//! Ways to a peer other than UDP on IPv4, and what `status` says when there is none.
+
+use crate::station::{Station, fleet, until};
+use driftline_node::Settings;
+use driftline_node::transport::Carrier;
+use std::net::SocketAddr;
+use std::process::Command;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+/// "ada:secret" in Base64.
+const CREDENTIALS: &str = "Proxy-Authorization: Basic YWRhOnNlY3JldA==";
+
+/// An HTTP proxy that asks for a password, and alone knows that `hub.invalid` is `hub`. It passes only port 443.
+async fn proxy(hub: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = move |stream| async move {
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while !head.ends_with("\r\n\r\n") && stream.read_line(&mut head).await? > 0 {}
+        if !head.contains(CREDENTIALS) {
+            return stream.write_all(b"HTTP/1.1 407 Who are you\r\n\r\n").await;
+        } else if !head.starts_with("CONNECT hub.invalid:443 ") {
+            return stream.write_all(b"HTTP/1.1 403 Not there\r\n\r\n").await;
+        }
+        stream.write_all(b"HTTP/1.1 200 Go on\r\n\r\n").await?;
+        tokio::io::copy_bidirectional(&mut stream, &mut TcpStream::connect(hub).await?).await.map(drop)
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(serve(stream));
+        }
+    });
+    address
+}
+
+/// Prepares a ship that only dials out, and takes `hub` to be at that address.
+fn ship(hub: &Station, address: &str, options: &str) -> Station {
+    let ship = Station::new("ship");
+    let (ticket, Settings { listen, http, .. }) = (hub.says("invite"), &ship.settings);
+    ship.says(&format!("join {ticket} --name ship --listen {listen} --http {http} --advertise none {options}"));
+    let addresses = [(hub.settings.name.clone(), address.into())].into();
+    ship.folder.save_settings(&Settings { addresses, ..ship.folder.settings().unwrap() }).unwrap();
+    ship
+}
+
+fn with_proxy(url: String) -> impl FnOnce(&mut Command) {
+    |command| _ = command.env_clear().env("HTTPS_PROXY", url)
+}
+
+async fn says_of_a_try(station: &Station, words: &str) {
+    until(words, async || station.says("status").contains(words).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
+    let [hub] = fleet(["hub"], "one").await;
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:7701", ""));
+    ship.start_with(with_proxy(format!("http://ada:guess@{proxy}"))).await;
+    says_of_a_try(&ship, &format!("the proxy {proxy} wants another user name or password")).await;
+    says_of_a_try(&ship, "the name cannot be looked up").await;
+    assert!(!ship.says("status").contains("guess") && !ship.log().contains("guess"));
+
+    ship.stop();
+    ship.start_with(with_proxy(format!("http://ada:secret@{proxy}"))).await;
+    ship.shows("one").await;
+    let long = format!(" {}", "two ".repeat(50_000));
+    ship.append("2", &long).await.unwrap();
+    hub.shows(&format!("one{long}")).await;
+    let is_tunnel = |it: &driftline::http::attempts::Attempt| it.carrier == Carrier::Tcp && it.outcome == "connected";
+    ship.reaches("it says which way it takes", |status| status.attempts.iter().any(is_tunnel)).await;
+}
+
+#[tokio::test]
+async fn a_proxy_that_leads_to_another_peer_is_found_out() {
+    let ([hub], [impostor]) = (fleet(["hub"], "one").await, fleet(["hub"], "two").await);
+    let proxy = proxy(impostor.settings.listen).await;
+    let mut ship = ship(&hub, "hub.invalid:7701", &format!("--proxy http://ada:secret@{proxy}"));
+    ship.start().await;
+    says_of_a_try(&ship, "another peer answers there").await;
+    says_of_a_try(&ship, "will not connect there").await;
+}
+
+#[tokio::test]
+async fn status_names_an_address_of_a_family_that_the_peer_does_not_listen_on() {
+    let [hub] = fleet(["hub"], "one").await;
+    let mut ship = ship(&hub, "[::1]:9", "--proxy none");
+    ship.start().await;
+    says_of_a_try(&ship, "hub at UDP [::1]:9").await;
+    says_of_a_try(&ship, "this peer listens on IPv4 only").await;
+}

@@ -1,0 +1,74 @@
+//! Falling back to TCP, and coming back.
+
+use super::*;
+use crate::transport::tunnel::MAX_UNPROVEN_TUNNELS;
+
+/// Returns how many of end 0's packets arrived.
+fn talk(sky: &mut Sky, seconds: usize) -> usize {
+    sky.events.iter_mut().for_each(Vec::clear);
+    for _ in 0..seconds {
+        sky.send(0, 1, 20);
+        sky.send(1, 0, 20);
+        sky.run(1.0);
+    }
+    assert!(sky.events.iter().flatten().all(|event| matches!(event, Event::Packet { .. })), "a link would have ended");
+    sky.events[1].len()
+}
+
+#[test]
+fn packets_take_a_tunnel_while_udp_is_blocked_and_no_longer() {
+    for (port, was_connected) in [(1001, false), (443, false), (1001, true), (443, true)] {
+        let mut sky = if was_connected { Sky::connected() } else { Sky::new(2) };
+        sky.ends[1].set_addresses([(key(0), Listing::default())]);
+        (sky.loss, sky.open_port) = (1.0, Some(port));
+        assert!(sky.seconds_to_deliver(0, 1) <= 27.0);
+        assert!(talk(&mut sky, 600) >= 599);
+        assert_eq!(sky.tunnels.len(), 1);
+        assert!(sky.outcomes(0).contains(&format!("TCP 127.0.0.1:{port}: connected")));
+
+        sky.loss = 0.0;
+        assert!(talk(&mut sky, 30) >= 28);
+        assert_eq!((sky.tunnels.len(), sky.outcomes(0)), (0, vec![]));
+        assert!(talk(&mut sky, 60) >= 59);
+    }
+}
+
+#[test]
+fn no_tunnel_is_tried_while_udp_works() {
+    let mut sky = Sky::new(2);
+    sky.loss = 0.05;
+    talk(&mut sky, 600);
+    assert_eq!(sky.tunnels_tried, 0);
+}
+
+#[test]
+fn a_tunnel_that_dies_silently_is_replaced() {
+    let mut sky = Sky::new(2);
+    (sky.loss, sky.open_port) = (1.0, Some(443));
+    sky.seconds_to_deliver(0, 1);
+    talk(&mut sky, 10);
+    sky.tunnels.clear();
+    sky.run(5.0);
+    assert!(sky.seconds_to_deliver(0, 1) <= 20.0);
+    talk(&mut sky, 10);
+    assert_eq!(sky.ends[0].tunnels.values().filter(|it| it.dialled.as_ref().unwrap().1.ends_with("443")).count(), 1);
+}
+
+#[test]
+fn an_impostor_at_the_end_of_a_tunnel_gets_nothing() {
+    let mut sky = Sky::new(2);
+    (sky.ends[1], sky.loss, sky.open_port) = (start(9, WIRE_FORMAT), 1.0, Some(443));
+    assert_eq!(talk(&mut sky, 60), 0);
+    assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: another peer answers there".into()));
+}
+
+#[test]
+fn tunnels_that_prove_no_key_are_few_do_not_last_and_push_out_only_their_own_hosts() {
+    let mut sky = Sky::new(2);
+    let quiet = sky.ends[0].accept_tunnel(sky.now, [192, 0, 2, 1].into());
+    (0..1000).for_each(|_| _ = sky.ends[0].accept_tunnel(sky.now, [192, 0, 2, 2].into()));
+    assert_eq!(sky.ends[0].tunnels.len(), MAX_UNPROVEN_TUNNELS);
+    assert!(sky.ends[0].tunnels.contains_key(&quiet));
+    sky.run(310.0);
+    assert!(sky.ends[0].tunnels.is_empty());
+}

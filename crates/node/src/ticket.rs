@@ -2,12 +2,12 @@
 
 use crate::folder::{Contact, Contacts, Folder, Settings};
 use data_encoding::BASE32_DNSSEC;
-use driftline_protocol::identity::Invitation;
+use driftline_protocol::identity::{Invitation, misspelt_site};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 const PREFIX: &str = "driftline";
-const FORMAT: char = '3';
+const FORMAT: char = '4';
 
 /// What a newcomer needs in order to join. It is written with `to_string`, and read with `parse`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,11 +20,24 @@ pub struct Ticket {
     pub issued: u64,
     /// Members to dial, the best first.
     pub contacts: Vec<Contact>,
+    /// Some of the fleet's sites, so that `join` can catch a misspelling at once. The council catches the rest.
+    pub sites: Vec<String>,
+}
+
+impl Ticket {
+    /// Fails if the fleet is known to spell that site with other capitals.
+    pub fn check_site(&self, site: &str) -> anyhow::Result<()> {
+        match misspelt_site(site, self.sites.iter().map(String::as_str)) {
+            Some(meant) => anyhow::bail!("the fleet spells that site {meant:?}; write it so, or choose another name"),
+            None => Ok(()),
+        }
+    }
 }
 
 impl Folder {
     /// Makes a new peer here, which joins the fleet that issued `ticket` when it is first run.
     pub fn join(&self, ticket: Ticket, settings: &Settings) -> anyhow::Result<()> {
+        ticket.check_site(&settings.site)?;
         self.create(settings)?;
         self.save_contacts(&ticket.into())
     }
@@ -32,7 +45,7 @@ impl Folder {
 
 /// What a peer knows that has only this ticket.
 impl From<Ticket> for Contacts {
-    fn from(Ticket { fleet, invitation, issued, contacts }: Ticket) -> Contacts {
+    fn from(Ticket { fleet, invitation, issued, contacts, .. }: Ticket) -> Contacts {
         Contacts {
             fleet: Some(fleet),
             invitation: Some(invitation),
@@ -74,8 +87,19 @@ mod tests {
 
     #[test]
     fn a_ticket_survives_line_breaks_and_not_a_missing_letter() {
-        let contact = Contact { key: Key([3; 32]), name: "ada".into(), address: Some("ada.example:7701".into()) };
-        let ticket = Ticket { fleet: 9, invitation: Invitation([7; 16]), issued: 300, contacts: vec![contact] };
+        let contact = Contact {
+            key: Key([3; 32]),
+            name: "ada".into(),
+            address: Some("ada.example:7701".into()),
+            local_address: None,
+        };
+        let ticket = Ticket {
+            fleet: 9,
+            invitation: Invitation([7; 16]),
+            issued: 300,
+            contacts: vec![contact],
+            sites: vec!["hut".into()],
+        };
         let text = ticket.to_string();
         assert_eq!(format!("{}\n  {}\n", &text[..60], &text[60..]).parse(), Ok(ticket));
         for at in 0..text.len() {

@@ -8,7 +8,7 @@ use crate::identity::{Invitation, Key, Profile};
 pub struct Config {
     /// Who this peer is. The fleet is told if the roster has it otherwise.
     pub profile: Profile,
-    /// The driver finds the address out as it runs. While the profile has none, the one in the roster stands.
+    /// The driver finds the addresses out as it runs. While the profile has no local one, those in the roster stand.
     pub guesses_address: bool,
     /// Peers to ask, and to believe, while this one has no ledger: when it joins, or has lost its disk.
     pub contacts: Vec<Key>,

@@ -41,12 +41,21 @@ pub struct Profile {
     pub name: String,
     /// Peers of one site share a local network, and one link to the rest.
     pub site: String,
-    /// Where others dial it. A peer with none only dials out.
+    /// Where every site can dial it.
     pub address: Option<String>,
+    /// Where peers on its own network can. A peer with neither address only dials out.
+    pub local_address: Option<String>,
     /// Its site's link.
     pub up_kbit: u32,
     /// The same link, the other way.
     pub down_kbit: u32,
+}
+
+/// The site that was surely meant, if `site` is new and differs from it only in case. The two would share no link.
+pub fn misspelt_site<'a>(site: &str, known: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let lowercase = site.to_lowercase();
+    let alike: Vec<_> = known.filter(|known| known.to_lowercase() == lowercase).collect();
+    alike.first().copied().filter(|_| !alike.contains(&site))
 }
 
 /// The part of a ticket that proves an operator invited its holder.

@@ -39,7 +39,15 @@ const WALL: Wall = Wall { unix_seconds: 1_800_000_000 };
 /// The first two share a site.
 pub fn profile(number: u8) -> Profile {
     let (name, site) = (format!("peer {number}"), format!("site {}", number.max(1)));
-    Profile { key: Key([number; 32]), address: Some(name.clone()), name, site, up_kbit: 352, down_kbit: 352 }
+    Profile {
+        key: Key([number; 32]),
+        address: Some(name.clone()),
+        local_address: None,
+        name,
+        site,
+        up_kbit: 352,
+        down_kbit: 352,
+    }
 }
 
 pub struct Running {

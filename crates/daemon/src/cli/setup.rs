@@ -20,7 +20,7 @@ pub struct Place {
     /// Where to talk to other peers, by UDP and TCP [default: [::]:7701, for IPv4 and IPv6]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// What others dial, if it differs; "none" behind a NAT
+    /// Where other sites can dial it, if that differs; "none" tells the fleet no address
     #[arg(long, value_name = "ADDR")]
     advertise: Option<String>,
     /// Listen on TCP port 443 too, for peers whose firewall passes nothing else
@@ -79,11 +79,14 @@ fn machine_name() -> String {
 pub fn init(folder: &Folder, place: Place, run_line: &str) -> Result<()> {
     let settings = place.over(Settings::default());
     found_fleet(&[(folder.path().into(), settings.clone(), true)], Vec::new(), Policy::default())?;
-    let address = settings.profile(folder.secret()?.key(), settings.listen).address;
-    let dialled = match address {
-        Some(address) => format!("Others will dial it at UDP {address}."),
-        None if settings.guesses_address() => "This machine has no network yet; others can join once it has.".into(),
-        None => "It only dials out.".into(),
+    let profile = settings.profile(folder.secret()?.key(), settings.listen);
+    let dialled = match (profile.address, profile.local_address) {
+        (Some(address), _) => format!("Others will dial it at UDP {address}."),
+        (None, Some(address)) => {
+            format!("Peers on its network will dial it at UDP {address}; for the others, set `advertise`.")
+        }
+        _ if settings.guesses_address() => "This machine has no network yet; others can join once it has.".into(),
+        _ => "It only dials out.".into(),
     };
     say(format!(
         "Founded a fleet, with {} at {} as its operator. {dialled}\nIts settings are in {}.\nNext: {run_line}",
@@ -116,6 +119,7 @@ pub fn join(folder: &Folder, Join { ticket, find_again, place }: Join, run_line:
         }
         // One that was never admitted may try again, with another ticket or name.
         settings = place.over(folder.settings()?);
+        ticket.check_site(&settings.site)?;
         folder.save_settings(&settings)?;
         folder.save_contacts(&ticket.into())?;
     } else {

@@ -42,7 +42,10 @@ pub struct Member {
     pub name: String,
     pub site: String,
     pub key: String,
+    /// Where every site can dial it.
     pub address: Option<String>,
+    /// Where peers on its own network can.
+    pub local_address: Option<String>,
     pub up_kbit: u32,
     pub down_kbit: u32,
     #[schema(schema_with = schema::one_of::<Standing>)]
@@ -216,6 +219,7 @@ fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
             site: profile.site.clone(),
             key: hex(&profile.key.0),
             address: profile.address.clone(),
+            local_address: profile.local_address.clone(),
             up_kbit: profile.up_kbit,
             down_kbit: profile.down_kbit,
             standing: member.standing,

@@ -56,16 +56,16 @@ async fn a_peer_that_starts_before_its_network_keeps_its_address_and_then_guesse
     assert!(ada.says(&format!("init --name ada --http {}", ada.settings.http)).contains("no network yet"));
     ada.start().await;
     ip("address add 10.0.0.1/32 dev lo");
-    member(&ada, "it finds its address", |it| it.address.as_deref() == Some("10.0.0.1:7701")).await;
+    member(&ada, "it finds its address", |it| it.local_address.as_deref() == Some("10.0.0.1:7701")).await;
 
     ada.stop();
     ip("address del 10.0.0.1/32 dev lo");
     ada.start().await;
     // The council has decided since the start, so it would have recorded another address by now.
     ada.says("invite");
-    assert_eq!(member(&ada, "it is listed", |_| true).await.address.unwrap(), "10.0.0.1:7701");
+    assert_eq!(member(&ada, "it is listed", |_| true).await.local_address.unwrap(), "10.0.0.1:7701");
     ip("address add 10.0.0.2/32 dev lo");
-    member(&ada, "it finds its new address", |it| it.address.as_deref() == Some("10.0.0.2:7701")).await;
+    member(&ada, "it finds its new address", |it| it.local_address.as_deref() == Some("10.0.0.2:7701")).await;
 }
 
 #[tokio::test]
@@ -106,4 +106,12 @@ async fn a_member_refuses_the_ticket_of_another_fleet() {
     let contacts = ada.folder.contacts().unwrap();
     ada.refuses(&format!("join {} --find-again", other.says("invite")), "another fleet");
     assert_eq!(ada.folder.contacts().unwrap(), contacts);
+}
+
+#[tokio::test]
+async fn join_catches_a_site_that_differs_from_another_only_in_case() {
+    let ([ada, _vessel], bo) = (fleet(["ada", "ålesund"], "one").await, Station::new("bo"));
+    let ticket = ada.says("invite");
+    bo.refuses(&format!("join {ticket} --name bo --site Ålesund"), "spells that site \"ålesund\"");
+    bo.says(&format!("join {ticket} --name bo --site ålesund"));
 }

@@ -52,7 +52,8 @@ impl Directory {
         self.roster.iter().chain(&self.contacts.peers).map(|it| {
             let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
-            let known = [it].into_iter().chain(reached).filter_map(|contact| contact.address.clone());
+            let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
+            let known = advertised.into_iter().chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
             let overridden = self.overrides.get(&it.name);
             let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
             let fallback = overridden.or(it.address.as_ref()).filter(|_| !is_mate).cloned();
@@ -63,7 +64,7 @@ impl Directory {
     pub fn note_reached(&mut self, key: Key, address: SocketAddr) {
         if let Some(known) = self.contact(&key).filter(|known| !self.overrides.contains_key(&known.name)) {
             let address = Some(address.to_string());
-            self.is_unsaved |= self.contacts.note_reached(Contact { address, ..known.clone() });
+            self.is_unsaved |= self.contacts.note_reached(Contact { address, local_address: None, ..known.clone() });
         }
     }
 

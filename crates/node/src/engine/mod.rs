@@ -54,6 +54,7 @@ const MISMATCH_MEMORY: Duration = Duration::from_secs(120);
 /// One peer with its socket, its disk and its clients. Nothing happens until it is [run](Engine::run).
 pub struct Engine {
     folder: Folder,
+    settings: Settings,
     profile: Profile,
     supervisor: Supervisor,
     wire: Wire,
@@ -153,7 +154,9 @@ impl Engine {
         let (mut profile, guesses_address) =
             (settings.profile(secret.key(), wire.address()), settings.guesses_address());
         // The first turn guesses, once it can see what the roster has.
-        profile.address.take_if(|_| guesses_address);
+        if guesses_address {
+            (profile.address, profile.local_address) = settings.addresses_by_guess(None);
+        }
         let config = Config {
             guesses_address,
             contacts: directory.keys(),
@@ -166,6 +169,7 @@ impl Engine {
         let (sender, commands) = mpsc::channel(MAX_WAITING_COMMANDS);
         let engine = Engine {
             folder: folder.clone(),
+            settings: settings.clone(),
             profile: config.profile.clone(),
             supervisor: Supervisor::open(folder.clone(), config, observation.clone(), &clock)?,
             wire,
@@ -363,6 +367,7 @@ impl Engine {
             if self.wire.has_moved() {
                 tracing::info!("this machine's network has changed");
                 self.wire.transport.start_afresh(now);
+                self.supervisor.working().into_iter().for_each(|peer| peer.handle_move(self.clock.now()));
             }
             self.review_address()?;
             self.directory.save(&self.folder);
@@ -409,14 +414,18 @@ impl Engine {
     /// Guesses again, since interfaces come and go.
     fn review_address(&mut self) -> Result<(), DiskError> {
         let Some(bound) = self.address().ok().filter(|_| self.supervisor.config.guesses_address) else { return Ok(()) };
-        let in_roster = |peer: Inspector| peer.ledger()?.roster().by_key(&self.profile.key)?.profile.address.clone();
-        let current = self.profile.address.clone().or(self.supervisor.inspect()?.and_then(in_roster));
+        let in_roster =
+            |peer: Inspector| peer.ledger()?.roster().by_key(&self.profile.key)?.profile.local_address.clone();
+        let current = self.profile.local_address.clone().or(self.supervisor.inspect()?.and_then(in_roster));
         let guess = guess_address(bound, current.as_deref());
-        if let Some(address) = guess.filter(|guess| self.profile.address.as_ref() != Some(guess)) {
-            tracing::info!(address, "others are to dial this peer here");
-            (self.profile.address, self.supervisor.config.profile.address) =
-                (Some(address.clone()), Some(address.clone()));
-            self.supervisor.working().into_iter().for_each(|peer| peer.set_address(address.clone()));
+        if guess.is_some() && guess != self.profile.local_address {
+            let (address, local_address) = self.settings.addresses_by_guess(guess);
+            tracing::info!(address, local_address, "others are to dial this peer here");
+            (self.profile.address, self.profile.local_address) = (address.clone(), local_address.clone());
+            self.supervisor.config.profile = self.profile.clone();
+            if let Ok(peer) = self.supervisor.working() {
+                peer.set_addresses(address, local_address);
+            }
         }
         Ok(())
     }

@@ -19,6 +19,12 @@ pub fn is_local(ip: IpAddr) -> bool {
     }
 }
 
+/// Whether other sites may be expected to reach an address that was only guessed. One of IPv6 is most often behind a
+/// firewall, even if it is global: a satellite terminal gives one to every laptop.
+pub fn looks_public(address: &str) -> bool {
+    address.parse().is_ok_and(|address: SocketAddr| address.is_ipv4() && !is_local(address.ip()))
+}
+
 /// What to advertise for a socket that is `bound` to every interface, if `current` is what the fleet has been told.
 /// Never a loopback address. None leaves the current one standing, as while the network is down.
 pub fn guess_address(bound: SocketAddr, current: Option<&str>) -> Option<String> {

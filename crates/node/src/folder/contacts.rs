@@ -33,11 +33,15 @@ pub struct Contact {
     pub name: String,
     /// None if it only dials out.
     pub address: Option<String>,
+    /// Where peers on its own network can dial it.
+    #[serde(default)]
+    pub local_address: Option<String>,
 }
 
 impl From<&Profile> for Contact {
     fn from(profile: &Profile) -> Contact {
-        Contact { key: profile.key, name: profile.name.clone(), address: profile.address.clone() }
+        let Profile { key, name, address, local_address, .. } = profile.clone();
+        Contact { key, name, address, local_address }
     }
 }
 
@@ -45,7 +49,9 @@ impl Contacts {
     /// Everyone else: those at the same site first, as they cost no satellite time, then those with the fastest links.
     pub fn among<'a>(me: &Profile, members: impl Iterator<Item = &'a Profile>) -> Contacts {
         let mut others: Vec<_> = members.filter(|other| other.key != me.key).collect();
-        others.sort_by_key(|other| (other.address.is_none(), other.site != me.site, Reverse(other.up_kbit)));
+        let is_in_reach =
+            |other: &Profile| other.address.is_some() || (other.site == me.site && other.local_address.is_some());
+        others.sort_by_key(|other| (!is_in_reach(other), other.site != me.site, Reverse(other.up_kbit)));
         Contacts { peers: others.into_iter().map(Contact::from).collect(), ..Contacts::default() }
     }
 

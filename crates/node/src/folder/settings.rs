@@ -1,6 +1,6 @@
 //! `config.toml`: reading it, checking it, and writing it with its comments.
 
-use super::guess_address;
+use super::address::{guess_address, is_local, looks_public};
 use anyhow::{Result, ensure};
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile};
@@ -101,18 +101,24 @@ impl Settings {
 
     /// Whether the peer has to find out for itself what others should dial.
     pub fn guesses_address(&self) -> bool {
-        self.advertise.is_none() && self.listen.ip().is_unspecified()
+        self.advertise.as_deref() != Some(Settings::NONE) && self.listen.ip().is_unspecified()
     }
 
     /// What this peer tells the fleet about itself, when its socket is `bound` there.
     pub fn profile(&self, key: Key, bound: SocketAddr) -> Profile {
-        let address = match &self.advertise {
-            Some(address) => Some(address.clone()).filter(|address| address != Settings::NONE),
-            None if self.guesses_address() => guess_address(bound, None),
-            None => Some(bound.to_string()),
+        let (address, local_address) = match self.advertise.as_deref() {
+            Some(Settings::NONE) => (None, None),
+            _ if self.guesses_address() => self.addresses_by_guess(guess_address(bound, None)),
+            _ if is_local(bound.ip()) => (self.advertise.clone(), Some(bound.to_string())),
+            _ => (self.advertise.clone().or(Some(bound.to_string())), None),
         };
         let (name, site) = (self.name.clone(), self.site.clone());
-        Profile { key, name, site, address, up_kbit: self.up_kbit, down_kbit: self.down_kbit }
+        Profile { key, name, site, address, local_address, up_kbit: self.up_kbit, down_kbit: self.down_kbit }
+    }
+
+    /// The public and the local address of a peer that guesses.
+    pub fn addresses_by_guess(&self, guess: Option<String>) -> (Option<String>, Option<String>) {
+        (self.advertise.clone().or(guess.clone().filter(|guess| looks_public(guess))), guess)
     }
 
     /// The text of a `config.toml`.
@@ -149,6 +155,18 @@ impl Settings {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_what_every_site_can_dial_is_advertised_as_public() {
+        let guessing = Settings::new("ada", "hut");
+        let is_public = |guess: &str| guessing.addresses_by_guess(Some(guess.into())).0.is_some();
+        assert!(is_public("203.0.113.1:7701"));
+        assert!(!["192.168.1.10:7701", "100.64.0.9:7701", "[2001:db8::1]:7701"].into_iter().any(is_public));
+        let forwarded =
+            Settings { listen: "10.0.0.1:7701".parse().unwrap(), advertise: Some("hut:9".into()), ..guessing };
+        let profile = forwarded.profile(Key([0; 32]), forwarded.listen);
+        assert_eq!([profile.address.unwrap(), profile.local_address.unwrap()], ["hut:9", "10.0.0.1:7701"]);
+    }
 
     #[test]
     fn the_commented_file_says_what_it_was_made_from() {

@@ -99,6 +99,9 @@ pub enum Denial {
     /// The profile's name is in use.
     #[error("another peer has that name")]
     NameTaken,
+    /// A newcomer's site differs from another only in case.
+    #[error("the fleet spells that site with other capitals; write it as `driftline members` does on a member")]
+    SiteMisspelt,
     /// It names a peer that is not in the roster, or a voter that is no member.
     #[error("there is no such member")]
     NoSuchPeer,

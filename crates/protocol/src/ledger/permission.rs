@@ -7,7 +7,7 @@ use super::motion::{Denial, Motion, MotionBatch};
 use super::roster::{Member, Roster, Standing};
 use super::state::Ledger;
 use crate::change::is_valid_name;
-use crate::identity::{PeerId, Profile};
+use crate::identity::{PeerId, Profile, misspelt_site};
 
 const MAX_NAME_BYTES: usize = 255;
 const MAX_REASON_BYTES: usize = 1024;
@@ -28,6 +28,9 @@ impl Ledger {
                 None => {
                     self.ticket(invitation).ok_or(Denial::BadTicket)?;
                     require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
+                    let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
+                    let sites = peers.map(|peer| peer.profile.site.as_str());
+                    require(misspelt_site(&profile.site, sites).is_none(), Denial::SiteMisspelt)?;
                     check_profile(&self.roster, profile)
                 }
             },
@@ -77,7 +80,7 @@ impl Ledger {
 }
 
 fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
-    let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address);
+    let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address).chain(&profile.local_address);
     let mut texts = texts.map(|text| (text.len(), text.chars().any(char::is_control)));
     require(texts.all(|(len, control)| (1..=MAX_NAME_BYTES).contains(&len) && !control), Denial::Invalid)?;
     let bearer = roster.by_name(&profile.name).filter(|bearer| !bearer.standing.is_final());

@@ -16,7 +16,7 @@ pub(crate) fn profile(number: u16) -> Profile {
     key.0[..2].copy_from_slice(&number.to_le_bytes());
     let kbit = if number < 20 { 10_000 } else { 352 };
     let (name, site) = (format!("peer {number}"), format!("site {}", number / 5));
-    Profile { key, name, site, address: None, up_kbit: kbit, down_kbit: kbit }
+    Profile { key, name, site, address: None, local_address: None, up_kbit: kbit, down_kbit: kbit }
 }
 
 /// Only the first peer is an operator.
@@ -98,6 +98,15 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
     assert_eq!(ledger.ask(0, 0, namesake), Some(Err(Denial::NameTaken)));
     ledger.record(101, Record::Tick);
     assert_eq!(ledger.join(5), Some(Err(Denial::BadTicket)));
+}
+
+#[test]
+fn a_newcomer_is_refused_whose_site_differs_from_another_only_in_case() {
+    let mut ledger = found(3);
+    ledger.ask(0, 0, invite(1));
+    let join = |site| Motion::Join { profile: Profile { site, ..profile(3) }, invitation: TICKET };
+    assert_eq!(ledger.ask(0, 0, join(profile(0).site.to_uppercase())), Some(Err(Denial::SiteMisspelt)));
+    assert_eq!(ledger.ask(0, 0, join(profile(0).site)), Some(Ok(())));
 }
 
 #[test]

@@ -160,6 +160,11 @@ impl Network {
         }
     }
 
+    /// This machine is on another network. Each idle link is probed, and not left until its next keepalive.
+    pub fn handle_move(&mut self, now: Time) {
+        self.neighbours.links.iter_mut().for_each(|link| link.session.doubt(now));
+    }
+
     /// Ends a link whose other end sent garbage.
     pub fn drop_link(&mut self, now: Time, link: LinkId) {
         if let Some(key) = self.neighbours.links.get(link).map(|link| link.key) {

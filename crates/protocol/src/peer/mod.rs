@@ -94,7 +94,12 @@ impl Peer {
         self.network.handle_reset(now, from);
     }
 
-    /// Work for another thread. ForPeer after each poll, unless one is under way.
+    /// This machine is on another network, so neighbours may be out of reach, or may not know where it is.
+    pub fn handle_move(&mut self, now: Time) {
+        self.network.handle_move(now);
+    }
+
+    /// Work for another thread. Ask after each poll, unless one is under way.
     pub fn take_job(&mut self) -> Option<Job> {
         self.env.effects.take_job()
     }

@@ -50,8 +50,9 @@ fn wanted(config: &Config, me: &Member, roster: &Roster) -> Profile {
     if namesake(&profile, roster).is_some() {
         profile.name.clone_from(&me.profile.name);
     }
-    if config.guesses_address && profile.address.is_none() {
-        profile.address.clone_from(&me.profile.address);
+    if config.guesses_address && profile.local_address.is_none() {
+        profile.address = profile.address.or(me.profile.address.clone());
+        profile.local_address.clone_from(&me.profile.local_address);
     }
     profile
 }

@@ -75,8 +75,8 @@ impl Peer {
     }
 
     /// This peer can now be dialled there.
-    pub fn set_address(&mut self, address: String) {
-        self.config.profile.address = Some(address);
+    pub fn set_addresses(&mut self, address: Option<String>, local_address: Option<String>) {
+        (self.config.profile.address, self.config.profile.local_address) = (address, local_address);
         self.keep_profile_current();
     }
 

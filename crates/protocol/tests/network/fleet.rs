@@ -29,6 +29,8 @@ pub struct Site {
     /// What its peers believe the link's rate to be.
     pub configured_kbit: u32,
     pub has_addresses: bool,
+    /// They tell the fleet where they are on their own network.
+    pub has_local_addresses: bool,
 }
 
 pub const BASE: Site = Site::new(10_000, 100, 0.0);
@@ -38,7 +40,7 @@ pub const SHIP: Site = Site { has_addresses: false, ..Site::new(352, 700, 0.01) 
 impl Site {
     pub const fn new(kbit: u32, rtt_millis: u64, loss: f64) -> Site {
         let link = LinkSpec { up_kbit: kbit, down_kbit: kbit, rtt: ms(rtt_millis), loss };
-        Site { peers: 5, link, configured_kbit: kbit, has_addresses: true }
+        Site { peers: 5, link, configured_kbit: kbit, has_addresses: true, has_local_addresses: false }
     }
 
     pub const fn of(self, peers: usize) -> Site {
@@ -74,6 +76,8 @@ pub struct Fleet {
     pub nodes: Vec<Option<Node>>,
     /// Packets are held up by as much as this, and now and then repeated, if it is not zero.
     pub jitter: Duration,
+    /// Local addresses can be dialled from every site, as in a VPN.
+    pub is_one_network: bool,
     pub packets: u64,
     load: Load,
     /// Peers from this one on are not in the roster.
@@ -116,6 +120,7 @@ impl Fleet {
                     name: format!("peer.{peer}"),
                     site: format!("site.{number}"),
                     address: site.has_addresses.then(|| format!("peer.{peer}:1")),
+                    local_address: site.has_local_addresses.then(|| format!("192.168.1.{peer}:1")),
                     up_kbit: site.configured_kbit,
                     down_kbit: site.configured_kbit,
                 }));
@@ -129,6 +134,7 @@ impl Fleet {
             configs,
             nodes: (0..members).map(|_| None).collect(),
             jitter: Duration::ZERO,
+            is_one_network: false,
             packets: 0,
             load,
             members,
@@ -215,7 +221,9 @@ impl Fleet {
     }
 
     pub fn can_dial(&self, from: usize, to: usize) -> bool {
-        self.configs[to].profile.address.is_some() || self.fabric.site_of(from) == self.fabric.site_of(to)
+        self.is_one_network
+            || self.configs[to].profile.address.is_some()
+            || self.fabric.site_of(from) == self.fabric.site_of(to)
     }
 
     fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {

@@ -40,6 +40,43 @@ fn with_no_fast_site_the_tree_has_low_degree() {
     assert!((0..120).all(|site| children_of(&fleet, site) <= 9));
 }
 
+const SHIP_WITH_LAN: Site = Site { has_local_addresses: true, ..SHIP.of(1) };
+
+#[test]
+fn no_ship_is_planned_as_a_relay_for_having_a_local_address() {
+    let fast_ship = Site { has_addresses: false, has_local_addresses: true, ..BASE.of(1) };
+    let mut fleet =
+        Fleet::formed(1, &[vec![STATION.of(1)], vec![fast_ship; 5], vec![SHIP_WITH_LAN; 24]].concat(), Load::Idle);
+    assert_eq!(children_of(&fleet, 0), 29);
+    for peer in [1, 29] {
+        fleet.close(peer);
+        fleet.start(peer);
+        fleet.run_until(secs(8), Fleet::is_one_tree);
+    }
+}
+
+#[test]
+fn a_fleet_with_only_local_addresses_follows_the_plan() {
+    let mut fleet = Fleet::stopped(1, &[SHIP_WITH_LAN; 40], Load::Idle);
+    fleet.is_one_network = true;
+    (0..40).for_each(|peer| fleet.start(peer));
+    fleet.run_until(secs(15), Fleet::is_one_tree);
+    fleet.run(secs(180));
+    assert!((0..40).all(|site| children_of(&fleet, site) <= 9));
+}
+
+#[test]
+fn an_idle_peer_that_has_moved_finds_out_in_seconds_that_its_parent_is_out_of_reach() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), SHIP.of(1)], Load::Idle);
+    fleet.run(secs(300));
+    let silence = |fleet: &Fleet| fleet.node(1).network.links(fleet.now)[0].silent_for;
+    fleet.run_until(secs(60), |fleet| (secs(3)..secs(4)).contains(&silence(fleet)));
+    fleet.kill(0..1);
+    let now = fleet.now;
+    fleet.node_mut(1).network.handle_move(now);
+    fleet.run_until(secs(6), |fleet| fleet.node(1).network.contact().len() == 1);
+}
+
 #[test]
 fn a_dead_gateway_or_hub_is_replaced_in_about_three_seconds() {
     for peers in [10..11, 30..31, 0..1, 0..5, 5..10] {

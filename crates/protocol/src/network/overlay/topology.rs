@@ -22,7 +22,10 @@ pub struct RankedMember {
     pub rank: Rank,
     /// Its site's position, best first.
     pub site: usize,
+    /// Every site can dial it, so the plan may give it children.
     pub has_address: bool,
+    /// Only peers on its network can. That may include another site, as in a harbour, so it is worth a search.
+    has_local_address: bool,
 }
 
 pub struct Topology {
@@ -82,6 +85,10 @@ impl Topology {
             link: Site { can_be_dialled: false, up_kbit: profile.up_kbit, down_kbit: profile.down_kbit },
             members: Vec::new(),
         };
+        // A fleet with no public address is on one network, such as a VPN.
+        let is_private = roster.iter().all(|peer| peer.standing.is_final() || peer.profile.address.is_none());
+        let has_address =
+            |profile: &Profile| profile.address.is_some() || (is_private && profile.local_address.is_some());
         let mut groups = BTreeMap::new();
         for peer in roster.iter() {
             let profile = &peer.profile;
@@ -92,7 +99,7 @@ impl Topology {
                 }
                 group.members.push((peer.id, profile));
             }
-            group.link.can_be_dialled |= profile.address.is_some();
+            group.link.can_be_dialled |= has_address(profile);
         }
         let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
         groups.entry(&home.site).or_insert_with(|| group(PeerId(u16::MAX), home));
@@ -103,9 +110,9 @@ impl Topology {
         self.members.clear();
         for (site, (_, group)) in groups.iter().enumerate() {
             self.members.extend(group.members.iter().map(|&(id, profile)| {
-                let has_address = profile.address.is_some();
+                let (has_address, has_local_address) = (has_address(profile), profile.local_address.is_some());
                 let rank = Rank(group.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
-                RankedMember { id, key: profile.key, rank, site, has_address }
+                RankedMember { id, key: profile.key, rank, site, has_address, has_local_address }
             }));
         }
         self.members.sort_by_key(|member| member.rank);
@@ -157,7 +164,7 @@ impl Topology {
     }
 
     pub fn has_address(&self) -> bool {
-        self.profile.address.is_some()
+        self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
     }
 
     pub fn member(&self, key: &Key) -> Option<&RankedMember> {
@@ -227,7 +234,7 @@ impl Topology {
     }
 
     pub fn can_dial(&self, member: &RankedMember) -> bool {
-        member.key != self.profile.key && (member.has_address || self.is_mate(member))
+        member.key != self.profile.key && (member.has_address || member.has_local_address || self.is_mate(member))
     }
 
     /// Lower is better, and `None` is not in the plan at all. To a hub, one hub is as good as another.

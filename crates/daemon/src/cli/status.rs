@@ -148,7 +148,8 @@ fn links(fleet: &Fleet) -> Vec<String> {
 
 fn attempts(status: &Status) -> impl Iterator<Item = (&'static str, String)> {
     status.attempts.iter().enumerate().map(|(at, it)| {
-        let line = format!("{} at {} {}, {}: {}.", it.name, it.carrier, it.address, ago(it.at), it.outcome);
+        let when = if it.at + 10 < status.now { format!(", {}", ago(it.at)) } else { String::new() };
+        let line = format!("{} at {} {}{when}: {}.", it.name, it.carrier, it.address, it.outcome);
         (if at == 0 { "Tried" } else { "" }, line)
     })
 }

@@ -25,7 +25,9 @@ pub struct Connection {
     pub started: Instant,
     /// When it was established, or last brought a packet.
     pub heard: Instant,
-    /// When it last carried one either way.
+    /// When it was last given one to send.
+    pub sent: Instant,
+    /// When it last brought one, or the protocol had one for it.
     pub used: Instant,
     /// When we first sent since then, and how often.
     unanswered: Option<(Instant, u32)>,
@@ -34,7 +36,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(now: Instant, quic: quinn_proto::Connection, key: Option<Key>) -> Connection {
-        let (established, settled, [started, heard, used, timers_ran]) = (false, false, [now; 4]);
+        let (established, settled, [started, heard, sent, used, timers_ran]) = (false, false, [now; 5]);
         Connection {
             quic,
             key,
@@ -43,6 +45,7 @@ impl Connection {
             settled,
             started,
             heard,
+            sent,
             used,
             unanswered: None,
             timers_ran,
@@ -82,7 +85,7 @@ impl Connection {
     }
 
     pub fn send(&mut self, now: Instant, bytes: Vec<u8>) {
-        self.used = now;
+        (self.sent, self.used) = (now, now);
         self.unanswered.get_or_insert((now, 0)).1 += 1;
         if let Err(error) = self.quic.datagrams().send(bytes.into(), true) {
             tracing::debug!(%error, "dropped a packet");
@@ -94,10 +97,9 @@ impl Connection {
         self.is_unanswered_for(now, patience.doubt)
     }
 
-    /// Whether it has been silent for so long that it is worth only a packet now and then, which keeps it from
-    /// counting as idle.
+    /// Whether it has been silent for so long that it is worth only a packet now and then.
     pub fn is_dormant(&self, now: Instant, patience: &Patience) -> bool {
-        self.is_unanswered_for(now, patience.dormancy) && now - self.used < patience.disuse / 2
+        self.is_unanswered_for(now, patience.dormancy)
     }
 
     fn is_unanswered_for(&self, now: Instant, time: Duration) -> bool {

@@ -50,6 +50,7 @@ pub struct Dialler {
     to_others: Direction,
     tunnels: Allowance,
     lookups: Allowance,
+    dormant_packets: Allowance,
     /// The tunnel by which another site was last reached, unless UDP has worked since. It is the likeliest way
     /// back, so it is tried in place of echoes.
     proven_tunnel: Option<(Key, String)>,
@@ -110,6 +111,7 @@ impl Dialler {
             to_others: direction(rates.echoes),
             tunnels: Allowance::new(rates.tunnels),
             lookups: Allowance::new(rates.lookups),
+            dormant_packets: Allowance::new(rates.dormant_packets),
             proven_tunnel: None,
         }
     }
@@ -144,6 +146,7 @@ impl Dialler {
             // Where echoes get through, a handshake was most likely just lost.
             let doublings = if answering.is_some() { dial.handshakes / 2 } else { dial.handshakes };
             let gap = self.patience.redial.saturating_mul(2 << doublings.min(16));
+            let gap = if dial.need == Need::Spare { gap.max(2 * self.patience.doubt) } else { gap };
             (dial.handshake_at, dial.handshakes) = (now + gap.min(self.patience.slowest_redial), dial.handshakes + 1);
             Step::Handshake(key, dial.udp[answering.unwrap_or(in_turn)].note_tried(now))
         })
@@ -196,6 +199,10 @@ impl Dialler {
         Some(Step::Tunnel(key, address))
     }
 
+    pub fn allows_dormant_packet(&mut self, now: Instant) -> bool {
+        self.dormant_packets.take(now)
+    }
+
     /// A reply to an echo has come from there.
     pub fn hear_echo(&mut self, now: Instant, from: SocketAddr, token: Token, reply: Echo) -> Option<Step> {
         let is_it = |target: &UdpTarget| (target.address, target.token) == (from, token);
@@ -245,10 +252,10 @@ impl Dialler {
     }
 
     fn quicken(&mut self, now: Instant, only_for_mates: bool) {
-        let Dialler { to_mates, to_others, tunnels, lookups, .. } = self;
+        let Dialler { to_mates, to_others, tunnels, lookups, dormant_packets, .. } = self;
         [&mut to_mates.echoes, &mut to_mates.handshakes].into_iter().for_each(|it| it.quicken(now));
         if !only_for_mates {
-            [&mut to_others.echoes, &mut to_others.handshakes, tunnels, lookups]
+            [&mut to_others.echoes, &mut to_others.handshakes, tunnels, lookups, dormant_packets]
                 .into_iter()
                 .for_each(|it| it.quicken(now));
         }

@@ -160,8 +160,7 @@ impl Transport {
     }
 
     pub fn send(&mut self, now: Instant, to: Key, bytes: Vec<u8>) {
-        let route = self.routes.get(&to).filter(|handle| !self.connections[handle].is_dormant(now, &self.patience));
-        let Some(&handle) = route else {
+        let Some(handle) = self.route(now, &to) else {
             if self.is_known(&to) {
                 let waiting = self.waiting.entry(to).or_default();
                 waiting.drain(..(waiting.len() + 1).saturating_sub(MAX_WAITING_PACKETS));
@@ -257,6 +256,16 @@ impl Transport {
             self.connections.entry(handle).and_modify(|open| open.quic.close(now, 0u32.into(), bytes::Bytes::new()));
             self.drive(now, handle);
         }
+    }
+
+    /// A dormant connection is still tried now and then: the other end may have no address to send an echo to.
+    fn route(&mut self, now: Instant, key: &Key) -> Option<ConnectionHandle> {
+        let handle = *self.routes.get(key)?;
+        let connection = self.connections.get_mut(&handle).expect("routes lead to connections");
+        connection.used = now;
+        let is_due = now - connection.sent >= self.patience.disuse / 2;
+        (!connection.is_dormant(now, &self.patience) || (is_due && self.dialler.allows_dormant_packet(now)))
+            .then_some(handle)
     }
 
     fn is_known(&self, key: &Key) -> bool {

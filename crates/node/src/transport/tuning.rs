@@ -76,6 +76,8 @@ pub struct Rates {
     pub tunnels: Rate,
     /// Up to four queries each.
     pub lookups: Rate,
+    /// The protocol's own, on dormant connections: some 120 bytes each.
+    pub dormant_packets: Rate,
 }
 
 impl Rates {
@@ -93,6 +95,7 @@ impl Rates {
             handshakes: rate(6, 0.25, 1200.0),
             tunnels: rate(4, 1.0, 300.0),
             lookups: rate(8, 0.25, 90.0),
+            dormant_packets: rate(16, 0.1, 30.0),
         }
     }
 }

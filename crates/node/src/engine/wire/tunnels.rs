@@ -22,6 +22,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Long enough for a full modem. Any longer, and the kernel's SYNs would be too far apart to notice a link's return.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(34);
+/// Fits a path of 1,280 bytes that sends no ICMP. What the listener asks for binds both ends.
+const MAX_SEGMENT_BYTES: u32 = 1200;
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_WAITING_REPORTS: usize = 256;
 /// What waits here or in the kernel can no longer be overtaken by something newer, so little may.
@@ -131,6 +133,7 @@ impl Tunnels {
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = bind(address, socket2::Type::STREAM)?;
+    socket.set_tcp_mss(MAX_SEGMENT_BYTES)?;
     socket.listen(128)?;
     TcpListener::from_std(socket.into())
 }

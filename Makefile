@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-page api-types fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-networks test-page api-types fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -54,6 +54,12 @@ damage: toolchain
 damage-short: toolchain
 	cargo build --workspace --locked
 	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 4 --ships 2 --jobs 2
+
+# Real peers behind the kernel's NAT, in about five minutes: see docs/network.md. It needs Linux and root, and the
+# programs ip, nft, tinyproxy, wg and wireguard-go. ONLY=hour runs the one case that is left out.
+test-networks: toolchain
+	cargo build --release --locked -p driftline -p driftline-networks
+	$$([ $$(id -u) = 0 ] || echo sudo) $(TARGET)/release/driftline-networks $(TARGET)/release/driftline $(ONLY)
 
 test-page: toolchain page chromium
 	cargo build --workspace --locked

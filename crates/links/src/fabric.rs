@@ -1,6 +1,6 @@
 //! The link model. Times are microseconds; peers and sites are numbered in the order they were added.
 
-use crate::queue::Queue;
+use crate::queue::{Queue, USUAL_QUEUE};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashSet;
@@ -109,6 +109,8 @@ struct Site {
     local: Queue,
     delay_micros: u64,
     loss: f64,
+    /// The longest packet that the link carries, with its headers.
+    mtu: usize,
     /// Outages overlap, and the link is back only when all have ended.
     outages: u32,
     traffic: Traffic,
@@ -139,15 +141,35 @@ impl Fabric {
     /// Sites are numbered from zero.
     pub fn add_site(&mut self, link: LinkSpec) -> usize {
         self.sites.push(Site {
-            up: Queue::new(link.up_kbit),
-            down: Queue::new(link.down_kbit),
-            local: Queue::new(LOCAL_KBIT),
+            up: Queue::new(link.up_kbit, USUAL_QUEUE),
+            down: Queue::new(link.down_kbit, USUAL_QUEUE),
+            local: Queue::new(LOCAL_KBIT, USUAL_QUEUE),
             delay_micros: link.rtt.as_micros() as u64 / 2,
             loss: link.loss,
+            mtu: MAX_PAYLOAD_BYTES + HEADER_BYTES,
             outages: 0,
             traffic: Traffic::default(),
         });
         self.sites.len() - 1
+    }
+
+    /// The site fails over to another link. Its queues keep their limits, in time.
+    pub fn set_link(&mut self, site: usize, link: LinkSpec) {
+        let site = &mut self.sites[site];
+        site.up.set_rate(link.up_kbit);
+        site.down.set_rate(link.down_kbit);
+        (site.delay_micros, site.loss) = (link.rtt.as_micros() as u64 / 2, link.loss);
+    }
+
+    /// From now on the site's link drops longer packets, headers included, and tells nobody.
+    pub fn set_mtu(&mut self, site: usize, mtu: usize) {
+        self.sites[site].mtu = mtu;
+    }
+
+    /// The queues of the site's link: up, then down.
+    pub fn queues(&mut self, site: usize) -> [&mut Queue; 2] {
+        let Site { up, down, .. } = &mut self.sites[site];
+        [up, down]
     }
 
     /// Peers are numbered from zero, over all sites.
@@ -209,7 +231,7 @@ impl Fabric {
             site.traffic.sent_bytes += bytes;
             site.traffic.sent_packets += 1;
         }
-        if len > MAX_PAYLOAD_BYTES {
+        if len > MAX_PAYLOAD_BYTES || (!is_local && len + HEADER_BYTES > site.mtu) {
             site.traffic.oversized += 1;
             return Hop::Dropped;
         }
@@ -237,7 +259,7 @@ impl Fabric {
     pub fn descend(&mut self, now: u64, to: usize, len: usize) -> Option<u64> {
         let bytes = (len + HEADER_BYTES) as u64;
         let site = &mut self.sites[self.site_of[to]];
-        if site.outages > 0 {
+        if site.outages > 0 || len + HEADER_BYTES > site.mtu {
             return None;
         }
         let Some(left) = site.down.push(now, bytes) else {

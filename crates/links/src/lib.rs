@@ -11,9 +11,11 @@ mod lateness;
 mod queue;
 mod shard;
 mod shared;
+mod tcp;
 mod trunk;
 
 pub use emulator::Emulator;
 pub use fabric::{Fabric, HEADER_BYTES, Hop, LinkSpec, MAX_PAYLOAD_BYTES, PartitionId, Traffic};
 pub use lateness::Lateness;
+pub use queue::{Queue, USUAL_QUEUE};
 pub use shared::Strain;

@@ -81,3 +81,25 @@ fn a_partition_can_split_a_site_and_work_one_way() {
     fabric.partition(&[0], Some(&[2]), true);
     assert!(!fabric.reaches(0, 2) && fabric.reaches(2, 0) && fabric.reaches(0, 3));
 }
+
+#[test]
+fn a_link_can_change_its_rate_its_delay_its_queue_and_its_mtu() {
+    let mut fabric = fabric(THIN);
+    fabric.set_link(0, LinkSpec { up_kbit: 88, rtt: Duration::from_millis(100), ..THIN });
+    fabric.queues(0)[0].set_limit(Duration::from_secs(30));
+    assert_eq!(arrival(&mut fabric, 0, 0, 2), Some(100_000 + 50_000 + 25_000 + 350_000));
+    assert_eq!((1..400).filter(|_| fabric.send(0, 0, 2, LEN) != Hop::Dropped).count(), 299);
+    fabric.set_mtu(1, LEN + 39);
+    assert_eq!((arrival(&mut fabric, 0, 2, 4), arrival(&mut fabric, 0, 4, 2)), (None, None));
+    assert!(arrival(&mut fabric, 0, 2, 3).is_some());
+}
+
+#[test]
+fn a_tcp_transfer_fills_a_link_and_its_queue() {
+    let mut fabric = fabric(THIN);
+    let [up, _] = fabric.queues(0);
+    up.start_tcp(0, THIN.rtt);
+    let now = 100_000_000;
+    assert!((330..=352).contains(&(up.tcp_bytes(now) / 125 / 100)));
+    assert!(up.push(now, 100).is_none_or(|left_at| left_at - now > 1_000_000));
+}

@@ -2,15 +2,15 @@
 
 use crate::scenario::Layout;
 use crate::timeline::{Action, Timeline};
-use driftline_links::{Fabric, LinkSpec, PartitionId};
+use driftline_links::{Fabric, PartitionId};
 use std::collections::BTreeMap;
 
 /// A fabric whose sites and peers have the layout's numbers.
 pub fn fabric(layout: &Layout, seed: u64) -> Fabric {
     let mut fabric = Fabric::new(seed);
     for group in layout.sites.iter().map(|site| &site.group) {
-        let (up_kbit, down_kbit) = (group.up_kbit.ceil() as u32, group.down_kbit.ceil() as u32);
-        fabric.add_site(LinkSpec { up_kbit, down_kbit, rtt: group.rtt, loss: group.loss });
+        let site = fabric.add_site(group.link());
+        fabric.queues(site).into_iter().for_each(|queue| queue.set_limit(group.queue));
     }
     for spec in &layout.peers {
         fabric.add_peer(spec.site);
@@ -29,6 +29,7 @@ impl LinkControl {
         match *action {
             Action::Link { site, up: false } => fabric.cut(site),
             Action::Link { site, up: true } => fabric.restore(site),
+            Action::SetLink { site, link } => fabric.set_link(site, link),
             Action::Partition { number, holds: true } => {
                 let partition = &timeline.partitions[number];
                 let [who, from] = [&partition.who, &partition.from]

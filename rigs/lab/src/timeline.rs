@@ -2,6 +2,7 @@
 
 use crate::chance::{exponential, generator};
 use crate::scenario::{Effect, Layout, Occurrence, START, Scenario};
+use driftline_links::LinkSpec;
 use driftline_protocol::time::Time;
 use rand::Rng;
 use std::ops::Range;
@@ -16,11 +17,16 @@ pub enum Ending {
 }
 
 /// Overlaps are already resolved: a peer is told to start only when it is stopped, and so on.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Link {
         site: usize,
         up: bool,
+    },
+    /// The link is like this from now on, whether it is up or not.
+    SetLink {
+        site: usize,
+        link: LinkSpec,
     },
     /// One of [`Timeline::partitions`] begins or ends.
     Partition {
@@ -120,6 +126,15 @@ impl Timeline {
         self.troubles[peer].iter().all(|trouble| trouble.name == STALL)
     }
 
+    /// Each link that this site ever has.
+    pub fn links(&self, site: usize) -> impl Iterator<Item = LinkSpec> + '_ {
+        let later = self.cues.iter().filter_map(move |cue| match cue.action {
+            Action::SetLink { site: changed, link } if changed == site => Some(link),
+            _ => None,
+        });
+        [self.layout.sites[site].group.link()].into_iter().chain(later)
+    }
+
     fn build(scenario: &Scenario, with_stalls: bool) -> Timeline {
         let (layout, occurrences) = scenario.unfold();
         let troubles = vec![Vec::new(); layout.peers.len()];
@@ -129,6 +144,7 @@ impl Timeline {
             timeline.add_event(number, occurrence);
         }
         for site in 0..timeline.layout.sites.len() {
+            timeline.add_link_changes(&occurrences, site);
             timeline.add_window(scenario, site);
             if with_stalls {
                 timeline.add_stalls(scenario, site);
@@ -153,6 +169,27 @@ impl Timeline {
         self.cue(during.start, Action::Link { site, up: false });
         self.cue(during.end, Action::Link { site, up: true });
         self.trouble(name, &self.layout.sites[site].peers.clone(), during);
+    }
+
+    /// Where `link` events overlap, the latest started wins for each value that it gives.
+    fn add_link_changes(&mut self, occurrences: &[Occurrence], site: usize) {
+        let peers = self.layout.sites[site].peers.clone();
+        let concerns_it = |it: &&Occurrence| {
+            matches!(it.effect, Effect::Link { .. }) && it.peers.iter().any(|peer| peers.contains(peer))
+        };
+        let changes = Vec::from_iter(occurrences.iter().filter(concerns_it));
+        for at in changes.iter().flat_map(|change| [change.from, change.until]) {
+            let mut group = self.layout.sites[site].group.clone();
+            for change in changes.iter().filter(|change| (change.from..change.until).contains(&at)) {
+                if let Effect::Link { up_kbit, down_kbit, rtt } = *change.effect {
+                    group.up_kbit = up_kbit.unwrap_or(group.up_kbit);
+                    group.down_kbit = down_kbit.unwrap_or(group.down_kbit);
+                    group.rtt = rtt.unwrap_or(group.rtt);
+                }
+            }
+            self.cue(at, Action::SetLink { site, link: group.link() });
+        }
+        changes.iter().for_each(|change| self.trouble("other link", &peers, change.from..change.until));
     }
 
     fn add_window(&mut self, scenario: &Scenario, site: usize) {
@@ -246,7 +283,7 @@ impl Timeline {
                 peers.iter().for_each(|&peer| self.cue(from, start(peer)));
                 self.trouble("join", peers, START..from);
             }
-            Effect::Burst { .. } | Effect::Rate { .. } => {}
+            Effect::Link { .. } | Effect::Burst { .. } | Effect::Rate { .. } => {}
         }
     }
 
@@ -331,7 +368,11 @@ impl Conditions {
             Action::Return { ref peers } | Action::Join { ref peers, .. } => {
                 peers.iter().for_each(|&peer| self.outside[peer] = false);
             }
-            Action::Backup { .. } | Action::OldDisk { .. } | Action::EmptyDisk { .. } | Action::Clock { .. } => {}
+            Action::SetLink { .. }
+            | Action::Backup { .. }
+            | Action::OldDisk { .. }
+            | Action::EmptyDisk { .. }
+            | Action::Clock { .. } => {}
         }
     }
 

@@ -90,3 +90,13 @@ fn unique_characters_are_never_written_twice() {
     assert!(written.chars().count() > 10_500);
     assert_eq!(written.chars().collect::<BTreeSet<_>>().len(), written.chars().count());
 }
+
+#[test]
+fn of_overlapping_link_events_the_latest_wins_and_the_peers_are_told_something_else() {
+    let events = "events = [{ at = '10s', do = 'link', who = ['ship.0'], up_kbit = 22, down_kbit = 88, for = '30s' },
+                            { at = '20s', do = 'link', who = ['ship.0'], up_kbit = 5, rtt = '1s', for = '10s' }]";
+    let timeline = Timeline::new(&scenario(events, "told_kbit = 0\nqueue = '30s'"));
+    let links = Vec::from_iter(timeline.links(0).map(|link| (link.up_kbit, link.down_kbit, link.rtt.as_millis())));
+    assert_eq!(links, [(352, 352, 700), (22, 88, 700), (5, 88, 1000), (22, 88, 700), (352, 352, 700)]);
+    assert_eq!(timeline.layout.group_of(0).configured_kbit(), [0, 0]);
+}

@@ -7,6 +7,7 @@ use super::history::{Entry, Origin};
 use super::{Course, Evidence, Record, seconds, show};
 use crate::scenario::START;
 use crate::timeline::{Action, Timeline};
+use driftline_links::LinkSpec;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Span, Version};
 use std::ops::Range;
@@ -56,9 +57,10 @@ pub fn failures(evidence: &Evidence, destroyed: &Version, Course { timeline, pat
         let (record, layout) = (&evidence.records[*peer], &timeline.layout);
         let lost = Some(record.saved.intersection(destroyed)).filter(|lost| !lost.is_empty())?;
         let site = &layout.sites[layout.peers[*peer].site];
-        let kbit_to = |other: usize| match &layout.sites[layout.peers[other].site] {
-            there if there.name == site.name => LOCAL_KBIT,
-            there => site.group.up_kbit.min(there.group.down_kbit),
+        let slowest = |site, way: fn(LinkSpec) -> u32| f64::from(timeline.links(site).map(way).min().unwrap_or(0));
+        let kbit_to = |other: usize| match (layout.peers[*peer].site, layout.peers[other].site) {
+            (here, there) if here == there => LOCAL_KBIT,
+            (here, there) => slowest(here, |link| link.up_kbit).min(slowest(there, |link| link.down_kbit)),
         };
         let outlets = paths.companions(*peer, START..during.end).filter_map(|(open, others)| {
             let is_erased = |loss: &Loss| loss.during.start < open.end && open.start < loss.during.end;

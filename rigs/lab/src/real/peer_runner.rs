@@ -177,7 +177,7 @@ impl<'a> PeerRunner<'a> {
             Backup { peer, .. } | Clock { peer, .. } => peer == self.peer,
             Join { ref peers, .. } => peers.contains(&self.peer),
             OldDisk { .. } | EmptyDisk { .. } => true,
-            Link { .. } | Partition { .. } | Remove { .. } | Return { .. } => false,
+            Link { .. } | SetLink { .. } | Partition { .. } | Remove { .. } | Return { .. } => false,
         }
     }
 

@@ -170,11 +170,11 @@ fn secret(seed: u64, peer: usize) -> Secret {
 
 /// As much as the roster has of them.
 fn public_settings(layout: &Layout, peer: usize) -> Settings {
-    let (runner, group) = (&layout.peers[peer], layout.group_of(peer));
+    let (runner, [up_kbit, down_kbit]) = (&layout.peers[peer], layout.group_of(peer).configured_kbit());
     Settings {
         advertise: Some(ADVERTISED.into()),
-        up_kbit: group.up_kbit.ceil() as u32,
-        down_kbit: group.down_kbit.ceil() as u32,
+        up_kbit,
+        down_kbit,
         ..Settings::new(&runner.name, &layout.sites[runner.site].name)
     }
 }

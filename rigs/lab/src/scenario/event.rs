@@ -22,6 +22,7 @@ pub struct Event {
 pub enum Effect {
     Outage,
     Partition { from: Option<Vec<Pattern>>, one_way: bool },
+    Link { up_kbit: Option<f64>, down_kbit: Option<f64>, rtt: Option<Duration> },
     Restart,
     Kill,
     PowerLoss,
@@ -58,6 +59,10 @@ struct Written {
     edits: Option<usize>,
     docs: Option<Vec<usize>>,
     rate: Option<f64>,
+    up_kbit: Option<f64>,
+    down_kbit: Option<f64>,
+    #[serde(default, deserialize_with = "clock::optional")]
+    rtt: Option<Duration>,
 }
 
 impl TryFrom<Written> for Event {
@@ -68,6 +73,9 @@ impl TryFrom<Written> for Event {
         let effect = match keys.r#do.as_str() {
             "outage" => Effect::Outage,
             "partition" => Effect::Partition { from: keys.from.take(), one_way: keys.one_way.take().unwrap_or(false) },
+            "link" => {
+                Effect::Link { up_kbit: keys.up_kbit.take(), down_kbit: keys.down_kbit.take(), rtt: keys.rtt.take() }
+            }
             "restart" => Effect::Restart,
             "kill" => Effect::Kill,
             "power_loss" => Effect::PowerLoss,
@@ -92,6 +100,9 @@ impl TryFrom<Written> for Event {
             ("edits", keys.edits.is_some()),
             ("docs", keys.docs.is_some()),
             ("rate", keys.rate.is_some()),
+            ("up_kbit", keys.up_kbit.is_some()),
+            ("down_kbit", keys.down_kbit.is_some()),
+            ("rtt", keys.rtt.is_some()),
         ];
         if let Some((key, _)) = left.iter().find(|(_, given)| *given) {
             bail!("`{}` does not take `{key}`", keys.r#do);

@@ -10,6 +10,7 @@ pub use layout::{Layout, Pattern, PeerSpec, Site};
 
 use crate::report::Figures;
 use anyhow::{Context, Result, ensure};
+use driftline_links::{LinkSpec, USUAL_QUEUE};
 use driftline_protocol::time::Time;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -69,7 +70,24 @@ pub struct Group {
     /// The mean gap, and the longest stall.
     #[serde(deserialize_with = "clock::pair")]
     pub stall: Option<(Duration, Duration)>,
+    #[serde(deserialize_with = "clock::one")]
+    pub queue: Duration,
+    /// None is the truth, and zero is nothing.
+    pub told_kbit: Option<f64>,
     pub activity: f64,
+}
+
+impl Group {
+    /// Until an event changes it.
+    pub fn link(&self) -> LinkSpec {
+        let (up_kbit, down_kbit) = (self.up_kbit.ceil() as u32, self.down_kbit.ceil() as u32);
+        LinkSpec { up_kbit, down_kbit, rtt: self.rtt, loss: self.loss }
+    }
+
+    /// The rates that its peers are configured with: up, then down.
+    pub fn configured_kbit(&self) -> [u32; 2] {
+        [self.up_kbit, self.down_kbit].map(|kbit| self.told_kbit.unwrap_or(kbit).ceil() as u32)
+    }
 }
 
 impl Default for Group {
@@ -84,6 +102,8 @@ impl Default for Group {
             loss: 0.0,
             window: None,
             stall: None,
+            queue: USUAL_QUEUE,
+            told_kbit: None,
             activity: 1.0,
         }
     }
@@ -237,6 +257,8 @@ impl Scenario {
             ensure!(self.sites.iter().filter(|other| other.name == *name).count() == 1, "two groups are called {name}");
             ensure!(group.count > 0 && group.peers > 0, "{name}: `count` and `peers` must be above zero");
             ensure!(group.up_kbit > 0.0 && group.down_kbit > 0.0, "{name}: link rates must be above zero");
+            ensure!(group.told_kbit.is_none_or(amount), "{name}: `told_kbit` may not be negative");
+            ensure!(!group.queue.is_zero(), "{name}: `queue` must be above zero");
             ensure!((0.0..=1.0).contains(&group.loss), "{name}: `loss` is a chance, from 0 to 1");
             ensure!(amount(group.activity), "{name}: `activity` may not be negative");
             ensure!(group.window.is_none_or(|(up, period)| up <= period && !period.is_zero()), "{name}: bad `window`");
@@ -252,6 +274,9 @@ impl Scenario {
         ensure!(mix.into_iter().all(amount) && mix.iter().sum::<f64>() > 0.0, "`mix` needs a weight above zero");
         for event in &self.events {
             match &event.effect {
+                Effect::Link { up_kbit, down_kbit, .. } => {
+                    ensure!(up_kbit.iter().chain(down_kbit).all(|&kbit| kbit > 0.0), "link rates must be above zero");
+                }
                 Effect::Rate { rate } => ensure!(amount(*rate), "`rate` may not be negative"),
                 Effect::Burst { docs: Some(docs), .. } => {
                     let exist = !docs.is_empty() && docs.iter().all(|doc| (1..=documents.count).contains(doc));

@@ -71,11 +71,7 @@ impl World {
         let (layout, load) = (&timeline.layout, Load::new(scenario, &timeline));
         let introduce = |spec: &PeerSpec| {
             let site = &layout.sites[spec.site];
-            (
-                spec.name.clone(),
-                site.name.clone(),
-                [site.group.up_kbit, site.group.down_kbit].map(|kbit| kbit.ceil() as u32),
-            )
+            (spec.name.clone(), site.name.clone(), site.group.configured_kbit())
         };
         let founders = layout.peers.iter().filter(|spec| spec.joins.is_none()).count();
         let documents = (0..scenario.documents.count).map(|doc| (document_name(doc), load.initial_text(doc))).collect();
@@ -92,13 +88,15 @@ impl World {
         let audit =
             |_| load.runs.choose(&mut rng).map(|run| (run.at, rng.random_range(0..layout.peers.len()), run.doc));
         let looks = (SPANS_FOR_REACH / layout.peers.len().pow(2)).clamp(*LOOKS_AT_REACH.start(), *LOOKS_AT_REACH.end());
+        let shortest_latency =
+            |site| timeline.links(site).map(|link| link.rtt.as_micros() as u64 / 2).min().unwrap_or(0);
         World {
             ask_reach_every: (scenario.ends() - START) / looks as u32 + Duration::from_micros(1),
             audits: (0..count).filter_map(audit).collect(),
             share_of_runs_mirrored: (MIRRORED_RUNS / load.runs.len() as f64).min(1.0),
             sample_every: ((scenario.ends() - START) / POINTS_IN_SERIES + Duration::from_micros(1))
                 .max(Duration::from_secs(1)),
-            latencies_micros: layout.sites.iter().map(|site| site.group.rtt.as_micros() as u64 / 2).collect(),
+            latencies_micros: (0..layout.sites.len()).map(shortest_latency).collect(),
             names: (0..scenario.documents.count).map(|doc| document_name(doc).into()).collect(),
             setup: Arc::new(setup),
             odds: Odds::new(&timeline, &load),

@@ -260,7 +260,7 @@ impl<'w> Site<'w> {
         self.conditions.apply(timeline, action);
         self.link_control.apply(timeline, action, &mut self.network.fabric);
         match *action {
-            Action::Link { .. } | Action::Partition { .. } => {}
+            Action::Link { .. } | Action::SetLink { .. } | Action::Partition { .. } => {}
             Action::Stop { peer, how } => self.at(peer, |machine, network| machine.stop(now, how, network)),
             Action::Start { peer } => self.at(peer, |machine, _| machine.start(now)),
             Action::Pause { peer } => self.at(peer, |Machine { host, user, frozen, .. }, network| {

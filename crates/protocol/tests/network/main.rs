@@ -3,6 +3,7 @@
 //! `cargo test --release -p driftline-protocol --test network -- --ignored --nocapture` prints the figures that
 //! `docs/network.md` quotes.
 
+mod cases;
 mod figures;
 mod fleet;
 mod guests;

@@ -11,4 +11,5 @@ mod node;
 mod sessions;
 mod slow_peers;
 mod storms;
+mod streams;
 mod tree;

@@ -11,5 +11,4 @@ mod node;
 mod sessions;
 mod slow_peers;
 mod storms;
-mod streams;
 mod tree;

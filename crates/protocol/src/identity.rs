@@ -45,7 +45,7 @@ pub struct Profile {
     pub address: Option<String>,
     /// Where peers on its own network can. A peer with neither address only dials out.
     pub local_address: Option<String>,
-    /// Its site's link.
+    /// The most that its site's link is to carry. Zero if nobody has said.
     pub up_kbit: u32,
     /// The same link, the other way.
     pub down_kbit: u32,
@@ -56,6 +56,21 @@ pub fn misspelt_site<'a>(site: &str, known: impl Iterator<Item = &'a str>) -> Op
     let lowercase = site.to_lowercase();
     let alike: Vec<_> = known.filter(|known| known.to_lowercase() == lowercase).collect();
     alike.first().copied().filter(|_| !alike.contains(&site))
+}
+
+/// What a link is taken to carry until more is known: an ordinary ship's rate.
+pub const ASSUMED_KBIT: u32 = 352;
+
+impl Profile {
+    /// The configured rates: up, then down.
+    pub fn caps(&self) -> [Option<u32>; 2] {
+        [self.up_kbit, self.down_kbit].map(|kbit| Some(kbit).filter(|&kbit| kbit > 0))
+    }
+
+    /// The rates that relays and voters are chosen by: up, then down.
+    pub fn planned_kbit(&self) -> [u32; 2] {
+        self.caps().map(|cap| cap.unwrap_or(ASSUMED_KBIT))
+    }
 }
 
 /// The part of a ticket that proves an operator invited its holder.

@@ -9,7 +9,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub const MAX_UDP_PAYLOAD_BYTES: u16 = 1400;
+pub const MAX_UDP_PAYLOAD_BYTES: u16 = 1200;
 /// Any shorter, and a stranger could collect the reset token of every id.
 const CONNECTION_ID_BYTES: usize = 4;
 /// QUIC's acknowledgements ride on the protocol's packets. One travels alone only after this many in one direction.

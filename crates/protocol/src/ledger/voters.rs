@@ -109,7 +109,8 @@ impl Candidate<'_> {
 }
 
 fn kbit(member: &Member) -> u64 {
-    member.profile.up_kbit.min(member.profile.down_kbit).into()
+    let [up_kbit, down_kbit] = member.profile.planned_kbit();
+    up_kbit.min(down_kbit).into()
 }
 
 fn can_spare_any_site(voters: &[Candidate]) -> bool {

@@ -29,6 +29,7 @@ pub struct Joining {
     pub was_orphaned: bool,
     request: Control,
     nonce: u32,
+    began: Time,
     repeat_at: Time,
     gives_up_at: Time,
 }
@@ -47,7 +48,7 @@ pub struct Joiner {
 /// Both sides of opening links: this peer's one join, and its answers to those of others.
 pub struct Handshake {
     end: End,
-    up_kbit: u32,
+    up_kbit: Option<u32>,
     start: StartId,
     joining: Option<Joining>,
     pub starts: Starts,
@@ -57,9 +58,10 @@ pub struct Handshake {
 impl Handshake {
     pub fn new(profile: &Profile, rng: &mut SmallRng) -> Handshake {
         let site = *blake3::hash(profile.site.as_bytes()).as_bytes().first_chunk().expect("a hash is longer");
+        let [up_kbit, down_kbit] = profile.caps();
         Handshake {
-            end: End { site, down_kbit: profile.down_kbit },
-            up_kbit: profile.up_kbit,
+            end: End { site, down_kbit },
+            up_kbit,
             start: StartId(rng.random()),
             joining: None,
             starts: Starts::default(),
@@ -148,6 +150,7 @@ impl Handshake {
             was_orphaned: neighbours.place().is_orphaned(),
             request,
             nonce,
+            began: now,
             repeat_at: now,
             gives_up_at: now + (2 * (rtt + neighbours.own_lag()) + 4 * JOIN_GAP),
         });
@@ -157,10 +160,11 @@ impl Handshake {
     pub fn repeat_join(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
         let Some(joining) = &mut self.joining else { return Time::NEVER };
         if now >= joining.repeat_at {
-            joining.repeat_at = now + JOIN_GAP;
+            // Behind a deep queue, more of them would only make it deeper.
+            joining.repeat_at = now + JOIN_GAP.max((now - joining.began) / 4);
             neighbours.send_control(joining.key, &joining.request);
         }
-        joining.repeat_at
+        joining.repeat_at.min(joining.gives_up_at)
     }
 
     /// Gives up a join that has gone unanswered for too long.
@@ -193,7 +197,7 @@ impl Handshake {
 
     fn terms(&self, neighbours: &Neighbours, role: Role, id: SessionId, theirs: End, rtt: Duration) -> Terms {
         let local = theirs.site == self.end.site;
-        let kbit = if local { LOCAL_KBIT } else { self.up_kbit.min(theirs.down_kbit) };
-        Terms { id, local, dials: role != Role::Child || !(local || neighbours.topology.has_address()), kbit, rtt }
+        let caps_kbit = if local { [Some(LOCAL_KBIT); 2] } else { [self.up_kbit, theirs.down_kbit] };
+        Terms { id, local, dials: role != Role::Child || !(local || neighbours.topology.has_address()), caps_kbit, rtt }
     }
 }

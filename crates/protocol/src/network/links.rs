@@ -93,7 +93,7 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(up_kbit: u32) -> Links {
+    pub fn new(up_kbit: Option<u32>) -> Links {
         let uplink = Pacer::for_link(up_kbit);
         let share_bytes_per_second = uplink.bytes_per_second();
         Links { slots: Vec::new(), last_id: 0, due_at: Time::NEVER, uplink, share_bytes_per_second, first: 0 }

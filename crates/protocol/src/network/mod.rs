@@ -123,7 +123,7 @@ impl Network {
             Lane::Routed | Lane::Tree => {}
         };
         let reader = &mut Reader { trust, deliver };
-        link.session.received_bytes += (length + CARRIER_BYTES) as u64;
+        link.session.count_received(length);
         let mut result = match packet {
             Packet::Segment(segment) => link.session.receive(now, segment, reader),
             Packet::Parity(parity) => link.session.repair(now, parity, reader).map(|filled| {
@@ -313,7 +313,7 @@ impl Network {
             rate_kbit: self.rate_kbit(link.id),
             queued_bytes: link.session.queued_bytes(),
             sent_bytes: link.session.sent_bytes,
-            received_bytes: link.session.received_bytes,
+            received_bytes: link.session.received_bytes(),
         };
         self.neighbours.links.iter().map(status).collect()
     }

@@ -58,7 +58,7 @@ impl Neighbours {
         Neighbours {
             branch: Branch::new(now, &topology),
             topology,
-            links: Links::new(config.profile.up_kbit),
+            links: Links::new(config.profile.caps()[0]),
             parent: None,
             is_reshaped: true,
             upkeep_at: now,

@@ -20,8 +20,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
-/// An answer that took longer sat out a pause or an outage.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(20);
+/// A modem may queue half a minute of traffic each way. An answer that took longer sat out a pause or an outage.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(75);
 /// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
 const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 /// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that

@@ -6,23 +6,29 @@
 use super::offer::{Offer, Tree};
 use super::twins::StartId;
 use crate::identity::Invitation;
+use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Range;
+use std::time::Duration;
 
-/// Fits a QUIC datagram inside 1,400 bytes of UDP payload.
-pub const MAX_PACKET_BYTES: usize = 1350;
+/// Fits a QUIC datagram inside 1,200 bytes of UDP payload, which is the least that QUIC asks of a path.
+pub const MAX_PACKET_BYTES: usize = 1150;
+/// Fits inside the 576 bytes that every host must accept.
+pub const NARROW_PACKET_BYTES: usize = 480;
 /// What QUIC, UDP and IP add to each packet.
 pub const CARRIER_BYTES: usize = 75;
 /// The most runs of bytes that a receiver keeps beyond a gap. An acknowledgement names them all.
 pub const MAX_ISLANDS: usize = 48;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CONTROL: u8 = 0;
 const ACK_ONLY: u8 = 1;
 const PARITY: u8 = 5;
 const ACK_DELAY_UNIT_MICROS: u64 = 4_000;
+const CLOCK_UNIT_MICROS: u64 = 2_000;
+const COUNTER_UNIT_BYTES: u64 = 32;
 const REORDERED: u8 = 0x80;
 
 /// Drawn at random by the end that accepts a session, so that no packet outlives a restart of either end.
@@ -51,11 +57,40 @@ pub struct Ack {
     pub number: u64,
     /// How long ago that packet arrived.
     pub delay_micros: u64,
+    pub receipt: Receipt,
     /// Every byte before this offset has arrived.
     pub through: u64,
     pub islands: SmallVec<[Range<u64>; 2]>,
     /// Packets have lately overtaken each other, so a gap may not be a loss.
     pub reordered: bool,
+}
+
+/// The receiver's clock, and its count of bytes, when the highest packet arrived. Both wrap round.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Receipt {
+    clock: u16,
+    counter: u16,
+}
+
+impl Receipt {
+    pub fn new(now: Time, received_bytes: u64) -> Receipt {
+        Receipt {
+            clock: (now.micros / CLOCK_UNIT_MICROS) as u16,
+            counter: (received_bytes / COUNTER_UNIT_BYTES) as u16,
+        }
+    }
+
+    /// How much longer its packet took than one that was sent this much before it. Exact within a minute either way.
+    pub fn micros_later_than(self, earlier: Receipt, sent_apart: Duration) -> i64 {
+        let (apart, unit) = (sent_apart.as_micros() as u64, CLOCK_UNIT_MICROS);
+        let units = self.clock.wrapping_sub(earlier.clock).wrapping_sub((apart / unit) as u16) as i16;
+        i64::from(units) * unit as i64 - (apart % unit) as i64
+    }
+
+    /// Exact up to 2 MiB, and no more than that is ever in flight.
+    pub fn bytes_since(self, earlier: Receipt) -> u64 {
+        u64::from(self.counter.wrapping_sub(earlier.counter)) * COUNTER_UNIT_BYTES
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -136,7 +171,8 @@ pub enum Control {
 pub struct End {
     /// A hash of its site's name.
     pub site: [u8; 8],
-    pub down_kbit: u32,
+    /// None if it has no cap.
+    pub down_kbit: Option<u32>,
 }
 
 impl Control {
@@ -153,6 +189,7 @@ impl Segment<'_> {
         out.extend_from_slice(&session.0.to_le_bytes());
         out.push((ack.delay_micros / ACK_DELAY_UNIT_MICROS).min(u8::MAX.into()) as u8);
         out.push(ack.islands.len() as u8 | if ack.reordered { REORDERED } else { 0 });
+        out.extend([ack.receipt.clock, ack.receipt.counter].map(u16::to_le_bytes).as_flattened());
         put_varint(out, ack.number);
         put_varint(out, ack.through);
         let mut at = ack.through;
@@ -201,10 +238,13 @@ impl Packet<'_> {
             (VERSION, 4) => Some(Urgency::Stalled),
             _ => return None,
         };
-        let (&[a, b, c, d, delay, islands], mut rest) = rest.split_first_chunk()?;
+        let (&[a, b, c, d, delay, islands], rest) = rest.split_first_chunk()?;
+        let (&clock, rest) = rest.split_first_chunk()?;
+        let (&counter, mut rest) = rest.split_first_chunk()?;
         let mut ack = Ack {
             number: take_number(&mut rest)?,
             delay_micros: u64::from(delay) * ACK_DELAY_UNIT_MICROS,
+            receipt: Receipt { clock: u16::from_le_bytes(clock), counter: u16::from_le_bytes(counter) },
             through: take_number(&mut rest)?,
             islands: SmallVec::new(),
             reordered: islands & REORDERED != 0,

@@ -70,7 +70,7 @@ pub trait Pair {
 
 impl Pair for Fleet {
     fn linked(seed: u64, case: &Case) -> Fleet {
-        let ship = Site { peers: 1, link: case.link, configured_kbit: if case.told_kbit == 0 { 352 } else { case.told_kbit }, has_addresses: false };
+        let ship = Site { peers: 1, link: case.link, configured_kbit: case.told_kbit, has_addresses: false };
         let mut fleet = Fleet::formed(seed, &[SHORE, ship], Load::Idle);
         fleet.jitter = case.jitter;
         fleet

@@ -82,7 +82,11 @@ impl Topology {
     pub fn read(&mut self, roster: &Roster) {
         let group = |first, profile: &Profile| SiteMembers {
             first,
-            link: Site { can_be_dialled: false, up_kbit: profile.up_kbit, down_kbit: profile.down_kbit },
+            link: Site {
+                can_be_dialled: false,
+                up_kbit: profile.planned_kbit()[0],
+                down_kbit: profile.planned_kbit()[1],
+            },
             members: Vec::new(),
         };
         // A fleet with no public address is on one network, such as a VPN.
@@ -95,7 +99,7 @@ impl Topology {
             let group = groups.entry(profile.site.as_str()).or_insert_with(|| group(peer.id, profile));
             if peer.standing == Standing::Member {
                 if group.members.is_empty() {
-                    (group.link.up_kbit, group.link.down_kbit) = (profile.up_kbit, profile.down_kbit);
+                    [group.link.up_kbit, group.link.down_kbit] = profile.planned_kbit();
                 }
                 group.members.push((peer.id, profile));
             }

@@ -2,7 +2,7 @@
 
 use super::Lane;
 use super::parity::Recent;
-use crate::network::wire::{Ack, Data, MAX_ISLANDS, Parity, Urgency};
+use crate::network::wire::{Ack, Data, MAX_ISLANDS, Parity, Receipt, Urgency};
 use crate::time::Time;
 use std::mem;
 use std::time::Duration;
@@ -15,7 +15,7 @@ const UNTRUSTED_AHEAD_BYTES: u64 = 64 << 10;
 /// nothing is allocated for it before it arrives.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// During a transfer, this much earns an acknowledgement at once.
-const ACK_EVERY_BYTES: usize = 24 << 10;
+pub const ACK_EVERY_BYTES: usize = 24 << 10;
 /// How many packets a sign of reordering is remembered for.
 const REORDER_MEMORY: u64 = 256;
 
@@ -48,6 +48,9 @@ pub struct Inbox {
     framer: Option<Framer>,
     newest: u64,
     newest_at: Time,
+    receipt: Receipt,
+    /// Of all the session's packets, headers included.
+    pub received_bytes: u64,
     reordered_until: u64,
     ack_delay: Duration,
     ack_at: Time,
@@ -63,6 +66,8 @@ impl Inbox {
             framer: Some(Framer::default()),
             newest: 0,
             newest_at: now,
+            receipt: Receipt::default(),
+            received_bytes: 0,
             reordered_until: 0,
             ack_delay,
             ack_at: Time::NEVER,
@@ -73,7 +78,7 @@ impl Inbox {
     pub fn receive(&mut self, now: Time, data: &Data<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let skipped = data.number > self.newest + 1;
         if data.number > self.newest {
-            (self.newest, self.newest_at) = (data.number, now);
+            (self.newest, self.newest_at, self.receipt) = (data.number, now, Receipt::new(now, self.received_bytes));
         } else if data.number < self.newest {
             self.reordered_until = self.newest + REORDER_MEMORY;
         }
@@ -164,6 +169,7 @@ impl Inbox {
         Ack {
             number: self.newest,
             delay_micros: now.micros.saturating_sub(self.newest_at.micros),
+            receipt: self.receipt,
             through: self.through,
             islands: self.islands.iter().map(|(start, bytes)| *start..start + bytes.len() as u64).collect(),
             reordered: self.newest < self.reordered_until,

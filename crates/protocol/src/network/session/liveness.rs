@@ -4,7 +4,7 @@
 //! cost, and an idle one is asked after only now and then. A silent link is probed at a steady rate, with no backoff,
 //! because the wait for the next probe is added to every edit that an outage held up.
 
-use super::pace::Rtt;
+use super::rtt::Rtt;
 use crate::network::wire::Urgency;
 use crate::time::Time;
 use std::time::Duration;
@@ -22,6 +22,7 @@ const BUSY_GAP_MICROS: u64 = 3_000_000;
 const BRISK_PROBE: Duration = Duration::from_millis(100);
 /// On a very thin link, probes are spaced to take about a fortieth of it: the site's other sessions may still need it.
 const PROBE_AT_ONE_KBIT: Duration = Duration::from_secs(30);
+const PROBES_PER_ROUND_TRIP: u32 = 10;
 const BRISK_FOR: Duration = Duration::from_secs(3600);
 const STEADY_PROBE: Duration = Duration::from_secs(1);
 /// The end that did not dial joins in, so that the other need not wait a round trip to send its own backlog: on a busy
@@ -68,13 +69,13 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    pub fn new(now: Time, dials: bool, local: bool, kbit: u32) -> Liveness {
+    pub fn new(now: Time, dials: bool, local: bool) -> Liveness {
         let keepalive = if local { LOCAL_KEEPALIVE } else { KEEPALIVE };
         Liveness {
             state: State::Alive,
             dials,
             keepalive: if dials { keepalive } else { keepalive + Duration::from_secs(5) },
-            brisk_probe: (PROBE_AT_ONE_KBIT / kbit.max(1)).clamp(BRISK_PROBE, STEADY_PROBE),
+            brisk_probe: BRISK_PROBE,
             lag: Duration::ZERO,
             heard_at: now,
             mean_gap_micros: BUSY_GAP_MICROS / 2,
@@ -104,6 +105,12 @@ impl Liveness {
 
     pub fn allow_for(&mut self, lag: Duration) {
         self.lag = lag;
+    }
+
+    /// Probes that crowd a thin link, or only join its queue, would make it look dead.
+    pub fn suit_probes_to(&mut self, kbit: u32, rtt: Duration) {
+        let spacing = (PROBE_AT_ONE_KBIT / kbit.max(1)).max(rtt / PROBES_PER_ROUND_TRIP);
+        self.brisk_probe = spacing.clamp(BRISK_PROBE, STEADY_PROBE);
     }
 
     pub fn expect_little(&mut self) {

@@ -3,11 +3,16 @@
 //! It survives any outage: nothing times out, and since [`Session::room`] closes when acknowledgements stop, little is
 //! held meanwhile. It ends only when one end says so, or restarts.
 
+mod congestion;
+mod growth;
 mod inbox;
 mod liveness;
+mod mtu;
 mod outbox;
 mod pace;
 mod parity;
+mod path;
+mod rtt;
 
 pub use inbox::{Garbled, Reader, Trust};
 pub use pace::{Pacer, TurnLength};
@@ -16,11 +21,13 @@ use super::event::Traffic;
 use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;
-use inbox::Inbox;
+use congestion::Congestion;
+use inbox::{ACK_EVERY_BYTES, Inbox};
 use liveness::{Lapse, Liveness};
-use outbox::Outbox;
-use pace::{Pace, Rtt};
+use mtu::Mtu;
+use outbox::{Outbox, Progress};
 use parity::Guard;
+use rtt::Rtt;
 use std::time::Duration;
 
 /// An acknowledgement of its own costs as much as some twenty edits, so it waits for a packet to ride on.
@@ -71,7 +78,8 @@ pub struct Terms {
     pub local: bool,
     /// This end can reach the other whenever it likes, and so does the probing.
     pub dials: bool,
-    pub kbit: u32,
+    /// What is configured for our uplink and for their downlink.
+    pub caps_kbit: [Option<u32>; 2],
     pub rtt: Duration,
 }
 
@@ -81,7 +89,8 @@ pub struct Session {
     inbox: Inbox,
     outbox: Outbox,
     guard: Guard,
-    pace: Pace,
+    congestion: Congestion,
+    mtu: Mtu,
     rtt: Rtt,
     liveness: Liveness,
     window_bytes: u64,
@@ -91,7 +100,6 @@ pub struct Session {
     pub transfer_since: Option<Time>,
     /// Headers included.
     pub sent_bytes: u64,
-    pub received_bytes: u64,
 }
 
 impl Session {
@@ -102,22 +110,24 @@ impl Session {
             inbox: Inbox::new(now, ack_delay(terms.local)),
             outbox: Outbox::default(),
             guard: Guard::default(),
-            pace: Pace::new(now, terms.kbit),
+            congestion: Congestion::new(now, terms.caps_kbit, terms.local, terms.rtt),
+            mtu: Mtu::default(),
             rtt: Rtt::new(terms.rtt),
-            liveness: Liveness::new(now, terms.dials, terms.local, terms.kbit),
+            liveness: Liveness::new(now, terms.dials, terms.local),
             window_bytes: 0,
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
             transfer_since: None,
             sent_bytes: 0,
-            received_bytes: 0,
         };
         session.size_window();
         session
     }
 
     fn size_window(&mut self) {
-        let window_bytes = self.pace.window_bytes(&self.rtt, ack_delay(self.local) + self.lag().min(WINDOW_LAG));
+        self.liveness.suit_probes_to(self.bytes_per_second().div_ceil(125) as u32, self.rtt.usual());
+        let window_bytes =
+            self.congestion.window_bytes(ack_delay(self.local), ACK_EVERY_BYTES as u64, self.lag().min(WINDOW_LAG));
         self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
     }
 
@@ -182,7 +192,17 @@ impl Session {
     }
 
     pub fn bytes_per_second(&self) -> u64 {
-        self.pace.pacer.bytes_per_second()
+        self.congestion.pacer.bytes_per_second()
+    }
+
+    /// Headers included.
+    pub fn received_bytes(&self) -> u64 {
+        self.inbox.received_bytes
+    }
+
+    /// Call it for each of the session's packets, before it is read.
+    pub fn count_received(&mut self, packet_bytes: usize) {
+        self.inbox.received_bytes += (packet_bytes + CARRIER_BYTES) as u64;
     }
 
     pub fn queued_bytes(&self) -> u64 {
@@ -246,14 +266,14 @@ impl Session {
     }
 
     pub fn set_turn(&mut self, turn: TurnLength) {
-        self.pace.turn = turn;
+        self.congestion.turn = turn;
     }
 
     /// It opens only when the queue is down to its last packet and a turn's worth, so that messages are not cut small.
     pub fn has_room(&self) -> bool {
         let is_doubtful = self.liveness.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
         let enough_bytes =
-            MAX_PACKET_BYTES as u64 + self.pace.pacer.bytes_in(self.pace.turn).min(self.window_bytes / 2);
+            MAX_PACKET_BYTES as u64 + self.congestion.pacer.bytes_in(self.congestion.turn).min(self.window_bytes / 2);
         !self.liveness.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < enough_bytes
     }
 
@@ -261,7 +281,11 @@ impl Session {
     pub fn room(&self, share_bytes_per_second: u64) -> usize {
         let rate =
             if self.local { self.bytes_per_second() } else { self.bytes_per_second().min(share_bytes_per_second) };
-        if self.has_room() { (rate / 5).clamp(QUEUE_BYTES.0, QUEUE_BYTES.1) as usize } else { 0 }
+        if self.has_room() {
+            (rate / 5).min(self.window_bytes / 2).clamp(QUEUE_BYTES.0, QUEUE_BYTES.1) as usize
+        } else {
+            0
+        }
     }
 
     pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
@@ -270,11 +294,14 @@ impl Session {
         if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
             let sent_at = progress.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
-            let rtt_micros = sent_at.map(|at| now.micros.saturating_sub(at.micros + segment.ack.delay_micros));
-            if let Some(micros) = rtt_micros {
-                self.rtt.sample(now, micros);
+            let rtt = sent_at.map(|at| (now - at).saturating_sub(Duration::from_micros(segment.ack.delay_micros)));
+            rtt.into_iter().for_each(|rtt| self.rtt.sample(rtt));
+            // Nor does what the outage swallowed say anything about the link's rate.
+            let measured = if was_stalled { Progress { lost_packets: 0, ..progress } } else { progress };
+            self.congestion.observe(now, &measured, segment.ack.receipt, rtt, self.outbox.flight_bytes());
+            if self.mtu.observe(now, &progress) {
+                self.congestion.forget_losses(now);
             }
-            self.pace.observe(now, &progress, rtt_micros, &self.rtt);
             self.guard.observe(progress.delivered_packets, progress.lost_packets);
             self.size_window();
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
@@ -282,7 +309,7 @@ impl Session {
         }
         if was_stalled && (resumes || !self.liveness.is_stalled()) {
             self.outbox.presume_lost(u64::MAX);
-            self.pace.forget_round(now);
+            self.congestion.forget_losses(now);
             self.liveness.start_afresh(now);
             self.guard.hurry(now);
         }
@@ -316,8 +343,8 @@ impl Session {
     fn data_at(&self, uplink: &Pacer) -> Time {
         match (self.is_backlogged(), self.local) {
             (false, _) => Time::NEVER,
-            (true, true) => self.pace.pacer.free_at(),
-            (true, false) => self.pace.pacer.free_at().max(uplink.free_at()),
+            (true, true) => self.congestion.free_at(),
+            (true, false) => self.congestion.free_at().max(uplink.free_at()),
         }
     }
 
@@ -339,12 +366,14 @@ impl Session {
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
         let cost = packet.len() + CARRIER_BYTES;
         self.sent_bytes += cost as u64;
-        self.pace.pacer.charge(now, cost, self.pace.turn);
+        self.congestion.pacer.charge(now, cost, self.congestion.turn);
         if !self.local {
-            uplink.charge(now, cost, self.pace.turn);
+            uplink.charge(now, cost, self.congestion.turn);
         }
-        if packet.len() == MAX_PACKET_BYTES && self.data_at(uplink) > now {
-            self.pace.note_backlog();
+        if self.outbox.queued_bytes() == 0 {
+            self.congestion.note_sent_all(now);
+        } else if self.data_at(uplink) > now && !self.is_stalled() {
+            self.congestion.note_backlog(now);
         }
         Some(packet)
     }
@@ -359,13 +388,15 @@ impl Session {
     fn next_segment(&mut self, now: Time, uplink: &Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let has_data = now >= self.data_at(uplink);
         let urgency = if now >= self.probe_at(uplink) { self.liveness.take_urgency(now) } else { Urgency::Ordinary };
+        let decides_trial = has_data && self.congestion.resume();
+        let urgency = if decides_trial && urgency == Urgency::Ordinary { Urgency::Probe } else { urgency };
         let is_numbered = has_data || urgency != Urgency::Ordinary;
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
         }
         // A long transfer is better off with the whole link than with a shorter tail.
         let is_hurried = self.guard.is_hurried(now);
-        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.pace.is_in_bulk());
+        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
         let is_guarded = has_data && !self.local && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
         let fresh = self.outbox.fresh_offset();
@@ -377,7 +408,7 @@ impl Session {
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + CARRIER_BYTES) as u64;
 
         if has_data {
-            let carried = self.outbox.fill(now, &mut packet, repeated);
+            let carried = self.outbox.fill(now, &mut packet, self.mtu.packet_bytes(now), repeated);
             traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;
             let covered = if is_hurried { carried } else { fresh..carried.end };
@@ -389,8 +420,11 @@ impl Session {
         }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
-            self.liveness
-                .expect(now + (self.rtt.longest() + held_for + self.pace.crossing(packet.len() + CARRIER_BYTES)));
+            self.liveness.expect(
+                now + (self.rtt.longest()
+                    + held_for
+                    + self.congestion.pacer.time_for((packet.len() + CARRIER_BYTES) as u64)),
+            );
         }
         Some(packet)
     }

@@ -14,8 +14,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-/// An outage of days sends a million pings. Only the last few can still be answered.
-const REMEMBERED_PINGS: usize = 8;
+/// An outage of days sends a million pings. Only these can still be answered, from the far side of a deep queue.
+const REMEMBERED_PINGS: usize = 512;
+/// However long its acknowledgement, a packet has room for this much data.
+const LEAST_ROOM_BYTES: usize = 2 * REPEATED_BYTES as usize;
 /// The buffer gives back what it grew by for a large message.
 const RESTING_CAPACITY_BYTES: usize = 16 << 10;
 
@@ -23,10 +25,11 @@ struct Sent {
     number: u64,
     at: Time,
     bytes: Range<u64>,
+    packet_bytes: usize,
 }
 
 /// What one acknowledgement taught us.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Progress {
     /// When the newest packet that it names was sent, if we remember.
     pub sent_at: Option<Time>,
@@ -34,6 +37,9 @@ pub struct Progress {
     pub delivered_bytes: u64,
     pub delivered_packets: u32,
     pub lost_packets: u32,
+    pub largest_delivered: usize,
+    /// The size of that packet, and when it was sent.
+    pub largest_lost: Option<(usize, Time)>,
 }
 
 #[derive(Default)]
@@ -47,6 +53,7 @@ pub struct Outbox {
     acknowledged_number: u64,
     flight: VecDeque<Sent>,
     flight_bytes: u64,
+    /// When each was sent, by number. Packets that were presumed lost are among them, since they may only be late.
     pings: VecDeque<(u64, Time)>,
     /// Sorted and apart.
     lost: VecDeque<Range<u64>>,
@@ -95,7 +102,7 @@ impl Outbox {
 
     pub fn is_ready(&self, window_bytes: u64) -> bool {
         let has_fresh = self.fresh < self.end().min(self.through + MAX_AHEAD_BYTES / 2);
-        !self.lost.is_empty() || (has_fresh && self.flight_bytes < window_bytes)
+        (has_fresh || !self.lost.is_empty()) && self.flight_bytes < window_bytes
     }
 
     /// Where the next packet's bytes start.
@@ -114,9 +121,10 @@ impl Outbox {
 
     /// Appends `repeated` bytes from before [`Self::next_offset`] to a packet, and then as many as fit from there on.
     /// Returns the stretch of the latter.
-    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, repeated: u64) -> Range<u64> {
+    pub fn fill(&mut self, now: Time, packet: &mut Vec<u8>, packet_bytes: usize, repeated: u64) -> Range<u64> {
         let (start, was_fresh) = (self.next_offset(), self.fresh);
-        let mut end = self.end().min(start - repeated + (MAX_PACKET_BYTES - packet.len()) as u64);
+        let room = packet_bytes.saturating_sub(packet.len()).max(LEAST_ROOM_BYTES);
+        let mut end = self.end().min(start - repeated + room as u64);
         if start < was_fresh {
             let lost = &mut self.lost[0];
             if lost.end < was_fresh {
@@ -133,9 +141,14 @@ impl Outbox {
             *began = Some(now);
         }
         self.last_number += 1;
-        self.flight.push_back(Sent { number: self.last_number, at: now, bytes: start..end });
         self.flight_bytes += end - start;
         self.slices(start - repeated..end).into_iter().for_each(|bytes| packet.extend_from_slice(bytes));
+        self.flight.push_back(Sent {
+            number: self.last_number,
+            at: now,
+            bytes: start..end,
+            packet_bytes: packet.len(),
+        });
         start..end
     }
 
@@ -164,10 +177,14 @@ impl Outbox {
 
     pub fn record_ping(&mut self, now: Time) {
         self.last_number += 1;
+        self.remember(self.last_number, now);
+    }
+
+    fn remember(&mut self, number: u64, sent_at: Time) {
         if self.pings.len() == REMEMBERED_PINGS {
             self.pings.pop_front();
         }
-        self.pings.push_back((self.last_number, now));
+        self.pings.insert(self.pings.partition_point(|&(other, _)| other < number), (number, sent_at));
     }
 
     /// `None` if it names no newer packet than those before it.
@@ -194,6 +211,9 @@ impl Outbox {
         while let Some((number, at)) = self.pings.pop_front_if(|(number, _)| *number <= ack.number) {
             progress.sent_at = Some(at).filter(|_| number == ack.number);
         }
+        if self.pings.is_empty() {
+            self.pings.shrink_to(8);
+        }
         if let Ok(at) = self.flight.binary_search_by_key(&ack.number, |sent| sent.number) {
             progress.sent_at = Some(self.flight[at].at);
         }
@@ -206,9 +226,11 @@ impl Outbox {
             let sent = self.flight.pop_front().expect("it was just counted");
             if self.land(&sent) {
                 progress.delivered_packets += 1;
-                progress.delivered_bytes += sent.bytes.end - sent.bytes.start + CARRIER_BYTES as u64;
+                progress.delivered_bytes += (sent.packet_bytes + CARRIER_BYTES) as u64;
+                progress.largest_delivered = progress.largest_delivered.max(sent.packet_bytes);
             } else {
                 progress.lost_packets += 1;
+                progress.largest_lost = progress.largest_lost.max(Some((sent.packet_bytes, sent.at)));
             }
         }
         is_news.then_some(progress)
@@ -219,6 +241,7 @@ impl Outbox {
         let keep = self.flight_bytes.saturating_sub(bytes);
         while let Some(sent) = self.flight.pop_front_if(|_| self.flight_bytes > keep) {
             self.land(&sent);
+            self.remember(sent.number, sent.at);
         }
     }
 

@@ -1,0 +1,371 @@
+//! How fast a session sends. It finds the rate by itself, and a configured one is only a cap.
+//!
+//! While there is more to send and nothing queues, the rate grows, ever faster. It is cut to what arrives when packets
+//! queue for too long, when one is lost from a queue, or when many more are lost than usual. A stray loss on an empty
+//! link is ignored, since satellite links have those at any rate.
+//!
+//! Every cut is a **trial**. The session pauses until its own packets have left the queue, and the next one shows what
+//! delay remains. That is the route's, or another sender's, and becomes the [`Path`]'s floor. If the cut did not help, it
+//! is undone. The session may then queue as much as the others do, which gives it about an equal share.
+
+use super::growth::Growth;
+use super::outbox::Progress;
+use super::pace::{Pacer, TurnLength};
+use super::path::{Path, Sample};
+use crate::identity::ASSUMED_KBIT;
+use crate::network::wire::{CARRIER_BYTES, MAX_PACKET_BYTES, Receipt};
+use crate::time::Time;
+use std::time::Duration;
+
+const FULL_PACKET_BYTES: u64 = (MAX_PACKET_BYTES + CARRIER_BYTES) as u64;
+/// What a link of unknown rate gets before anything has arrived. A slower one may take a minute over it.
+const FIRST_WINDOW_BYTES: u64 = 10 * FULL_PACKET_BYTES;
+/// No more than this much of the trusted rate is in flight before any of it has arrived.
+const TRUSTED_SPAN: Duration = Duration::from_millis(2500);
+/// On a shared link, only one overflow in so many has a pause. It finds out whether the others are still there.
+const OVERFLOWS_PER_PAUSE: u32 = 8;
+/// A round is a round trip, but no shorter than this. Nor is a rate measured over less.
+const SHORTEST_ROUND: Duration = Duration::from_millis(100);
+/// Any delay may be out by this much.
+const CLOCK_NOISE: Duration = Duration::from_millis(20);
+/// The share of lost packets is taken over this many at least.
+const PACKETS_PER_TALLY: u32 = 24;
+/// In thousandths: how much more than usual must be lost, in two tallies running, to cut the rate.
+const HEAVY_LOSS: u32 = 125;
+
+/// What happens during about one round trip.
+#[derive(Default)]
+struct Round {
+    began: Time,
+    first: Option<Sample>,
+    delivered_bytes: u64,
+    lost_packets: u32,
+    delivered_packets: u32,
+}
+
+#[derive(Default)]
+struct LastRound {
+    /// When its first packet was sent.
+    sent_from: Time,
+    delivered_bytes: u64,
+    delivery_rate: u64,
+    was_mostly_lost: bool,
+}
+
+/// The latest stretch of time in which there was more to send than the rate or the window allowed.
+#[derive(Default)]
+struct Backlog {
+    from: Time,
+    /// [`Time::NEVER`] while it lasts.
+    until: Time,
+}
+
+/// The share of packets that is lost, in thousandths.
+#[derive(Default)]
+struct Loss {
+    judged: u32,
+    lost: u32,
+    usual: u32,
+    /// The first of the tallies that were heavy, running.
+    heavy_since: Option<Sample>,
+}
+
+#[derive(Clone, Copy)]
+enum Cause {
+    /// Packets waited this long.
+    Queue(Duration),
+    /// One was lost from a queue. TCP gives way then, so this cut is never undone.
+    Overflow,
+    /// This share was lost, as at a policer, which has no queue.
+    Loss(u32),
+}
+
+struct Trial {
+    cause: Cause,
+    /// The rate and the capacity before the cut.
+    before: (u64, u64),
+    /// None if there is no pause.
+    delivery_rate: Option<u64>,
+    resumes_at: Time,
+    has_resumed: bool,
+}
+
+/// Rates are bytes a second, headers included.
+pub struct Congestion {
+    pub pacer: Pacer,
+    pub turn: TurnLength,
+    cap: u64,
+    /// What the link was last seen to carry. A cut that had no backlog to measure by leaves it alone.
+    capacity: u64,
+    /// What may be sent with no sign that the link still carries it.
+    trusted_rate: u64,
+    /// Grows by all that arrives.
+    first_window_bytes: u64,
+    path: Path,
+    round: Round,
+    last_round: LastRound,
+    growth: Growth,
+    backlog: Backlog,
+    /// The first of the samples that waited too long, running.
+    queued_since: Option<Sample>,
+    loss: Loss,
+    overflows: u32,
+    trial: Option<Trial>,
+}
+
+impl Congestion {
+    /// A ship that is back has no time for a slow start, so a session starts at its cap, or at an ordinary ship's rate.
+    pub fn new(now: Time, caps_kbit: [Option<u32>; 2], is_local: bool, rtt: Duration) -> Congestion {
+        let pacer = Pacer::for_link(caps_kbit.map(|cap| cap.unwrap_or(ASSUMED_KBIT)).into_iter().min());
+        let [cap, ordinary] = [caps_kbit.into_iter().flatten().min(), Some(ASSUMED_KBIT)]
+            .map(|it| Pacer::for_link(it).bytes_per_second());
+        Congestion {
+            capacity: pacer.bytes_per_second(),
+            pacer,
+            turn: TurnLength::default(),
+            cap,
+            trusted_rate: if is_local { cap } else { ordinary },
+            first_window_bytes: if is_local || cap <= ordinary { u64::MAX } else { FIRST_WINDOW_BYTES },
+            path: Path::new(rtt),
+            round: Round { began: now, ..Round::default() },
+            last_round: LastRound { sent_from: now, ..LastRound::default() },
+            growth: Growth::SLOW_START,
+            backlog: Backlog::default(),
+            queued_since: None,
+            loss: Loss::default(),
+            overflows: 0,
+            trial: None,
+        }
+    }
+
+    /// When the next packet of data may go.
+    pub fn free_at(&self) -> Time {
+        self.pacer.free_at().max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
+    }
+
+    /// The most that may be in flight. It binds when acknowledgements are late, and while a fast link gets going: it may
+    /// have failed over since it was last used, and whatever it has been given holds up all that follows.
+    pub fn window_bytes(&self, ack_delay: Duration, ack_every_bytes: u64, lag: Duration) -> u64 {
+        let span = self.path.clear_rtt() * 5 / 4 + self.tolerated_queue() + lag + 2 * self.turn.duration();
+        let at = |rate, span| bytes_in(rate, span) + bytes_in(rate, ack_delay).min(ack_every_bytes) + FULL_PACKET_BYTES;
+        let proven = at(self.trusted_rate, span.min(TRUSTED_SPAN + lag))
+            + 2 * self.last_round.delivered_bytes.max(self.round.delivered_bytes);
+        at(self.pacer.bytes_per_second(), span).min(proven).min(self.first_window_bytes)
+    }
+
+    /// A wait that says nothing, since our own bursts and the size of a packet can cause it.
+    fn slight_queue(&self) -> Duration {
+        self.pacer.burst() + self.noise()
+    }
+
+    fn noise(&self) -> Duration {
+        CLOCK_NOISE + self.pacer.time_for(FULL_PACKET_BYTES) + self.path.jitter() + self.turn.duration()
+    }
+
+    fn tolerated_queue(&self) -> Duration {
+        (2 * self.pacer.burst()).max(self.path.others_queue()) + self.noise()
+    }
+
+    fn is_shared(&self) -> bool {
+        self.path.others_queue() > self.slight_queue()
+    }
+
+    /// Call it after each packet that leaves more waiting than the rate or the window allows.
+    pub fn note_backlog(&mut self, now: Time) {
+        if !self.has_backlog(now) {
+            self.backlog.from = now;
+        }
+        self.backlog.until = Time::NEVER;
+    }
+
+    /// Call it after each packet that leaves nothing waiting.
+    pub fn note_sent_all(&mut self, now: Time) {
+        self.backlog.until = self.backlog.until.min(now);
+    }
+
+    fn has_backlog(&self, now: Time) -> bool {
+        self.backlog.until != Time::default() && now - self.backlog.until <= self.slight_queue()
+    }
+
+    /// Whether what was sent from then on measures the link, and not how little there was to send.
+    fn was_backlogged_at(&self, sent_at: Time) -> bool {
+        self.backlog.from <= sent_at + self.slight_queue() && self.backlog.until >= sent_at
+    }
+
+    /// A transfer has filled the link for more than a round trip.
+    pub fn is_in_bulk(&self, now: Time) -> bool {
+        self.has_backlog(now) && now - self.backlog.from > self.path.clear_rtt()
+    }
+
+    /// Call it for each packet of data. True for the one that decides a trial, which should be acknowledged at once.
+    pub fn resume(&mut self) -> bool {
+        self.trial.as_mut().is_some_and(|trial| !std::mem::replace(&mut trial.has_resumed, true))
+    }
+
+    /// What an outage swallowed, or a narrow path, says nothing about the rate.
+    pub fn forget_losses(&mut self, now: Time) {
+        (self.round, self.backlog) = (Round { began: now, ..Round::default() }, Backlog::default());
+        self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
+        if let Some(trial) = self.trial.take_if(|trial| matches!(trial.cause, Cause::Loss(_))) {
+            self.undo(&trial);
+        }
+    }
+
+    /// Takes in an acknowledgement, after which `flight_bytes` are still under way.
+    pub fn observe(
+        &mut self,
+        now: Time,
+        progress: &Progress,
+        receipt: Receipt,
+        rtt: Option<Duration>,
+        flight_bytes: u64,
+    ) {
+        let Some(sent_at) = progress.sent_at else { return };
+        let sample = self.path.observe(sent_at, receipt, rtt);
+        self.first_window_bytes = self.first_window_bytes.saturating_add(progress.delivered_bytes);
+        self.round.delivered_bytes += progress.delivered_bytes;
+        self.round.delivered_packets += progress.delivered_packets;
+        self.round.lost_packets += progress.lost_packets;
+        if self.trial.is_some() {
+            self.judge_trial(now, &sample, progress);
+        } else if let Some((cause, since, delivery_rate)) = self.find_cause(&sample, progress) {
+            self.cut(now, cause, since, delivery_rate);
+        }
+        self.drain(now, flight_bytes);
+        let first = *self.round.first.get_or_insert(sample);
+        if sent_at >= self.round.began && now - self.round.began >= SHORTEST_ROUND {
+            self.last_round = LastRound {
+                sent_from: first.sent_at,
+                delivered_bytes: self.round.delivered_bytes,
+                delivery_rate: sample.rate_since(&first),
+                was_mostly_lost: self.round.lost_packets > 3 * self.round.delivered_packets,
+            };
+            if self.trial.is_none() {
+                self.grow(now);
+            }
+            self.round = Round { began: now, first: Some(sample), ..Round::default() };
+        }
+    }
+
+    /// A reason to cut the rate, and the rate at which packets have arrived that were sent from some time on.
+    fn find_cause(&mut self, sample: &Sample, progress: &Progress) -> Option<(Cause, Time, u64)> {
+        let queue = self.path.queue();
+        self.queued_since = (queue > self.tolerated_queue()).then(|| self.queued_since.unwrap_or(*sample));
+        let is_lasting = |first: &Sample| sample.time_since(first) >= SHORTEST_ROUND + self.path.jitter();
+        if let Some(first) = self.queued_since.filter(is_lasting) {
+            return Some((Cause::Queue(queue), first.sent_at, sample.rate_since(&first)));
+        }
+        let is_full = queue > self.noise() && queue + self.path.others_queue() > self.slight_queue();
+        let is_overflow = progress.lost_packets > 0 && is_full && self.queued_since.is_none();
+        if is_overflow && self.was_backlogged_at(self.last_round.sent_from) {
+            return Some((Cause::Overflow, self.last_round.sent_from, self.last_round.delivery_rate));
+        }
+        let share = self.loss.tally(progress)?;
+        if share <= self.loss.usual * 3 / 2 + HEAVY_LOSS {
+            (self.loss.usual, self.loss.heavy_since) = ((7 * self.loss.usual + share) / 8, None);
+            return None;
+        }
+        let first = *self.loss.heavy_since.get_or_insert(*sample);
+        is_lasting(&first).then(|| (Cause::Loss(share), first.sent_at, sample.rate_since(&first)))
+    }
+
+    fn cut(&mut self, now: Time, cause: Cause, since: Time, delivery_rate: u64) {
+        // A configured rate may be far out, and one that was found may be from before a failover.
+        let rate = self.pacer.bytes_per_second().min(self.trusted_rate.max(delivery_rate * 9 / 8));
+        let is_measured = self.was_backlogged_at(since);
+        let before = (if is_measured { rate.min(2 * delivery_rate) } else { rate }, self.capacity);
+        self.set_rate(match cause {
+            Cause::Overflow if self.last_round.was_mostly_lost => (rate * 3 / 4).min(2 * delivery_rate),
+            Cause::Overflow => rate * 3 / 4,
+            _ if is_measured => delivery_rate.min(rate) * 9 / 10,
+            _ => (delivery_rate.min(rate) * 9 / 10).max(rate / 2),
+        });
+        if is_measured {
+            self.capacity = self.pacer.bytes_per_second();
+        }
+        self.overflows = if matches!(cause, Cause::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
+        let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
+        self.trial = Some(Trial { cause, before, delivery_rate, resumes_at: now, has_resumed: false });
+        (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
+        self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
+    }
+
+    /// Pauses until a little less is in flight than an empty link holds.
+    fn drain(&mut self, now: Time, flight_bytes: u64) {
+        if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.has_resumed)
+            && let Some(rate) = trial.delivery_rate
+        {
+            let flight = Duration::from_micros(flight_bytes * 1_000_000 / rate);
+            trial.resumes_at = now + flight.saturating_sub(self.path.clear_rtt() * 7 / 8).min(2 * self.path.queue());
+            self.round.began = trial.resumes_at;
+        }
+    }
+
+    fn judge_trial(&mut self, now: Time, sample: &Sample, progress: &Progress) {
+        let Some(trial) = self.trial.as_ref().filter(|trial| sample.sent_at >= trial.resumes_at) else { return };
+        // On a thin link, a full packet takes seconds longer than a ping with no queue at all.
+        let residue = self.path.queue().saturating_sub(self.pacer.time_for(FULL_PACKET_BYTES));
+        let has_helped = match trial.cause {
+            Cause::Queue(queue) => residue < queue / 2,
+            Cause::Overflow => true,
+            Cause::Loss(share) => {
+                let Some(share_now) = self.loss.tally(progress) else { return };
+                self.loss.usual = share_now;
+                share_now < share / 2
+            }
+        };
+        let Some(trial) = self.trial.take() else { return };
+        if trial.delivery_rate.is_some() {
+            self.path.raise_floor(residue);
+        }
+        if !has_helped {
+            self.undo(&trial);
+        }
+        if matches!(trial.cause, Cause::Overflow) || self.is_shared() {
+            let cut_at = trial.resumes_at.min(now);
+            self.growth = Growth::Shared { cut_at, from: trial.before.0, to: self.pacer.bytes_per_second() };
+        }
+    }
+
+    fn undo(&mut self, trial: &Trial) {
+        self.set_rate(trial.before.0);
+        self.capacity = trial.before.1;
+    }
+
+    /// Ends a round.
+    fn grow(&mut self, now: Time) {
+        let (rate, queue) = (self.pacer.bytes_per_second(), self.path.queue());
+        if queue > self.slight_queue() {
+            self.growth.slow_down();
+        }
+        if queue > (self.tolerated_queue() + self.noise()) / 2 || self.loss.heavy_since.is_some() {
+            return;
+        }
+        if self.backlog.until >= self.last_round.sent_from {
+            let next = self.growth.next(now, rate, self.path.clear_rtt() + queue);
+            // A rate that something else keeps from being used is not known to be there.
+            self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate)));
+            self.capacity = self.capacity.max(rate);
+        } else {
+            self.set_rate((rate + rate / 8).min(rate.max(self.capacity)));
+        }
+    }
+
+    fn set_rate(&mut self, rate: u64) {
+        self.pacer.set_rate(rate.min(self.cap));
+    }
+}
+
+impl Loss {
+    /// Returns the share that was lost, whenever enough packets have been counted.
+    fn tally(&mut self, progress: &Progress) -> Option<u32> {
+        self.judged += progress.delivered_packets + progress.lost_packets;
+        self.lost += progress.lost_packets;
+        let is_complete = self.judged >= PACKETS_PER_TALLY;
+        is_complete.then(|| std::mem::take(&mut self.lost) * 1000 / std::mem::take(&mut self.judged))
+    }
+}
+
+fn bytes_in(rate: u64, time: Duration) -> u64 {
+    rate.saturating_mul(time.as_micros() as u64) / 1_000_000
+}

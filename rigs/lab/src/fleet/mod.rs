@@ -7,6 +7,7 @@ mod after_poll;
 mod client;
 mod damage;
 mod faults;
+mod modems;
 mod settings;
 mod trace;
 mod verdict;
@@ -15,6 +16,7 @@ mod waits;
 
 pub use client::Reading;
 pub use faults::{Crash, Weather};
+pub use modems::Crowding;
 pub use waits::{LONG_WAIT, Stated};
 
 use crate::chance::generator;
@@ -49,6 +51,7 @@ pub struct Plan {
     /// The site of each peer.
     pub sites: Vec<usize>,
     /// The rate that each site's peers keep to, the fastest first. The last also stands for all further sites.
+    /// Zero tells them nothing.
     pub site_kbit: Vec<u32>,
     /// How many of the peers are members from the start. The others wait for [`Fleet::join`].
     pub founders: usize,
@@ -115,6 +118,7 @@ pub struct Fleet {
     now: Time,
     rng: SmallRng,
     pub weather: Weather,
+    modems: modems::Modems,
     /// `cut[from][to]`
     cut: Vec<Vec<bool>>,
     /// No packet passes to or from this peer, whatever is healed.
@@ -181,6 +185,7 @@ impl Fleet {
             now: START,
             rng: generator(plan.seed, "fleet", 0),
             weather: Weather::FAIR,
+            modems: modems::Modems::default(),
             cut: vec![vec![false; count]; count],
             away: None,
             under_way: EventQueue::default(),
@@ -295,10 +300,14 @@ impl Fleet {
 
     fn send(&mut self, at: Time, packet: Packet) {
         let Weather { latency, jitter, loss, duplicates, stragglers } = self.weather;
-        let is_local = self.plan.sites[packet.from] == self.plan.sites[packet.to];
+        let sites = [packet.from, packet.to].map(|peer| self.plan.sites[peer]);
+        let is_local = sites[0] == sites[1];
         if self.is_cut(packet.from, packet.to) || self.rng.random_bool(loss) {
             return;
         }
+        let Some(at) = (if is_local { Some(at) } else { self.modems.pass(at, sites, packet.bytes.len()) }) else {
+            return;
+        };
         let twin = self.rng.random_bool(duplicates).then(|| Packet { bytes: packet.bytes.clone(), ..packet });
         for packet in twin.into_iter().chain([packet]) {
             let most_extra = if self.rng.random_bool(stragglers) { Weather::LONGEST_STRAGGLE } else { jitter };

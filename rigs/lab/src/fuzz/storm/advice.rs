@@ -17,7 +17,7 @@ impl Storm {
     /// Every wait must have a true reason, and end once its advice is followed.
     pub(super) fn follow_advice(&mut self) {
         self.fleet.say(format_args!("the storm is over, and nothing is mended"));
-        self.fleet.weather = Weather { latency: self.fleet.weather.latency, ..Weather::FAIR };
+        self.fleet.calm_weather();
         (0..self.invited).for_each(|peer| self.fleet.mend_disk(peer));
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);
         self.fleet.check_waits();

@@ -12,16 +12,20 @@ use std::time::Duration;
 const RESTARTS: [(u32, f64); 3] = [(40, 0.85), (250, 0.14), (2000, 0.01)];
 /// Nothing is pasted into a longer one, since the checks go through every text again and again.
 const LONGEST_TEXT: usize = 300;
-const THIN_KBIT: [u32; 3] = [2, 4, 12];
+pub(super) const THIN_KBIT: [u32; 3] = [2, 4, 12];
 /// For a removal, and the checkpoints that make stable what was deleted meanwhile.
 const CLEANUP_TAKES: Duration = Duration::from_secs(100);
 
-/// In one fleet of six, some sites or all take seconds over a single packet.
+/// In one fleet of six, some sites or all take seconds over a single packet. In one of the other eight, some or all
+/// are told no rate.
 pub(super) fn draw_site_kbit(seed: u64) -> Vec<u32> {
     let (mut rng, mut kbit) = (generator(seed, "links", 0), Vec::from(Plan::USUAL_KBIT));
     if rng.random_ratio(1, 6) {
         kbit.truncate(rng.random_range(0..kbit.len()));
         kbit.push(*THIN_KBIT.choose(&mut rng).expect("not empty"));
+    } else if rng.random_ratio(1, 8) {
+        kbit.truncate(rng.random_range(0..kbit.len()));
+        kbit.push(0);
     }
     kbit
 }
@@ -37,7 +41,7 @@ impl Storm {
     pub(super) fn outgrow_a_ship(&mut self, ashore: usize) -> bool {
         let thinnest = *self.plan.site_kbit.last().expect("not empty");
         let ship = (0..self.invited).max_by_key(|&peer| self.plan.sites[peer]).expect("there is a peer");
-        let is_thin = thinnest <= THIN_KBIT[1] && self.plan.sites[ship] + 1 >= self.plan.site_kbit.len();
+        let is_thin = THIN_KBIT[..2].contains(&thinnest) && self.plan.sites[ship] + 1 >= self.plan.site_kbit.len();
         if !is_thin || !self.maroon(ship) || self.adrift.contains(&ashore) || !self.restart_and_write(ashore, 150) {
             return false;
         }

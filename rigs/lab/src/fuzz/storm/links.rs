@@ -1,7 +1,7 @@
 //! The moves that cut links, and mend them.
 
 use super::Storm;
-use crate::fleet::Weather;
+use crate::fleet::{Crowding, Weather};
 use crate::host::Order;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -19,6 +19,23 @@ impl Storm {
         };
         self.fleet.say(format_args!("{weather:?}"));
         self.fleet.weather = weather;
+        true
+    }
+
+    /// A tunnel's MTU, the least that IPv4 allows, or an ordinary one again. It outlasts the storm.
+    pub(super) fn narrow_path(&mut self, peer: usize) -> bool {
+        self.fleet
+            .set_mtu(self.plan.sites[peer], *[1280, 1000, 576, 576, 1500].choose(&mut self.rng).expect("not empty"));
+        true
+    }
+
+    pub(super) fn crowd(&mut self, peer: usize) -> bool {
+        let crowding = Crowding {
+            kbit: *[22, 88, 352].choose(&mut self.rng).expect("not empty"),
+            queue: Duration::from_millis(*[250, 2000, 30_000].choose(&mut self.rng).expect("not empty")),
+            transfers: self.rng.random(),
+        };
+        self.fleet.crowd(self.plan.sites[peer], crowding);
         true
     }
 

@@ -44,6 +44,8 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: retry", 4.0, 0.7, Storm::retry),
     ("fuzz: watch", 6.0, 0.7, Storm::watch),
     ("fuzz: weather", 2.0, 0.6, Storm::change_weather),
+    ("fuzz: narrow path", 2.0, 0.15, Storm::narrow_path),
+    ("fuzz: link shared with TCP", 2.0, 0.15, Storm::crowd),
     ("fuzz: one-way cut", 4.0, 0.4, Storm::cut_one_way),
     ("fuzz: chain", 1.0, 0.25, Storm::chain),
     ("fuzz: partition", 3.0, 0.5, Storm::partition),
@@ -125,7 +127,9 @@ pub fn run(seed: u64, trace: bool) -> (Vec<String>, Counts) {
         storm.counts.insert("fuzz: all who hold the cut lose their disks", 1);
         storm.calm();
     }
-    storm.counts.insert("fuzz: thin links", (storm.plan.site_kbit != Plan::USUAL_KBIT).into());
+    storm
+        .counts
+        .insert("fuzz: thin links", storm.plan.site_kbit.iter().any(|kbit| limits::THIN_KBIT.contains(kbit)).into());
     let Storm { mut fleet, mut counts, writers, failures, .. } = storm;
     let misplaced = writers.places.broken(&mut fleet);
     counts.extend(fleet.counts().into_iter().filter(|(name, _)| !name.ends_with("bytes")));
@@ -220,7 +224,7 @@ impl Storm {
     fn calm(&mut self) -> bool {
         self.fleet.say(format_args!("calm"));
         self.heal(0);
-        self.fleet.weather = Weather { latency: self.fleet.weather.latency, ..Weather::FAIR };
+        self.fleet.calm_weather();
         for peer in 0..self.invited {
             self.fleet.give_up_errands(peer);
             self.fleet.mend_disk(peer);

@@ -32,10 +32,10 @@ pub struct Place {
     /// The address of the API and the page [default: 127.0.0.1:7700]
     #[arg(long, value_name = "ADDR")]
     http: Option<SocketAddr>,
-    /// The rate at which the site's link sends [default: 352]
+    /// The most that may be sent on the site's link [default: whatever it carries]
     #[arg(long, value_name = "KBIT")]
     up_kbit: Option<u32>,
-    /// The rate at which it receives [default: 352]
+    /// The most that may be received [default: whatever it carries]
     #[arg(long, value_name = "KBIT")]
     down_kbit: Option<u32>,
 }

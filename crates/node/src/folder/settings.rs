@@ -56,8 +56,8 @@ impl Default for Settings {
             proxy: None,
             mdns: true,
             http: (Ipv4Addr::LOCALHOST, 7700).into(),
-            up_kbit: 352,
-            down_kbit: 352,
+            up_kbit: 0,
+            down_kbit: 0,
             memory_budget_mib: (Config::DEFAULT_MEMORY_BUDGET_BYTES >> 20) as u32,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
@@ -87,7 +87,6 @@ impl Settings {
             let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
             ensure!(fits, "a {what} has 1 to {MAX_NAME_BYTES} bytes and no control characters");
         }
-        ensure!(self.up_kbit > 0 && self.down_kbit > 0, "a link's rate is at least 1 kbit/s");
         for address in self.advertise.iter().filter(|address| *address != Settings::NONE).chain(self.addresses.values())
         {
             let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();

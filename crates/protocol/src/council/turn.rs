@@ -39,6 +39,8 @@ pub struct Context<'a> {
     pub contact: &'a PeerSet,
     /// How much later than usual a neighbour's answer may come, because peers are overloaded or far apart.
     pub lag: Duration,
+    /// The least that any of this peer's links has been found to carry. It stands for a rate that nobody has set.
+    pub thinnest_kbit: u32,
 }
 
 pub(super) struct Turn<'a, 'cx> {
@@ -89,7 +91,8 @@ impl Turn<'_, '_> {
     /// How long the thinnest of the voters' links takes to carry this much for each voter, there and back.
     pub fn time_to_spread(&self, bytes: usize) -> Duration {
         let voters = self.ledger.voters().iter().filter_map(|&voter| self.ledger.roster().get(voter));
-        let kbit = voters.map(|voter| voter.profile.up_kbit.min(voter.profile.down_kbit)).min().unwrap_or_default();
+        let rates = voters.flat_map(|voter| voter.profile.caps()).map(|cap| cap.unwrap_or(self.cx.thinnest_kbit));
+        let kbit = rates.min().unwrap_or_default();
         Duration::from_millis((8 * bytes * 2 * self.ledger.voters().len()) as u64) / kbit.max(THINNEST_KBIT)
     }
 

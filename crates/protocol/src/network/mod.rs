@@ -31,7 +31,7 @@ pub use upkeep::CatchUp;
 pub use wire::{CARRIER_BYTES, MAX_PACKET_BYTES};
 
 use crate::config::Config;
-use crate::identity::{Key, PeerId, PeerSet};
+use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
 use crate::ledger::{Roster, Tickets};
 use crate::time::Time;
 use lag::Lag;
@@ -237,9 +237,15 @@ impl Network {
         self.neighbours.links.get(link).is_some_and(|link| !link.session.is_stalled())
     }
 
-    /// The rate that it sends at now, which is lower than configured if the link delivers less.
+    /// What it was last found to carry, or else what it is expected to.
     pub fn rate_kbit(&self, link: LinkId) -> u32 {
-        self.neighbours.links.get(link).map_or(0, |link| (link.session.bytes_per_second() / 125) as u32)
+        self.neighbours.links.get(link).map_or(0, |link| (link.session.capacity() / 125) as u32)
+    }
+
+    /// The least that a link to a member is taken to carry, and no more than an ordinary ship's rate.
+    pub fn thinnest_kbit(&self) -> u32 {
+        let rates = self.neighbours.links.iter().filter(|link| link.peer.is_some()).map(|link| link.session.capacity());
+        rates.map(|rate| (rate / 125) as u32).fold(ASSUMED_KBIT, u32::min)
     }
 
     /// Whether all that was sent has been acknowledged.

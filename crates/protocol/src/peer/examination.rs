@@ -64,7 +64,15 @@ impl Examination {
             damaged.push((slot, name));
         }
         let (name, site) = Default::default();
-        let config = Config::new(Profile { key: Key([0; 32]), name, site, address: None, local_address: None, up_kbit: 1, down_kbit: 1 });
+        let config = Config::new(Profile {
+            key: Key([0; 32]),
+            name,
+            site,
+            address: None,
+            local_address: None,
+            up_kbit: 1,
+            down_kbit: 1,
+        });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
         let replica = Replica::open(&mut env, &config, None);
         Ok(Examination { loss, damaged, remains, env, replica })

@@ -129,10 +129,22 @@ impl Peer {
             let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
             let read_in_full = self.replica.documents.read_in_full();
             let (store, have) = (&mut self.env.store, self.replica.documents.have());
+            let thinnest_kbit = self.network.thinnest_kbit();
             let (parent, contact, lag) = (self.network.parent(), self.network.contact(), self.network.lag());
             self.council.advance(
                 now,
-                Context { store, wall, have, read: read_in_full, held, lacks_in_vain, parent, contact, lag },
+                Context {
+                    store,
+                    wall,
+                    have,
+                    read: read_in_full,
+                    held,
+                    lacks_in_vain,
+                    parent,
+                    contact,
+                    lag,
+                    thinnest_kbit,
+                },
             );
             while let Some((to, bytes)) = self.council.next_message() {
                 self.network.route(to, bytes);

@@ -41,7 +41,9 @@ const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 /// Some three seconds' worth of keystrokes.
 const LOW_PRIORITY_CAPACITIES: usize = 10;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
+/// A thin link becomes fast at the first rate, and a fast one thin under the second.
 const FAST_LINK_KBIT: u32 = 5_000;
+const THIN_LINK_KBIT: u32 = 1_250;
 
 /// What a link runs over, which decides how much time is worth spending to save bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,6 +98,14 @@ impl Batcher {
             warning: BacklogWarning::default(),
             last_batch: Time::default(),
             is_hurried: false,
+        }
+    }
+
+    /// The link may turn out to be faster or slower than was expected, or fail over.
+    pub fn follow_rate(&mut self, network: &Network) {
+        let rate_kbit = network.rate_kbit(self.link);
+        if self.medium == Medium::Thin || (self.medium == Medium::Fast && rate_kbit < THIN_LINK_KBIT) {
+            self.medium = Medium::between_sites(rate_kbit);
         }
     }
 

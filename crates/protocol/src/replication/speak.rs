@@ -101,6 +101,7 @@ impl Link {
 
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
+        self.batcher.follow_rate(cx.network);
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {

@@ -3,7 +3,7 @@
 use crate::figures::{PEAK, quantile};
 use crate::fleet::{Fleet, Site, ms, secs};
 use crate::node::Load;
-use driftline_links::{Fabric, LinkSpec, USUAL_QUEUE};
+use driftline_links::{LinkSpec, USUAL_QUEUE};
 use std::time::Duration;
 
 pub const SHORE: Site = Site::new(100_000, 2, 0.0).of(1);
@@ -57,46 +57,6 @@ pub struct Outcome {
     pub p99_delay: Duration,
 }
 
-/// Two ends with a fabric between them, whose site 1 is the ship's.
-pub trait Pair {
-    fn linked(seed: u64, case: &Case) -> Self;
-    fn fabric(&mut self) -> &mut Fabric;
-    fn now_micros(&self) -> u64;
-    fn set_load(&mut self, load: Load);
-    fn run(&mut self, duration: Duration);
-    /// The bytes that the ship has had, and the delay of each message.
-    fn received(&self) -> (usize, &[Duration]);
-}
-
-impl Pair for Fleet {
-    fn linked(seed: u64, case: &Case) -> Fleet {
-        let ship = Site { peers: 1, link: case.link, configured_kbit: case.told_kbit, has_addresses: false };
-        let mut fleet = Fleet::formed(seed, &[SHORE, ship], Load::Idle);
-        fleet.jitter = case.jitter;
-        fleet
-    }
-
-    fn fabric(&mut self) -> &mut Fabric {
-        &mut self.fabric
-    }
-
-    fn now_micros(&self) -> u64 {
-        self.now.micros
-    }
-
-    fn set_load(&mut self, load: Load) {
-        Fleet::set_load(self, load);
-    }
-
-    fn run(&mut self, duration: Duration) {
-        Fleet::run(self, duration);
-    }
-
-    fn received(&self) -> (usize, &[Duration]) {
-        (self.node(1).received_bytes, &self.node(1).delays)
-    }
-}
-
 const BULK: Change = Change::Load(Load::Bulk);
 
 impl Case {
@@ -113,40 +73,42 @@ impl Case {
         Case { queue, ..self }
     }
 
-    pub fn run<Ends: Pair>(&self, seed: u64) -> Outcome {
-        let (mut pair, (from, until)) = (Ends::linked(seed, self), self.measured);
-        pair.fabric().queues(1).into_iter().for_each(|queue| queue.set_limit(self.queue));
-        let counters = |pair: &mut Ends| {
-            let now = pair.now_micros();
-            let tcp = pair.fabric().queues(1).map(|queue| queue.tcp_bytes(now)).iter().sum();
-            let [offered, returned] = [0, 1].map(|site| pair.fabric().site_traffic(site).sent_bytes);
-            ([pair.received().0 as u64, offered, returned, tcp], pair.received().1.len())
+    pub fn run(&self, seed: u64) -> Outcome {
+        let ship = Site { peers: 1, link: self.link, configured_kbit: self.told_kbit, has_addresses: false };
+        let (mut fleet, (from, until)) = (Fleet::formed(seed, &[SHORE, ship], Load::Idle), self.measured);
+        fleet.jitter = self.jitter;
+        fleet.fabric.queues(1).into_iter().for_each(|queue| queue.set_limit(self.queue));
+        let counters = |fleet: &mut Fleet| {
+            let now = fleet.now.micros;
+            let tcp = fleet.fabric.queues(1).map(|queue| queue.tcp_bytes(now)).iter().sum();
+            let [offered, returned] = [0, 1].map(|site| fleet.fabric.site_traffic(site).sent_bytes);
+            ([fleet.node(1).received_bytes as u64, offered, returned, tcp], fleet.node(1).delays.len())
         };
-        let mut before = counters(&mut pair);
+        let mut before = counters(&mut fleet);
         for second in 0..until {
-            self.changes.iter().filter(|(at, _)| *at == second).for_each(|&(_, change)| self.apply(change, &mut pair));
+            self.changes.iter().filter(|(at, _)| *at == second).for_each(|&(_, change)| self.apply(change, &mut fleet));
             if second == from {
-                before = counters(&mut pair);
+                before = counters(&mut fleet);
             }
-            pair.run(secs(1));
+            fleet.run(secs(1));
         }
-        let (after, _) = counters(&mut pair);
+        let (after, _) = counters(&mut fleet);
         let [kbit, offered_kbit, returned_kbit, tcp_kbit] =
             [0, 1, 2, 3].map(|at| after[at].saturating_sub(before.0[at]) as f64 / 125.0 / (until - from) as f64);
-        let delays = Some(&pair.received().1[before.1..]).filter(|delays| !delays.is_empty());
+        let delays = Some(&fleet.node(1).delays[before.1..]).filter(|delays| !delays.is_empty());
         let [median_delay, p99_delay] = [0.5, 0.99].map(|share| delays.map_or(secs(9999), |all| quantile(all, share)));
         Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay }
     }
 
-    fn apply(&self, change: Change, pair: &mut impl Pair) {
-        let now = pair.now_micros();
+    fn apply(&self, change: Change, fleet: &mut Fleet) {
+        let now = fleet.now.micros;
         match change {
-            Change::Link(link) => pair.fabric().set_link(1, link),
-            Change::Mtu(mtu) => pair.fabric().set_mtu(1, mtu),
-            Change::Upload => pair.fabric().queues(1)[0].start_tcp(now, self.link.rtt),
-            Change::Download => pair.fabric().queues(1)[1].start_tcp(now, self.link.rtt),
-            Change::DownloadEnds => pair.fabric().queues(1)[1].stop_tcp(),
-            Change::Load(load) => pair.set_load(load),
+            Change::Link(link) => fleet.fabric.set_link(1, link),
+            Change::Mtu(mtu) => fleet.fabric.set_mtu(1, mtu),
+            Change::Upload => fleet.fabric.queues(1)[0].start_tcp(now, self.link.rtt),
+            Change::Download => fleet.fabric.queues(1)[1].start_tcp(now, self.link.rtt),
+            Change::DownloadEnds => fleet.fabric.queues(1)[1].stop_tcp(),
+            Change::Load(load) => fleet.set_load(load),
         }
     }
 }
@@ -176,6 +138,7 @@ pub fn all() -> Vec<(&'static str, Case)> {
         ("20,000", bulk(STARLINK, 0).with(&[(0, BULK)], 10, 40)),
         ("20,000, 1% loss", bulk(LinkSpec { loss: 0.01, ..STARLINK }, 0).with(&[(0, BULK)], 10, 40)),
         ("100,000", bulk(link(100_000, 100_000, 50), 0).with(&[(0, BULK)], 10, 20)),
+        ("20,000, told 352", bulk(STARLINK, 352)),
         ("88, told 20,000", bulk(BACKUP, 20_000).with(&[(0, BULK)], 30, 90)),
         ("88, told 20,000, queue of 30 s", bulk(BACKUP, 20_000).queue(secs(30)).with(&[(0, BULK)], 30, 90)),
         ("from 20,000 to 88", bulk(STARLINK, 0).with(&[(0, BULK), (10, Link(BACKUP))], 40, 220)),
@@ -195,6 +158,7 @@ pub fn all() -> Vec<(&'static str, Case)> {
         ("against an upload", bulk(CERTUS, 0).with(&[(0, Upload), (5, BULK)], 45, 105)),
         ("narrows to 1,280", bulk(CERTUS, 352).with(&[(0, BULK), (10, Mtu(1280))], 10, 70)),
         ("narrows to 576", bulk(CERTUS, 352).with(&[(0, BULK), (10, Mtu(576))], 10, 190)),
+        ("narrows to 576, and widens", bulk(CERTUS, 352).with(&[(0, BULK), (10, Mtu(576)), (30, Mtu(1500))], 90, 150)),
         ("stream, 1% loss", bulk(lossy(0.01), 0).with(&[(0, Load(PEAK))], 10, 1810)),
         ("stream behind a download", bulk(CERTUS, 0).with(&[(0, Load(PEAK)), (10, Download)], 20, 320)),
         ("stream on 88 behind a download, queue of 30 s", bulk(BACKUP, 0).queue(secs(30)).with(&[(0, Load(PEAK)), (10, Download)], 60, 960)),
@@ -203,22 +167,18 @@ pub fn all() -> Vec<(&'static str, Case)> {
     ]
 }
 
-/// Prints the run with the median rate, of three.
-pub fn print<Ends: Pair>() {
+/// Prints the run with the median rate, of three. `CASE` names one to run alone.
+#[test]
+#[ignore = "prints figures"]
+fn awkward_links() {
     let wanted = std::env::var("CASE").unwrap_or_default();
     println!("{:48}{:>9}{:>9}{:>9}{:>9}{:>9}{:>9}", "kbit/s, and seconds", "got", "sent", "back", "TCP", "p50", "p99");
     for (name, case) in all().into_iter().filter(|(name, _)| wanted.is_empty() || *name == wanted) {
-        let mut runs = [1, 2, 3].map(|seed| case.run::<Ends>(seed));
+        let mut runs = [1, 2, 3].map(|seed| case.run(seed));
         runs.sort_by(|one, other| one.kbit.total_cmp(&other.kbit));
         let Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay } = runs[1];
         let figures =
             [kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay.as_secs_f64(), p99_delay.as_secs_f64()];
         println!("{name:48}{}", figures.map(|figure| format!("{figure:9.2}")).concat());
     }
-}
-
-#[test]
-#[ignore = "prints figures"]
-fn awkward_links() {
-    print::<Fleet>();
 }

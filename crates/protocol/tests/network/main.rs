@@ -8,6 +8,7 @@ mod figures;
 mod fleet;
 mod guests;
 mod node;
+mod rates;
 mod sessions;
 mod slow_peers;
 mod storms;

@@ -308,6 +308,7 @@ impl Fleet {
                 parent,
                 contact: &contact,
                 lag,
+                thinnest_kbit: 352,
             },
         );
         store.commit().unwrap();

@@ -159,6 +159,7 @@ fn garbage_never_panics_a_voter() {
                     parent: None,
                     contact,
                     lag: Default::default(),
+                    thinnest_kbit: 352,
                 },
             );
             ledger.clone_from(running.council.ledger().unwrap());

@@ -138,6 +138,11 @@ impl Congestion {
         }
     }
 
+    /// What the link is taken to carry. It changes less often than the rate does.
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
     /// When the next packet of data may go.
     pub fn free_at(&self) -> Time {
         self.pacer.free_at().max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
@@ -342,7 +347,8 @@ impl Congestion {
             return;
         }
         if self.backlog.until >= self.last_round.sent_from {
-            let next = self.growth.next(now, rate, self.path.clear_rtt() + queue);
+            let next =
+                self.growth.next(now, rate, self.path.clear_rtt() + queue).max((2 * rate).min(self.capacity / 2));
             // A rate that something else keeps from being used is not known to be there.
             self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate)));
             self.capacity = self.capacity.max(rate);

@@ -205,6 +205,11 @@ impl Session {
         self.inbox.received_bytes += (packet_bytes + CARRIER_BYTES) as u64;
     }
 
+    /// In bytes a second.
+    pub fn capacity(&self) -> u64 {
+        self.congestion.capacity()
+    }
+
     pub fn queued_bytes(&self) -> u64 {
         self.outbox.queued_bytes()
     }

@@ -1,0 +1,127 @@
+//! A link finds its rate, follows it, shares it, and gets through on any path. `cases.rs` has the links.
+
+use crate::cases::{BACKUP, CERTUS, Outcome, SHORE, all};
+use crate::fleet::{Fleet, Site, ms, secs};
+use crate::node::Load;
+use driftline_links::LinkSpec;
+
+/// Holds the named case to a bound, on three seeds.
+#[track_caller]
+fn check(name: &str, holds: impl Fn(&Outcome) -> bool) {
+    let (_, case) = all().into_iter().find(|(other, _)| *other == name).expect("there is such a case");
+    for outcome in [1, 2, 3].map(|seed| case.run(seed)) {
+        assert!(holds(&outcome), "{name}: {outcome:?}");
+    }
+}
+
+/// Most of the link carries messages, and little more than it takes is sent.
+fn fills(kbit: f64) -> impl Fn(&Outcome) -> bool {
+    move |outcome| outcome.kbit > 0.75 * kbit && outcome.offered_kbit < 1.25 * kbit
+}
+
+#[test]
+fn a_link_finds_its_rate_with_nothing_set() {
+    check("10", fills(10.0));
+    check("352", fills(352.0));
+    check("352, 5% loss", fills(352.0));
+    check("352, 300 ms of jitter", fills(352.0));
+    check("352, no queue to speak of", fills(352.0));
+    check("20,000", fills(20_000.0));
+    check("20,000, 1% loss", fills(20_000.0));
+    check("100,000", fills(100_000.0));
+}
+
+#[test]
+fn a_link_that_takes_seconds_over_each_packet_is_filled() {
+    for name in ["2", "2, queue of 30 s", "from 352 to 2"] {
+        check(name, |outcome| outcome.kbit > 1.4 && outcome.offered_kbit < 6.0);
+    }
+}
+
+#[test]
+fn a_configured_rate_is_a_cap_and_nothing_more() {
+    check("88, told 20,000", fills(88.0));
+    check("20,000, told 352", fills(352.0));
+}
+
+#[test]
+fn a_failover_is_followed_either_way() {
+    check("from 20,000 to 88", fills(88.0));
+    check("from 88 to 20,000", fills(20_000.0));
+    check("stream, from 352 to 10", |outcome| outcome.kbit > 7.0 && outcome.p99_delay < secs(12));
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_a_queue() {
+    check("from 50 to 700 ms, told", fills(352.0));
+    check("from 50 to 700 ms, 1% loss", fills(352.0));
+}
+
+#[test]
+fn a_deep_queue_is_left_nearly_empty() {
+    check("352, queue of 30 s", |outcome| fills(352.0)(outcome) && outcome.p99_delay < secs(2));
+    check("88, told 20,000, queue of 30 s", |outcome| fills(88.0)(outcome) && outcome.median_delay < secs(3));
+    check("a download ends", |outcome| fills(352.0)(outcome) && outcome.median_delay < secs(1));
+}
+
+#[test]
+fn beside_tcp_each_gets_at_least_half_of_an_equal_share() {
+    let cases = [
+        ("behind a download, told", 352.0),
+        ("behind a download", 352.0),
+        ("a download joins", 352.0),
+        ("behind a download, queue of 0.25 s, told", 352.0),
+        ("behind a download, queue of 0.25 s", 352.0),
+        ("88 behind a download, queue of 30 s", 88.0),
+        ("20,000 behind a download, queue of 0.1 s", 20_000.0),
+    ];
+    cases.into_iter().for_each(|(name, kbit)| check(name, |outcome| outcome.kbit.min(outcome.tcp_kbit) > kbit / 4.0));
+}
+
+#[test]
+fn a_queue_in_the_other_direction_does_not_count() {
+    check("against an upload, told", fills(352.0));
+    check("against an upload", fills(352.0));
+}
+
+#[test]
+fn typing_behind_a_download_waits_little_longer_than_the_queue() {
+    check("stream behind a download", |outcome| outcome.kbit > 23.0 && outcome.median_delay < secs(4));
+}
+
+#[test]
+fn a_path_that_narrows_without_a_word_is_still_filled() {
+    check("narrows to 1,280", fills(352.0));
+    check("narrows to 576", |outcome| outcome.kbit > 220.0);
+    check("narrows to 576, and widens", |outcome| outcome.kbit > 310.0);
+}
+
+fn shore_and_stopped_ship(link: LinkSpec) -> Fleet {
+    let ship = Site { peers: 1, link, configured_kbit: 0, has_addresses: false };
+    let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));
+    fleet.start(0);
+    fleet
+}
+
+#[test]
+fn a_paste_holds_nothing_up_for_long_on_a_narrow_path() {
+    let mut fleet = shore_and_stopped_ship(CERTUS);
+    fleet.fabric.set_mtu(1, 576);
+    fleet.start(1);
+    fleet.run_until(secs(10), Fleet::is_one_tree);
+    let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
+    fleet.node_mut(1).send(now, link, 4000);
+    fleet.run_until(secs(10), |fleet| fleet.node(0).received_bytes > 4000);
+}
+
+#[test]
+fn a_peer_that_starts_behind_half_a_minute_of_mail_gets_through() {
+    let mut fleet = shore_and_stopped_ship(BACKUP);
+    let [up, _] = fleet.fabric.queues(1);
+    up.set_limit(secs(30));
+    up.start_tcp(fleet.now.micros, ms(1200));
+    fleet.run(secs(300));
+    fleet.start(1);
+    let took = fleet.run_until(secs(150), |fleet| fleet.node(0).received_bytes > 0);
+    assert!(took > secs(60), "the queue was full");
+}

@@ -3,7 +3,6 @@
 use crate::cases::{BACKUP, CERTUS, Outcome, SHORE, all};
 use crate::fleet::{Fleet, Site, ms, secs};
 use crate::node::Load;
-use driftline_links::LinkSpec;
 
 /// Holds the named case to a bound, on three seeds.
 #[track_caller]
@@ -96,27 +95,24 @@ fn a_path_that_narrows_without_a_word_is_still_filled() {
     check("narrows to 576, and widens", |outcome| outcome.kbit > 310.0);
 }
 
-fn shore_and_stopped_ship(link: LinkSpec) -> Fleet {
-    let ship = Site { peers: 1, link, configured_kbit: 0, has_addresses: false };
-    let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));
-    fleet.start(0);
-    fleet
-}
-
+/// On the thin link, the probe that follows a lost packet is too soon to carry its bytes again.
 #[test]
-fn a_paste_holds_nothing_up_for_long_on_a_narrow_path() {
-    let mut fleet = shore_and_stopped_ship(CERTUS);
-    fleet.fabric.set_mtu(1, 576);
-    fleet.start(1);
-    fleet.run_until(secs(10), Fleet::is_one_tree);
-    let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
-    fleet.node_mut(1).send(now, link, 4000);
-    fleet.run_until(secs(10), |fleet| fleet.node(0).received_bytes > 4000);
+fn a_lone_paste_crosses_a_narrow_path() {
+    for (configured_kbit, length, limit) in [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 1100, secs(40))] {
+        let ship = Site { peers: 1, link: CERTUS, configured_kbit, has_addresses: false };
+        let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Idle);
+        fleet.fabric.set_mtu(1, 576);
+        let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
+        fleet.node_mut(1).send(now, link, length);
+        fleet.run_until(limit, |fleet| fleet.node(0).received_bytes == length);
+    }
 }
 
 #[test]
 fn a_peer_that_starts_behind_half_a_minute_of_mail_gets_through() {
-    let mut fleet = shore_and_stopped_ship(BACKUP);
+    let ship = Site { peers: 1, link: BACKUP, configured_kbit: 0, has_addresses: false };
+    let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));
+    fleet.start(0);
     let [up, _] = fleet.fabric.queues(1);
     up.set_limit(secs(30));
     up.start_tcp(fleet.now.micros, ms(1200));

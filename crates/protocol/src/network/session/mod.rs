@@ -425,11 +425,8 @@ impl Session {
         }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
-            self.liveness.expect(
-                now + (self.rtt.longest()
-                    + held_for
-                    + self.congestion.pacer.time_for((packet.len() + CARRIER_BYTES) as u64)),
-            );
+            let crossing = self.congestion.pacer.time_for((packet.len() + CARRIER_BYTES) as u64);
+            self.liveness.expect(now + (self.rtt.longest() + held_for + crossing));
         }
         Some(packet)
     }

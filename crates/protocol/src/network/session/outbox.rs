@@ -55,6 +55,8 @@ pub struct Outbox {
     flight_bytes: u64,
     /// When each was sent, by number. Packets that were presumed lost are among them, since they may only be late.
     pings: VecDeque<(u64, Time)>,
+    /// The largest packet that was presumed lost, until an acknowledgement shows whether it was.
+    presumed: Option<Sent>,
     /// Sorted and apart.
     lost: VecDeque<Range<u64>>,
     islands: SmallVec<[Range<u64>; 2]>,
@@ -217,6 +219,9 @@ impl Outbox {
         if let Ok(at) = self.flight.binary_search_by_key(&ack.number, |sent| sent.number) {
             progress.sent_at = Some(self.flight[at].at);
         }
+        let presumed = self.presumed.take_if(|sent| sent.number <= ack.number);
+        progress.largest_lost =
+            presumed.filter(|sent| self.missing(&sent.bytes).is_some()).map(|sent| (sent.packet_bytes, sent.at));
         // While packets overtake each other, one that left only just before the newest may yet turn up.
         let may_be_late = |sent: &Sent| ack.reordered && progress.sent_at.is_none_or(|at| at - sent.at < rtt / 4);
         let judged = self.flight.iter().take_while(|sent| {
@@ -242,6 +247,7 @@ impl Outbox {
         while let Some(sent) = self.flight.pop_front_if(|_| self.flight_bytes > keep) {
             self.land(&sent);
             self.remember(sent.number, sent.at);
+            self.presumed = self.presumed.take().into_iter().chain([sent]).max_by_key(|sent| sent.packet_bytes);
         }
     }
 

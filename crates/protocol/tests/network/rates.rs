@@ -95,10 +95,10 @@ fn a_path_that_narrows_without_a_word_is_still_filled() {
     check("narrows to 576, and widens", |outcome| outcome.kbit > 310.0);
 }
 
-/// On the thin link, the probe that follows a lost packet is too soon to carry its bytes again.
+/// A guest waits only 20 s for its host's ledger, and each new link has to find the MTU again.
 #[test]
 fn a_lone_paste_crosses_a_narrow_path() {
-    for (configured_kbit, length, limit) in [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 1100, secs(40))] {
+    for (configured_kbit, length, limit) in [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 960, secs(15))] {
         let ship = Site { peers: 1, link: CERTUS, configured_kbit, has_addresses: false };
         let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Idle);
         fleet.fabric.set_mtu(1, 576);

@@ -18,7 +18,7 @@ pub use inbox::{Garbled, Reader, Trust};
 pub use pace::{Pacer, TurnLength};
 
 use super::event::Traffic;
-use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
+use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;
 use congestion::Congestion;
@@ -413,7 +413,15 @@ impl Session {
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + CARRIER_BYTES) as u64;
 
         if has_data {
-            let carried = self.outbox.fill(now, &mut packet, self.mtu.packet_bytes(now), repeated);
+            // Whether the other end is there must not hang on how wide the path is.
+            let packet_bytes = if urgency != Urgency::Ordinary || self.liveness.is_overdue() {
+                NARROW_PACKET_BYTES
+            } else if self.outbox.next_offset() < fresh {
+                self.mtu.resent_packet_bytes()
+            } else {
+                self.mtu.packet_bytes(now)
+            };
+            let carried = self.outbox.fill(now, &mut packet, packet_bytes, repeated);
             traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;
             let covered = if is_hurried { carried } else { fresh..carried.end };

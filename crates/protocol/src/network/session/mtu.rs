@@ -26,6 +26,11 @@ impl Mtu {
         if now < self.narrow_until { NARROW_PACKET_BYTES } else { MAX_PACKET_BYTES }
     }
 
+    /// For bytes that were lost. One loss is enough to make these small, so the stream moves while the path is in doubt.
+    pub fn resent_packet_bytes(&self) -> usize {
+        if self.strikes > 0 { NARROW_PACKET_BYTES } else { MAX_PACKET_BYTES }
+    }
+
     /// Returns whether packets are small from now on.
     pub fn observe(&mut self, now: Time, progress: &Progress) -> bool {
         if self.strikes > 0 && progress.largest_delivered >= self.lost.0 {

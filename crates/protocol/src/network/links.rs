@@ -175,6 +175,9 @@ impl Links {
     }
 
     pub fn transmit(&mut self, now: Time, turn: TurnLength, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
+        if self.due(now).any(|link| link.session.take_pause()) {
+            self.iter_mut().for_each(|link| link.session.give_way(now));
+        }
         // One packet from each link in turn, until none has more.
         let mut has_more = true;
         while std::mem::take(&mut has_more) {

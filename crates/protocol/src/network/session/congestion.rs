@@ -111,6 +111,9 @@ pub struct Congestion {
     loss: Loss,
     overflows: u32,
     trial: Option<Trial>,
+    /// A trial with a pause has begun, and the sessions that share our uplink have not been told.
+    has_paused: bool,
+    gives_way_until: Time,
 }
 
 impl Congestion {
@@ -135,6 +138,8 @@ impl Congestion {
             loss: Loss::default(),
             overflows: 0,
             trial: None,
+            has_paused: false,
+            gives_way_until: Time::default(),
         }
     }
 
@@ -145,7 +150,10 @@ impl Congestion {
 
     /// When the next packet of data may go.
     pub fn free_at(&self) -> Time {
-        self.pacer.free_at().max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
+        self.pacer
+            .free_at()
+            .max(self.gives_way_until)
+            .max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
     }
 
     /// The most that may be in flight. It binds when acknowledgements are late, and while a fast link gets going: it may
@@ -205,6 +213,18 @@ impl Congestion {
     /// Call it for each packet of data. True for the one that decides a trial, which should be acknowledged at once.
     pub fn resume(&mut self) -> bool {
         self.trial.as_mut().is_some_and(|trial| !std::mem::replace(&mut trial.has_resumed, true))
+    }
+
+    pub fn take_pause(&mut self) -> bool {
+        std::mem::take(&mut self.has_paused)
+    }
+
+    /// Another session of ours has paused. If the queue is in our own uplink, each would take the other's packets for a
+    /// stranger's. So this one lets its own out too, which costs nothing if the queue is elsewhere.
+    pub fn give_way(&mut self, now: Time) {
+        if self.trial.is_none() && now - self.gives_way_until > 2 * self.path.clear_rtt() {
+            self.gives_way_until = now + (self.path.queue() + self.path.others_queue().min(self.slight_queue()));
+        }
     }
 
     /// What an outage swallowed, or a narrow path, says nothing about the rate.
@@ -290,6 +310,7 @@ impl Congestion {
         }
         self.overflows = if matches!(cause, Cause::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
+        self.has_paused = delivery_rate.is_some();
         self.trial = Some(Trial { cause, before, delivery_rate, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = Loss { usual: self.loss.usual, ..Loss::default() };

@@ -270,6 +270,18 @@ impl Session {
         }
     }
 
+    /// Whether it has just paused to let a queue drain. True once for each time.
+    pub fn take_pause(&mut self) -> bool {
+        self.congestion.take_pause() && !self.local
+    }
+
+    /// Another session on the same uplink has paused.
+    pub fn give_way(&mut self, now: Time) {
+        if !self.local && self.congestion.is_in_bulk(now) {
+            self.congestion.give_way(now);
+        }
+    }
+
     pub fn set_turn(&mut self, turn: TurnLength) {
         self.congestion.turn = turn;
     }

@@ -1,6 +1,6 @@
 //! The receiving half of a session: it puts bytes in order, cuts them into messages, and decides when to acknowledge.
 
-use super::Lane;
+use super::lane::Lane;
 use super::parity::Recent;
 use crate::network::wire::{Ack, Data, MAX_ISLANDS, Parity, Receipt, Urgency};
 use crate::time::Time;

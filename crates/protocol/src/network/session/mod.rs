@@ -6,6 +6,7 @@
 mod congestion;
 mod growth;
 mod inbox;
+mod lane;
 mod liveness;
 mod mtu;
 mod outbox;
@@ -15,6 +16,7 @@ mod path;
 mod rtt;
 
 pub use inbox::{Garbled, Reader, Trust};
+pub use lane::Lane;
 pub use pace::{Pacer, TurnLength};
 
 use super::event::Traffic;
@@ -49,28 +51,6 @@ const WINDOW_LAG: Duration = Duration::from_secs(4);
 /// Whatever has been crossing for longer than this is a transfer, and not worth beginning again.
 const SHORTEST_TRANSFER: Duration = Duration::from_secs(2);
 const HEADER_ROOM_BYTES: usize = 40;
-
-/// Whom a message is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// The neighbour's replication.
-    Payload,
-    /// Some peer, by way of the tree.
-    Routed,
-    /// The neighbour's overlay.
-    Tree,
-}
-
-impl Lane {
-    fn header(self, length: usize) -> u64 {
-        (length as u64) << 2 | self as u64
-    }
-
-    fn of_header(header: u64) -> Option<(Lane, usize)> {
-        let lane = [Lane::Payload, Lane::Routed, Lane::Tree].get(header as usize & 3)?;
-        Some((*lane, (header >> 2) as usize))
-    }
-}
 
 /// What the handshake settled.
 pub struct Terms {

@@ -3,8 +3,8 @@
 //! A packet is lost once a later one has been acknowledged and its bytes have not. Lost bytes go out again under a new
 //! number, packed together, so a run of small packets lost to an outage comes back as a few full ones.
 
-use super::Lane;
 use super::inbox::MAX_AHEAD_BYTES;
+use super::lane::Lane;
 use super::parity::{Group, REPEATED_BYTES, fold};
 use crate::network::wire::{Ack, CARRIER_BYTES, MAX_PACKET_BYTES};
 use crate::time::Time;

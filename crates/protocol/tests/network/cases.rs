@@ -1,7 +1,7 @@
 //! A shore sends to a ship over an awkward link: one that is not what they were told, changes, or is shared.
 
 use crate::figures::{PEAK, quantile};
-use crate::fleet::{Fleet, Site, ms, secs};
+use crate::fleet::{Fleet, SHIP, Site, ms, secs};
 use crate::node::Load;
 use driftline_links::{LinkSpec, USUAL_QUEUE};
 use std::time::Duration;
@@ -74,7 +74,7 @@ impl Case {
     }
 
     pub fn run(&self, seed: u64) -> Outcome {
-        let ship = Site { peers: 1, link: self.link, configured_kbit: self.told_kbit, has_addresses: false };
+        let ship = Site { link: self.link, configured_kbit: self.told_kbit, ..SHIP.of(1) };
         let (mut fleet, (from, until)) = (Fleet::formed(seed, &[SHORE, ship], Load::Idle), self.measured);
         fleet.jitter = self.jitter;
         fleet.fabric.queues(1).into_iter().for_each(|queue| queue.set_limit(self.queue));

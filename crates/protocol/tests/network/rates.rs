@@ -1,7 +1,7 @@
 //! A link finds its rate, follows it, shares it, and gets through on any path. `cases.rs` has the links.
 
 use crate::cases::{BACKUP, CERTUS, Outcome, SHORE, all};
-use crate::fleet::{Fleet, Site, ms, secs};
+use crate::fleet::{Fleet, SHIP, Site, ms, secs};
 use crate::node::Load;
 
 /// Holds the named case to a bound, on three seeds.
@@ -99,7 +99,7 @@ fn a_path_that_narrows_without_a_word_is_still_filled() {
 #[test]
 fn a_lone_paste_crosses_a_narrow_path() {
     for (configured_kbit, length, limit) in [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 960, secs(15))] {
-        let ship = Site { peers: 1, link: CERTUS, configured_kbit, has_addresses: false };
+        let ship = Site { link: CERTUS, configured_kbit, ..SHIP.of(1) };
         let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Idle);
         fleet.fabric.set_mtu(1, 576);
         let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
@@ -110,7 +110,7 @@ fn a_lone_paste_crosses_a_narrow_path() {
 
 #[test]
 fn a_peer_that_starts_behind_half_a_minute_of_mail_gets_through() {
-    let ship = Site { peers: 1, link: BACKUP, configured_kbit: 0, has_addresses: false };
+    let ship = Site { link: BACKUP, configured_kbit: 0, ..SHIP.of(1) };
     let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));
     fleet.start(0);
     let [up, _] = fleet.fabric.queues(1);

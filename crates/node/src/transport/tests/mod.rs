@@ -181,7 +181,7 @@ fn the_largest_packet_fits_and_quic_adds_next_to_none_of_its_own() {
     let overhead = (sky.sent.iter().sum::<usize>() - 2000 * (MAX_PACKET_BYTES + 20)) as f64 / 4000.0;
     println!("{} datagrams for 4000 packets, and {overhead:.1} bytes more for each", sky.sent.len());
     assert!(sky.events.iter().all(|events| events.len() > 1900));
-    assert!(sky.sent.iter().all(|len| *len <= 1400));
+    assert!(sky.sent.iter().all(|len| *len <= 1200));
     assert!(sky.sent.len() < 4040 && overhead < 36.0);
 }
 

@@ -1,5 +1,7 @@
 // Generated from the peer's OpenAPI document by `make api-types`. Do not edit.
 
+export type Carrier = "udp" | "tcp";
+
 export type Version = string;
 
 export type Code =
@@ -94,6 +96,14 @@ export interface Agreed {}
 export interface Append {
   id: string;
   text: string;
+}
+
+export interface Attempt {
+  address: string;
+  at: number;
+  carrier: Carrier;
+  name: string;
+  outcome: string;
 }
 
 export interface Authors {
@@ -215,6 +225,7 @@ export interface Member {
   in_contact: boolean;
   key: string;
   last_contact: number | null;
+  local_address: string | null;
   name: string;
   operator: boolean;
   site: string;
@@ -350,6 +361,7 @@ export interface SignInCode {
 }
 
 export interface Status {
+  attempts: Attempt[];
   blockers: string[];
   catch_up: CatchUp | null;
   checkpoint: number;

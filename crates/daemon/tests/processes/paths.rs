@@ -5,7 +5,7 @@ use driftline_node::Settings;
 use driftline_node::transport::Carrier;
 use std::net::SocketAddr;
 use std::process::Command;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 /// "ada:secret" in Base64.
@@ -88,4 +88,20 @@ async fn status_names_an_address_of_a_family_that_the_peer_does_not_listen_on() 
     ship.start().await;
     says_of_a_try(&ship, "hub at UDP [::1]:9").await;
     says_of_a_try(&ship, "this peer listens on IPv4 only").await;
+}
+
+#[tokio::test]
+async fn strangers_that_hold_tcp_connections_or_send_noise_keep_no_tunnel_out() {
+    let [hub] = fleet(["hub"], "one").await;
+    let mut strangers = Vec::new();
+    for number in 0..300 {
+        let mut stranger = TcpStream::connect(hub.settings.listen).await.unwrap();
+        let _ = stranger.write_all([&b""[..], b"\x16\x03\x01\x10\x00", b"GET / HTTP/1.1\r\n\r\n"][number % 3]).await;
+        strangers.push(stranger);
+    }
+    assert!(matches!(strangers[0].read(&mut [0]).await, Ok(0) | Err(_)), "the oldest has made room");
+    let proxy = proxy(hub.settings.listen).await;
+    let mut ship = ship(&hub, "hub.invalid:443", &format!("--proxy http://ada:secret@{proxy}"));
+    ship.start().await;
+    ship.shows("one").await;
 }

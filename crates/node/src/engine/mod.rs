@@ -222,8 +222,7 @@ impl Engine {
 
     fn deadline(&self) -> Instant {
         let now = Instant::now();
-        let others =
-            [self.wire.transport.deadline(), self.clients.subscribers.deadline(now), Some(self.history.deadline)];
+        let others = [self.wire.deadline(), self.clients.subscribers.deadline(now), Some(self.history.deadline)];
         let deadline = others.into_iter().flatten().fold(self.supervisor.deadline(&self.clock), Instant::min);
         if self.clients.have_asked || !self.inspections.is_empty() { now } else { deadline }
     }
@@ -237,7 +236,7 @@ impl Engine {
         }
         if self.clock.has_slept() {
             tracing::info!("this machine has slept");
-            self.wire.transport.start_afresh(now);
+            self.wire.start_afresh(now);
         }
         if self.supervisor.retry(now, &self.clock)? {
             self.abandon(&Code::Busy.because("the disk was opened again; ask again"));
@@ -366,7 +365,7 @@ impl Engine {
         if period_ended {
             if self.wire.has_moved() {
                 tracing::info!("this machine's network has changed");
-                self.wire.transport.start_afresh(now);
+                self.wire.start_afresh(now);
                 self.supervisor.working().into_iter().for_each(|peer| peer.handle_move(self.clock.now()));
             }
             self.review_address()?;

@@ -2,7 +2,7 @@
 
 use super::allowance::Allowance;
 use driftline_protocol::identity::Key;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
@@ -12,7 +12,7 @@ const LOOKUP_LIFETIME: Duration = Duration::from_secs(60);
 const FAILED_LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
 /// Of one name, or of one peer on the local network.
 const MAX_ADDRESSES: usize = 4;
-const MAX_SIGHTINGS: usize = 1024;
+const MAX_STRANGE_SIGHTINGS: usize = 256;
 
 /// The first bytes of a key, by which a peer announces itself on the local network.
 pub type KeyPrefix = [u8; 8];
@@ -31,7 +31,7 @@ pub struct Listing {
 pub struct AddressBook {
     listings: HashMap<Key, Listing>,
     lookups: HashMap<String, Lookup>,
-    /// What the local network says. Anyone there can say anything, so these only ever add to a listing.
+    /// What the local network says, the newest first. Anyone there can say anything, so these only ever add to a listing.
     sightings: HashMap<KeyPrefix, Vec<SocketAddr>>,
 }
 
@@ -71,13 +71,15 @@ impl AddressBook {
     }
 
     /// It is kept even if the key is unknown, since the roster that has it may come later.
-    pub fn note_sighting(&mut self, prefix: KeyPrefix, mut addresses: Vec<SocketAddr>) {
-        if self.sightings.len() >= MAX_SIGHTINGS {
-            let known: Vec<_> = self.listings.keys().map(key_prefix).collect();
+    pub fn note_sighting(&mut self, prefix: KeyPrefix, address: SocketAddr) {
+        if self.sightings.len() >= self.listings.len() + MAX_STRANGE_SIGHTINGS {
+            let known: HashSet<_> = self.listings.keys().map(key_prefix).collect();
             self.sightings.retain(|prefix, _| known.contains(prefix));
         }
-        addresses.truncate(MAX_ADDRESSES);
-        self.sightings.insert(prefix, addresses);
+        let addresses = self.sightings.entry(prefix).or_default();
+        addresses.retain(|known| *known != address);
+        addresses.truncate(MAX_ADDRESSES - 1);
+        addresses.insert(0, address);
     }
 
     /// Names may mean something else on another network.

@@ -5,7 +5,7 @@
 
 use super::attempt::Carrier;
 use super::tuning::Patience;
-use super::tunnel::{TunnelId, carrier_of};
+use super::tunnel::{TunnelId, Way, carrier_of};
 use driftline_protocol::identity::Key;
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
@@ -66,6 +66,12 @@ impl Connection {
 
     pub fn tunnel(&self) -> Option<TunnelId> {
         TunnelId::at(self.quic.remote_address())
+    }
+
+    /// None until its key is proved.
+    pub fn way(&mut self) -> Option<Way> {
+        let key = self.key.filter(|_| self.established)?;
+        Some(Way { key, tunnel: self.tunnel(), heard: self.heard, is_settled: self.is_settled() })
     }
 
     pub fn is_settled(&mut self) -> bool {

@@ -135,12 +135,13 @@ impl Dialler {
         steps
     }
 
-    /// At an address that answers if there is one. The others take turns, in case a firewall passes only QUIC.
+    /// The addresses that answer take turns. If none does, all take turns, in case a firewall passes only QUIC.
     fn handshake(&mut self, now: Instant, key: Key) -> Option<Step> {
         let dial = self.dials.get_mut(&key).filter(|dial| now >= dial.handshake_at)?;
         let direction = if dial.is_mate { &mut self.to_mates } else { &mut self.to_others };
         let in_turn = (dial.handshakes as usize).checked_rem(dial.udp.len())?;
-        let answering = dial.udp.iter().position(|target| target.outcome == Outcome::Answers);
+        let answering = (0..dial.udp.len()).filter(|&at| dial.udp[at].outcome == Outcome::Answers);
+        let answering = answering.cycle().nth(dial.handshakes as usize);
         let is_allowed = (answering.is_some() && dial.handshakes == 0) || direction.handshakes.take(now);
         is_allowed.then(|| {
             // Where echoes get through, a handshake was most likely just lost.

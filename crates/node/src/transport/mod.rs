@@ -36,7 +36,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
 use tuning::{Patience, Rates};
-use tunnel::Tunnel;
+use tunnel::{Tunnels, Way};
 
 /// Keys that the roster lacks may connect, to join. Beyond this many, one is forgotten.
 const MAX_STRANGERS: usize = 64;
@@ -47,6 +47,8 @@ const MAX_HANDSHAKES: usize = 256;
 const MAX_CONNECTIONS_PER_KEY: usize = 4;
 /// A connection takes some 60 kB, and sooner or later every member solicits a hub.
 const MAX_IDLE_CONNECTIONS: usize = 16;
+/// Handshakes of ours that are under way. More are begun only if somebody forges echoes or sightings.
+const MAX_DIALS_PER_KEY: usize = 12;
 const MAX_WAITING_PACKETS: usize = 4;
 /// TLS's alert for having no protocol in common.
 const NO_APPLICATION_PROTOCOL: u8 = 120;
@@ -82,9 +84,7 @@ pub struct Transport {
     routes: HashMap<Key, ConnectionHandle>,
     /// The last few packets for each key that is being dialled.
     waiting: HashMap<Key, VecDeque<(Instant, Vec<u8>)>>,
-    tunnels: HashMap<TunnelId, Tunnel>,
-    tunnels_made: u64,
-    tunnel_orders: VecDeque<TunnelOrder>,
+    tunnels: Tunnels,
     reached: HashMap<Key, SocketAddr>,
     /// No later than any connection's deadline.
     deadline: Option<Instant>,
@@ -126,9 +126,7 @@ impl Transport {
             connections: HashMap::new(),
             routes: HashMap::new(),
             waiting: HashMap::new(),
-            tunnels: HashMap::new(),
-            tunnels_made: 0,
-            tunnel_orders: VecDeque::new(),
+            tunnels: Tunnels::default(),
             reached: HashMap::new(),
             deadline: None,
             swept: None,
@@ -145,8 +143,8 @@ impl Transport {
     }
 
     /// Somebody on the local network claims that such a key is there.
-    pub(crate) fn note_sighting(&mut self, prefix: KeyPrefix, addresses: Vec<SocketAddr>) {
-        self.dialler.book.note_sighting(prefix, addresses);
+    pub(crate) fn note_sighting(&mut self, prefix: KeyPrefix, address: SocketAddr) {
+        self.dialler.book.note_sighting(prefix, address);
     }
 
     /// This machine has slept or is on another network, so whatever did not work may work now.
@@ -231,6 +229,35 @@ impl Transport {
         self.outgoing.pop_front()
     }
 
+    /// What to do about tunnels next.
+    pub fn next_tunnel_order(&mut self) -> Option<TunnelOrder> {
+        self.tunnels.orders.pop_front()
+    }
+
+    /// That host is opening one.
+    pub fn accept_tunnel(&mut self, now: Instant, host: IpAddr) -> TunnelId {
+        let (id, ways) = (self.tunnels.accept(now, host), self.ways());
+        self.tunnels.one_too_many(&ways).into_iter().for_each(|id| self.close_tunnel(id, Outcome::NoAnswer));
+        id
+    }
+
+    /// It is ready for datagrams.
+    pub fn note_tunnel_open(&mut self, now: Instant, id: TunnelId) {
+        if let Some((key, _)) = self.tunnels.dialled(id) {
+            self.connect(now, *key, id.address());
+        }
+    }
+
+    /// Forgets a tunnel and the connections in it. That says nothing about the process at its other end.
+    pub fn close_tunnel(&mut self, id: TunnelId, outcome: Outcome) {
+        if let Some((key, address)) = self.tunnels.dialled(id) {
+            tracing::debug!(?key, address, %outcome, "a tunnel has ended");
+            self.dialler.note_tunnel_outcome(*key, address, outcome);
+        }
+        self.keep_at_most(0, |connection| connection.tunnel() == Some(id));
+        self.tunnels.close(id);
+    }
+
     /// This machine would not send a datagram there, for this reason.
     pub fn note_unsendable(&mut self, to: SocketAddr, why: String) {
         self.dialler.note_udp_outcome(None, to, &Outcome::Failed(why));
@@ -268,6 +295,18 @@ impl Transport {
             .then_some(handle)
     }
 
+    fn close_needless_tunnels(&mut self, now: Instant) {
+        let ways = if self.tunnels.is_empty() { Vec::new() } else { self.ways() };
+        // TLS and then QUIC each have a handshake.
+        for id in self.tunnels.needless(now, 2 * self.patience.handshake, &ways) {
+            self.close_tunnel(id, Outcome::Failed("given up".into()));
+        }
+    }
+
+    fn ways(&mut self) -> Vec<Way> {
+        self.connections.values_mut().filter_map(|connection| connection.way()).collect()
+    }
+
     fn is_known(&self, key: &Key) -> bool {
         self.dialler.book.get(key).is_some()
     }
@@ -280,11 +319,12 @@ impl Transport {
         match step {
             Step::Echo(address, echo) => self.outgoing.push_back((address.into(), echo.encode())),
             Step::Handshake(key, address) => self.connect(now, key, address),
-            Step::Tunnel(key, address) => self.open_tunnel(now, key, address),
+            Step::Tunnel(key, address) => self.tunnels.dial(now, key, address),
         }
     }
 
     fn connect(&mut self, now: Instant, key: Key, address: SocketAddr) {
+        self.keep_at_most(MAX_DIALS_PER_KEY - 1, |other| other.key == Some(key) && !other.established);
         let connected = self.tls.client(key).and_then(|tls| {
             let mut config = ClientConfig::new(tls);
             config.transport_config(self.config.clone());
@@ -362,7 +402,7 @@ impl Transport {
         let Some(key) = tls::proven_key(&connection.quic) else { return };
         tracing::debug!(?key, address = %connection.quic.remote_address(), "connected");
         (connection.key, connection.established) = (Some(key), true);
-        match connection.tunnel().map(|id| self.tunnels.get(&id).and_then(|tunnel| tunnel.dialled.as_ref())) {
+        match connection.tunnel().map(|id| self.tunnels.dialled(id)) {
             None if connection.quic.side().is_client() => {
                 _ = self.reached.insert(key, connection.quic.remote_address())
             }
@@ -415,7 +455,7 @@ impl Transport {
             (ConnectionError::ConnectionClosed(close), Some(key))
                 if close.error_code == TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL) =>
             {
-                let dialled = TunnelId::at(address).and_then(|id| self.tunnels.get(&id)?.dialled.clone());
+                let dialled = TunnelId::at(address).and_then(|id| self.tunnels.dialled(id).cloned());
                 self.events.push_back(Event::Mismatch { address: dialled.map_or(address.to_string(), |it| it.1) });
                 self.note_refusal(key, address, Outcome::AnotherVersion);
             }

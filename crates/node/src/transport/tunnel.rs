@@ -3,13 +3,12 @@
 //! A tunnel is only another wire. The same handshake runs inside it, so it proves the same, and strangers meet the same
 //! limits. QUIC knows the other end by a socket address, so each tunnel is given one from a range that no network uses.
 
-use super::Transport;
-use super::attempt::{Carrier, Outcome};
+use super::attempt::Carrier;
 use driftline_protocol::identity::Key;
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The first sixteen bits of every tunnel's address. The IETF has set `100::/8` aside.
 const RESERVED_PREFIX: u16 = 0x100;
@@ -61,90 +60,82 @@ pub enum TunnelOrder {
     Close(TunnelId),
 }
 
-pub struct Tunnel {
-    pub since: Instant,
-    /// Whom we dialled, and where. None if the other end opened it.
-    pub dialled: Option<(Key, String)>,
+/// The tunnels that are open or being opened.
+#[derive(Default)]
+pub struct Tunnels {
+    open: HashMap<TunnelId, Tunnel>,
+    made: u64,
+    pub orders: VecDeque<TunnelOrder>,
 }
 
-impl Transport {
-    /// What to do about tunnels next.
-    pub fn next_tunnel_order(&mut self) -> Option<TunnelOrder> {
-        self.tunnel_orders.pop_front()
+struct Tunnel {
+    since: Instant,
+    /// Whom we dialled, and where. None if the other end opened it.
+    dialled: Option<(Key, String)>,
+}
+
+/// A connection with a proven key, as far as tunnels are concerned.
+pub struct Way {
+    pub key: Key,
+    pub tunnel: Option<TunnelId>,
+    pub heard: Instant,
+    /// Only then does the other end have it too.
+    pub is_settled: bool,
+}
+
+impl Tunnels {
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
     }
 
-    /// That host is opening one. If too many have yet to prove a key, the oldest at the most crowded host is closed.
-    pub fn accept_tunnel(&mut self, now: Instant, host: IpAddr) -> TunnelId {
-        let id = self.add_tunnel(host, Tunnel { since: now, dialled: None });
-        let in_use = self.tunnels_in_use();
-        let unproven = || self.tunnels.iter().filter(|(id, tunnel)| tunnel.dialled.is_none() && !in_use.contains(id));
-        if unproven().count() > MAX_UNPROVEN_TUNNELS {
-            let mut crowds = HashMap::<_, usize>::new();
-            unproven().for_each(|(id, _)| *crowds.entry(id.host()).or_default() += 1);
-            let (&oldest, _) =
-                unproven().max_by_key(|(id, _)| (crowds[&id.host()], Reverse(id.0))).expect("there are many");
-            self.close_tunnel(oldest, Outcome::NoAnswer);
-        }
+    pub fn dialled(&self, id: TunnelId) -> Option<&(Key, String)> {
+        self.open.get(&id)?.dialled.as_ref()
+    }
+
+    pub fn dial(&mut self, now: Instant, key: Key, address: String) {
+        let id = self.add(Ipv4Addr::UNSPECIFIED.into(), Tunnel { since: now, dialled: Some((key, address.clone())) });
+        self.orders.push_back(TunnelOrder::Open(id, key, address));
+    }
+
+    pub fn accept(&mut self, now: Instant, host: IpAddr) -> TunnelId {
+        self.add(host, Tunnel { since: now, dialled: None })
+    }
+
+    fn add(&mut self, host: IpAddr, tunnel: Tunnel) -> TunnelId {
+        self.made += 1;
+        let id = TunnelId::new(host, self.made);
+        self.open.insert(id, tunnel);
         id
     }
 
-    /// One that was ordered is ready for datagrams.
-    pub fn note_tunnel_open(&mut self, now: Instant, id: TunnelId) {
-        if let Some((key, _)) = self.tunnels.get(&id).and_then(|tunnel| tunnel.dialled.as_ref()) {
-            self.connect(now, *key, id.address());
-        }
+    pub fn close(&mut self, id: TunnelId) {
+        self.orders.extend(self.open.remove(&id).map(|_| TunnelOrder::Close(id)));
     }
 
-    /// Forgets a tunnel and the connections in it. That says nothing about the process at its other end.
-    pub fn close_tunnel(&mut self, id: TunnelId, outcome: Outcome) {
-        let Some(tunnel) = self.tunnels.remove(&id) else { return };
-        if let Some((key, address)) = tunnel.dialled {
-            tracing::debug!(?key, address, %outcome, "a tunnel has ended");
-            self.dialler.note_tunnel_outcome(key, &address, outcome);
-        }
-        self.keep_at_most(0, |connection| connection.tunnel() == Some(id));
-        self.tunnel_orders.push_back(TunnelOrder::Close(id));
+    /// If too many that others opened have yet to prove a key, the oldest at the most crowded host.
+    pub fn one_too_many(&self, ways: &[Way]) -> Option<TunnelId> {
+        let in_use = in_use(ways);
+        let unproven = self.open.iter().filter(|(id, tunnel)| tunnel.dialled.is_none() && !in_use.contains(id));
+        let unproven: Vec<_> = unproven.map(|(id, _)| *id).collect();
+        let mut crowds = HashMap::<_, usize>::new();
+        unproven.iter().for_each(|id| *crowds.entry(id.host()).or_default() += 1);
+        let oldest = unproven.iter().max_by_key(|id| (crowds[&id.host()], Reverse(id.0)));
+        oldest.copied().filter(|_| unproven.len() > MAX_UNPROVEN_TUNNELS)
     }
 
-    pub(super) fn open_tunnel(&mut self, now: Instant, key: Key, address: String) {
-        let id =
-            self.add_tunnel(Ipv4Addr::UNSPECIFIED.into(), Tunnel { since: now, dialled: Some((key, address.clone())) });
-        self.tunnel_orders.push_back(TunnelOrder::Open(id, key, address));
-    }
-
-    /// Closes those that carry nothing, and those of ours that UDP or a newer tunnel has replaced.
-    pub(super) fn close_needless_tunnels(&mut self, now: Instant) {
-        if self.tunnels.is_empty() {
-            return;
-        }
-        // Only once it is settled does the other end have the new connection too.
-        let mut ways = HashMap::<Key, Vec<_>>::new();
-        for connection in self.connections.values_mut() {
-            if let Some(key) = connection.key.filter(|_| connection.is_settled()) {
-                ways.entry(key).or_default().push((connection.tunnel(), connection.heard));
-            }
-        }
-        let in_use = self.tunnels_in_use();
+    /// Those that have carried no connection for so long, and those of ours that UDP or another of ours has replaced.
+    pub fn needless(&self, now: Instant, patience: Duration, ways: &[Way]) -> Vec<TunnelId> {
+        let in_use = in_use(ways);
         let is_needless = |id: &TunnelId, tunnel: &Tunnel| {
-            let mut others = tunnel.dialled.iter().filter_map(|(key, _)| ways.get(key)).flatten();
-            let is_better = |way: Option<TunnelId>| {
-                way.is_none_or(|other| other.host() == id.host() && (other.0 > id.0 || !in_use.contains(id)))
-            };
-            let is_replaced = others.any(|&(way, heard)| heard > tunnel.since && is_better(way));
-            is_replaced || (!in_use.contains(id) && now - tunnel.since > 2 * self.patience.handshake)
+            let is_better = |other: TunnelId| self.dialled(other).is_some() && (other.0 > id.0 || !in_use.contains(id));
+            let replaces = |way: &Way| way.is_settled && way.heard > tunnel.since && way.tunnel.is_none_or(is_better);
+            let is_replaced = |(key, _): &(Key, String)| ways.iter().any(|way| way.key == *key && replaces(way));
+            tunnel.dialled.as_ref().is_some_and(is_replaced) || (!in_use.contains(id) && now - tunnel.since > patience)
         };
-        let needless: Vec<_> = self.tunnels.iter().filter(|(id, it)| is_needless(id, it)).map(|(id, _)| *id).collect();
-        needless.into_iter().for_each(|id| self.close_tunnel(id, Outcome::Failed("no longer needed".into())));
+        self.open.iter().filter(|(id, tunnel)| is_needless(id, tunnel)).map(|(id, _)| *id).collect()
     }
+}
 
-    fn add_tunnel(&mut self, host: IpAddr, tunnel: Tunnel) -> TunnelId {
-        self.tunnels_made += 1;
-        let id = TunnelId::new(host, self.tunnels_made);
-        self.tunnels.insert(id, tunnel);
-        id
-    }
-
-    fn tunnels_in_use(&self) -> HashSet<TunnelId> {
-        self.connections.values().filter(|it| it.established).filter_map(|it| it.tunnel()).collect()
-    }
+fn in_use(ways: &[Way]) -> HashSet<TunnelId> {
+    ways.iter().filter_map(|way| way.tunnel).collect()
 }

@@ -88,6 +88,15 @@ pub fn shipmates_find_each_other_at_new_addresses(world: &World) -> Result<Strin
     Ok(format!("{:.1} s", ada.reaches(&bo, 15)?))
 }
 
+/// The router is off, so all that they have is IPv6's link-local addresses.
+pub fn shipmates_find_each_other_without_dhcp(world: &World) -> Result<String> {
+    let site = world.site(VSAT)?;
+    let ada = world.laptop("ada", &site)?.found("")?;
+    let bo = world.laptop("bo", &site)?.join(&ada, "")?;
+    [&ada, &bo].into_iter().try_for_each(|laptop| laptop.host.run("ip -4 address flush dev eth0").map(drop))?;
+    Ok(format!("{:.1} s", ada.reaches(&bo, 30)?))
+}
+
 /// It is idle, so without noticing it would be silent for up to 25 s, and nobody could tell it anything.
 pub fn a_laptop_that_moves_is_soon_found(world: &World) -> Result<String> {
     let (laptop, shore, _) = world.voyage(VSAT, "--advertise none")?;

@@ -35,6 +35,7 @@ pub const CASES: &[(&str, Case)] = named![
     addresses::ipv6_alone_will_do,
     addresses::a_ticket_works_without_hairpin,
     addresses::shipmates_find_each_other_at_new_addresses,
+    addresses::shipmates_find_each_other_without_dhcp,
     addresses::a_laptop_that_moves_is_soon_found,
     firewalls::tcp_stands_in_while_udp_is_blocked,
     firewalls::port_443_alone_will_do,

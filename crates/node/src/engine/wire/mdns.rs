@@ -1,62 +1,190 @@
 //! Finding peers on the local network by multicast DNS (RFC 6762 and 6763), wherever DHCP has put them.
 //!
-//! A peer announces its addresses, its port and the first bytes of its public key, which it shows to any caller. It names
+//! A peer announces its address, its port and the first bytes of its public key, which it shows to any caller. It names
 //! neither itself, nor its site, nor its fleet. What it hears are only places to try: the handshake says who is there.
+//! Nothing is cached here, so a stranger on the same Wi-Fi can make it remember nothing.
 
 use crate::folder::is_local;
 use crate::hex;
 use crate::transport::{KeyPrefix, key_prefix};
 use data_encoding::HEXLOWER;
 use driftline_protocol::identity::Key;
-use mdns_sd::{IfKind, IfPredicate, Receiver, ResolvedService, ScopedIp, ServiceDaemon, ServiceEvent, ServiceInfo};
-use std::net::{IpAddr, SocketAddr, SocketAddrV6};
+use if_addrs::Interface;
+use simple_dns::rdata::{PTR, RData, SRV};
+use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, ResourceRecord, TYPE};
+use socket2::{Domain, SockRef, Socket, Type};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+use tokio::net::UdpSocket;
 
-const SERVICE: &str = "_driftline._udp.local.";
+const SERVICE: &str = "_driftline._udp.local";
+const PORT: u16 = 5353;
+const GROUP_V4: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 251);
+const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0xfb);
+const TTL_SECONDS: u32 = 120;
+/// Between answers, however many ask. Queries begin at this, and back off.
+const SHORTEST_GAP: Duration = Duration::from_secs(1);
+const LONGEST_GAP: Duration = Duration::from_secs(60);
+const PACKETS_PER_TURN: usize = 32;
 
-/// It runs on a thread of its own, until dropped.
+/// This peer on the networks that the machine has now. When they change, start another.
 pub struct Mdns {
-    daemon: ServiceDaemon,
-    events: Receiver<ServiceEvent>,
+    networks: Vec<Network>,
+    started: Instant,
+    query_at: Instant,
+    /// When it may next announce itself, and whether anyone waits for that.
+    answer_at: Instant,
+    is_asked: bool,
+}
+
+struct Network {
+    socket: UdpSocket,
+    group: SocketAddr,
+    announcement: Vec<u8>,
 }
 
 impl Mdns {
-    /// Announces a peer whose socket is `bound` there, on private networks only.
-    pub fn start(key: &Key, bound: SocketAddr) -> mdns_sd::Result<Mdns> {
-        let daemon = ServiceDaemon::new()?;
+    /// On each interface that has a local address which a socket `bound` there serves.
+    pub fn start(now: Instant, key: &Key, bound: SocketAddr, interfaces: &[Interface]) -> Mdns {
         let serves =
-            move |ip: IpAddr| bound.ip() == ip || (bound.ip().is_unspecified() && (bound.is_ipv6() || ip.is_ipv4()));
-        let is_unfit = move |ip| !is_local(ip) || !serves(ip);
-        daemon.disable_interface(IfKind::Predicate(IfPredicate::new(move |interface| is_unfit(interface.ip()))))?;
-        let name = hex(&key_prefix(key));
-        let service = ServiceInfo::new(SERVICE, &name, &format!("driftline-{name}.local."), (), bound.port(), None)?;
-        daemon.register(service.enable_addr_auto())?;
-        Ok(Mdns { events: daemon.browse(SERVICE)?, daemon })
+            |ip: IpAddr| bound.ip() == ip || (bound.ip().is_unspecified() && (bound.is_ipv6() || ip.is_ipv4()));
+        // With IPv6 every interface has one link-local address, and that is enough.
+        let is_fit = |it: &&Interface| is_local(it.ip()) && (it.ip().is_ipv4() || it.is_link_local()) && !it.is_p2p();
+        let networks = interfaces.iter().filter(is_fit).filter(|it| serves(it.ip())).filter_map(|interface| {
+            let joined = join(interface).inspect_err(|error| tracing::debug!(interface.name, %error, "no multicast"));
+            let announcement = announcement(&key_prefix(key), (interface.ip(), bound.port()).into());
+            joined.ok().map(|(socket, group)| Network { socket, group, announcement })
+        });
+        Mdns { networks: networks.collect(), started: now, query_at: now, answer_at: now, is_asked: true }
     }
 
-    pub fn next_sighting(&mut self) -> Option<(KeyPrefix, Vec<SocketAddr>)> {
-        self.events.try_iter().find_map(|event| match event {
-            ServiceEvent::ServiceResolved(service) => sighting(&service),
-            _ => None,
+    pub async fn readable(&self) {
+        std::future::poll_fn(|context| {
+            let is_ready = self.networks.iter().any(|network| network.socket.poll_recv_ready(context).is_ready());
+            if is_ready { Poll::Ready(()) } else { Poll::Pending }
         })
+        .await
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let deadline = if self.is_asked { self.query_at.min(self.answer_at) } else { self.query_at };
+        Some(deadline).filter(|_| !self.networks.is_empty())
+    }
+
+    /// Asks and answers as is due, and returns who claims to be where.
+    pub fn advance(&mut self, now: Instant) -> Vec<(KeyPrefix, SocketAddr)> {
+        let (mut buffer, mut sightings) = ([0; 1500], Vec::new());
+        for network in &self.networks {
+            for _ in 0..PACKETS_PER_TURN {
+                let Ok((len, from)) = network.socket.try_recv_from(&mut buffer) else { break };
+                let Ok(packet) = Packet::parse(&buffer[..len]) else { continue };
+                self.is_asked |= packet.questions.iter().any(|question| question.qname == service());
+                sightings.extend(sighting(&packet, from));
+            }
+        }
+        if now >= self.query_at {
+            self.query_at = now + (now - self.started).clamp(SHORTEST_GAP, LONGEST_GAP);
+            self.networks.iter().for_each(|network| network.send(&query()));
+        }
+        if self.is_asked && now >= self.answer_at {
+            (self.is_asked, self.answer_at) = (false, now + SHORTEST_GAP);
+            self.networks.iter().for_each(|network| network.send(&network.announcement));
+        }
+        sightings
     }
 }
 
-/// Only local addresses, so that nobody here can have this peer send to a host on the Internet.
-fn sighting(service: &ResolvedService) -> Option<(KeyPrefix, Vec<SocketAddr>)> {
-    let name = service.get_fullname().as_bytes().get(..2 * size_of::<KeyPrefix>())?;
-    let address = |ip: &ScopedIp| match ip {
-        ScopedIp::V6(ip) if ip.addr().is_unicast_link_local() => {
-            SocketAddrV6::new(*ip.addr(), service.get_port(), 0, ip.scope_id().index).into()
-        }
-        ip => SocketAddr::new(ip.to_ip_addr(), service.get_port()),
-    };
-    let mut addresses: Vec<_> = service.get_addresses().iter().map(address).filter(|it| is_local(it.ip())).collect();
-    addresses.sort_unstable();
-    Some((HEXLOWER.decode(name).ok()?.try_into().ok()?, addresses))
+impl Network {
+    fn send(&self, packet: &[u8]) {
+        let _ = SockRef::from(&self.socket).send_to(packet, &self.group.into());
+    }
 }
 
-impl Drop for Mdns {
-    fn drop(&mut self) {
-        let _ = self.daemon.shutdown();
+/// The socket is bound to the group, so it gets nothing from beyond this network, and takes no unicast from the system's own.
+fn join(interface: &Interface) -> io::Result<(UdpSocket, SocketAddr)> {
+    let index = interface.index.unwrap_or_default();
+    let group = match interface.ip() {
+        IpAddr::V4(_) => SocketAddr::from((GROUP_V4, PORT)),
+        IpAddr::V6(_) => SocketAddrV6::new(GROUP_V6, PORT, 0, index).into(),
+    };
+    let socket = Socket::new(Domain::for_address(group), Type::DGRAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_reuse_port(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&group.into())?;
+    if let IpAddr::V4(ip) = interface.ip() {
+        socket.join_multicast_v4(&GROUP_V4, &ip)?;
+        socket.set_multicast_if_v4(&ip)?;
+    } else {
+        socket.join_multicast_v6(&GROUP_V6, index)?;
+    }
+    Ok((UdpSocket::from_std(socket.into())?, group))
+}
+
+fn service() -> Name<'static> {
+    Name::new_unchecked(SERVICE)
+}
+
+fn query() -> Vec<u8> {
+    let mut packet = Packet::new_query(0);
+    packet.questions.push(Question::new(service(), TYPE::PTR.into(), CLASS::IN.into(), false));
+    packet.build_bytes_vec().expect("it is well formed")
+}
+
+fn announcement(prefix: &KeyPrefix, address: SocketAddr) -> Vec<u8> {
+    let (instance, host) = (format!("{}.{SERVICE}", hex(prefix)), format!("driftline-{}.local", hex(prefix)));
+    let (instance, host) = (Name::new_unchecked(&instance), Name::new_unchecked(&host));
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => RData::A(ip.into()),
+        IpAddr::V6(ip) => RData::AAAA(ip.into()),
+    };
+    let place = RData::SRV(SRV { priority: 0, weight: 0, port: address.port(), target: host.clone() });
+    let records = [(service(), RData::PTR(PTR(instance.clone()))), (instance, place), (host, ip)];
+    let mut packet = Packet::new_reply(0);
+    packet.set_flags(PacketFlag::AUTHORITATIVE_ANSWER);
+    packet.answers.extend(records.map(|(name, data)| ResourceRecord::new(name, CLASS::IN, TTL_SECONDS, data)));
+    packet.build_bytes_vec_compressed().expect("it is well formed")
+}
+
+/// It goes by the sender's address, if that is a local one. So nobody can have this peer send to a host on the Internet.
+fn sighting(packet: &Packet, mut from: SocketAddr) -> Option<(KeyPrefix, SocketAddr)> {
+    packet.answers.iter().filter(|record| record.name.is_subdomain_of(&service())).find_map(|record| {
+        let RData::SRV(SRV { port, .. }) = record.rdata else { return None };
+        let prefix = HEXLOWER.decode(record.name.as_bytes().next()?).ok()?.try_into().ok()?;
+        from.set_port(port);
+        is_local(from.ip()).then_some((prefix, from))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    fn heard(bytes: &[u8], from: &str) -> Option<(KeyPrefix, SocketAddr)> {
+        sighting(&Packet::parse(bytes).ok()?, from.parse().unwrap())
+    }
+
+    #[test]
+    fn an_announcement_leads_only_to_its_sender_and_only_on_a_local_network() {
+        let bytes = announcement(&[7; 8], "203.0.113.9:7701".parse().unwrap());
+        assert_eq!(heard(&bytes, "192.168.1.5:5353"), Some(([7; 8], "192.168.1.5:7701".parse().unwrap())));
+        assert_eq!(heard(&bytes, "[fe80::5%2]:5353"), Some(([7; 8], "[fe80::5%2]:7701".parse().unwrap())));
+        assert_eq!(heard(&bytes, "203.0.113.9:5353"), None);
+        assert_eq!(heard(&query(), "192.168.1.5:5353"), None);
+    }
+
+    #[test]
+    fn mangled_announcements_never_panic() {
+        let (sound, mut rng) = (announcement(&[7; 8], "10.0.0.1:7701".parse().unwrap()), SmallRng::seed_from_u64(1));
+        for _ in 0..200_000 {
+            let mut bytes = sound.clone();
+            (0..rng.random_range(1..5)).for_each(|_| bytes[rng.random_range(0..sound.len())] = rng.random());
+            bytes.truncate(rng.random_range(0..2 * sound.len()));
+            heard(&bytes, "10.0.0.1:5353");
+        }
     }
 }

@@ -2,16 +2,19 @@
 
 mod mdns;
 mod proxy;
+mod socket;
 mod tunnels;
 mod udp;
 
 use crate::folder::Settings;
 use crate::transport::{Event, Secret, Transport, TunnelId, WIRE_FORMAT};
 use anyhow::Result;
+use driftline_protocol::identity::Key;
+use if_addrs::Interface;
 use mdns::Mdns;
-use socket2::{Domain, Socket, Type};
+use socket::in_words;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Instant;
 use tunnels::{Report, Tunnels};
 use udp::Udp;
@@ -24,9 +27,11 @@ pub struct Wire {
     pub traffic: Traffic,
     udp: Udp,
     tunnels: Tunnels,
-    mdns: Option<Mdns>,
-    /// The addresses of the interfaces that were up, when last looked at.
-    own_addresses: Vec<IpAddr>,
+    mdns: Mdns,
+    uses_mdns: bool,
+    key: Key,
+    /// As they were when last looked at.
+    interfaces: Vec<Interface>,
 }
 
 /// Datagrams' payloads, to and from anyone.
@@ -39,16 +44,22 @@ pub struct Traffic {
 impl Wire {
     pub fn open(secret: &Secret, settings: &Settings, clock_scale: f64) -> Result<Wire> {
         let udp = Udp::bind(settings.listen)?;
-        let wants_mdns = settings.mdns && !udp.address.ip().is_loopback();
-        let mdns = wants_mdns.then(|| Mdns::start(&secret.key(), udp.address)).transpose();
+        let (key, interfaces) = (secret.key(), interfaces(udp.address));
         Ok(Wire {
             transport: Transport::new(secret, WIRE_FORMAT, clock_scale)?,
             traffic: Traffic::default(),
             tunnels: Tunnels::open(secret, settings, udp.address)?,
-            mdns: mdns.inspect_err(|error| tracing::warn!(%error, "cannot use multicast DNS")).unwrap_or_default(),
+            mdns: Mdns::start(Instant::now(), &key, udp.address, if settings.mdns { &interfaces } else { &[] }),
+            uses_mdns: settings.mdns,
             udp,
-            own_addresses: own_addresses(),
+            key,
+            interfaces,
         })
+    }
+
+    /// When [`Wire::receive`] has work, if nothing arrives.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.transport.deadline().into_iter().chain(self.mdns.deadline()).min()
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -60,6 +71,7 @@ impl Wire {
         tokio::select! {
             () = self.udp.readable() => {}
             () = self.tunnels.readable() => {}
+            () = self.mdns.readable() => {}
         }
     }
 
@@ -82,8 +94,8 @@ impl Wire {
             let Some(report) = self.tunnels.next_report() else { break };
             self.take_report(now, report);
         }
-        while let Some((prefix, addresses)) = self.mdns.as_mut().and_then(Mdns::next_sighting) {
-            self.transport.note_sighting(prefix, addresses);
+        for (prefix, address) in self.mdns.advance(now) {
+            self.transport.note_sighting(prefix, address);
         }
         self.transport.advance(now);
         take_events(&mut self.transport, now);
@@ -124,39 +136,20 @@ impl Wire {
 
     /// Whether this machine has gained or lost an address since the last call.
     pub fn has_moved(&mut self) -> bool {
-        !self.address().ip().is_loopback()
-            && std::mem::replace(&mut self.own_addresses, own_addresses()) != self.own_addresses
+        let interfaces = interfaces(self.address());
+        std::mem::replace(&mut self.interfaces, interfaces) != self.interfaces
+    }
+
+    /// This machine has slept or moved, so it may be among other peers, and whatever did not work may work now.
+    pub fn start_afresh(&mut self, now: Instant) {
+        self.transport.start_afresh(now);
+        let interfaces = if self.uses_mdns { &self.interfaces[..] } else { &[] };
+        self.mdns = Mdns::start(now, &self.key, self.address(), interfaces);
     }
 }
 
-fn own_addresses() -> Vec<IpAddr> {
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    interfaces.filter(|it| it.is_oper_up()).map(|it| it.ip()).collect()
-}
-
-/// A socket that does not block. At `[::]` it serves both families, or IPv4 alone on a machine that has nothing else.
-fn bind(address: SocketAddr, kind: Type) -> io::Result<Socket> {
-    let bound = Socket::new(Domain::for_address(address), kind, None).and_then(|socket| {
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.set_reuse_address(kind == Type::STREAM)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into()).map(|()| socket)
-    });
-    let lacks_ipv6 = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EAFNOSUPPORT | libc::EADDRNOTAVAIL));
-    match bound {
-        Err(error) if address.ip() == Ipv6Addr::UNSPECIFIED && lacks_ipv6(&error) => {
-            bind((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind)
-        }
-        bound => bound,
-    }
-}
-
-/// An error as a clause, without its number.
-fn in_words(error: &dyn std::error::Error) -> String {
-    let text = error.to_string();
-    let text = text.split(" (os error").next().unwrap_or_default();
-    let mut letters = text.chars();
-    letters.next().into_iter().flat_map(char::to_lowercase).chain(letters).collect()
+/// Those that are up. A socket on loopback has nothing to do with any.
+fn interfaces(bound: SocketAddr) -> Vec<Interface> {
+    let all = if bound.ip().is_loopback() { Vec::new() } else { if_addrs::get_if_addrs().unwrap_or_default() };
+    all.into_iter().filter(Interface::is_oper_up).collect()
 }

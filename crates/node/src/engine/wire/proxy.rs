@@ -1,6 +1,6 @@
 //! Opening a TCP connection, through an HTTP proxy if the settings or the environment name one.
 
-use super::in_words;
+use super::socket::in_words;
 use crate::folder::Settings;
 use crate::transport::Outcome;
 use http::Uri;

@@ -3,7 +3,7 @@
 //! The transport decides when one opens and closes, and how many strangers may have.
 
 use super::proxy::Proxy;
-use super::{bind, in_words};
+use super::socket::{bind, in_words};
 use crate::folder::Settings;
 use crate::transport::{HTTPS_PORT, Outcome, Secret, Tls, TunnelId, TunnelOrder, WIRE_FORMAT};
 use anyhow::{Context, Result};

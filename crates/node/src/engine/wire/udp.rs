@@ -2,6 +2,7 @@
 //!
 //! A socket that serves both families writes IPv4 addresses as IPv6 ones. Nothing outside this file sees that.
 
+use super::socket::bind;
 use crate::since_1970;
 use crate::transport::Ends;
 use anyhow::{Context, Result};
@@ -25,7 +26,7 @@ pub struct Udp {
 
 impl Udp {
     pub fn bind(address: SocketAddr) -> Result<Udp> {
-        let socket = super::bind(address, socket2::Type::DGRAM)
+        let socket = bind(address, socket2::Type::DGRAM)
             .with_context(|| format!("cannot listen on UDP {address}; change `listen` in config.toml"))?;
         let _ = socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         let _ = setsockopt(&socket, sockopt::ReceiveTimestamp, &true);

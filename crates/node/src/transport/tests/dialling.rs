@@ -44,7 +44,7 @@ fn a_sighting_adds_an_address_and_a_false_one_takes_none_away() {
     for (listed, sighted) in [(9, 1), (1, 2)] {
         let mut sky = Sky::new(3);
         sky.ends[0].set_addresses([(key(1), at(&[&address(listed).to_string()]))]);
-        sky.ends[0].note_sighting(key_prefix(&key(1)), vec![address(sighted)]);
+        sky.ends[0].note_sighting(key_prefix(&key(1)), address(sighted));
         assert!(sky.seconds_to_deliver(0, 1) <= 4.0);
         assert_eq!(sky.events[2], []);
     }

@@ -51,7 +51,7 @@ fn a_tunnel_that_dies_silently_is_replaced() {
     sky.run(5.0);
     assert!(sky.seconds_to_deliver(0, 1) <= 20.0);
     talk(&mut sky, 10);
-    assert_eq!(sky.ends[0].tunnels.values().filter(|it| it.dialled.as_ref().unwrap().1.ends_with("443")).count(), 1);
+    assert_eq!(sky.ends[0].ways().len(), 1);
 }
 
 #[test]
@@ -67,8 +67,9 @@ fn tunnels_that_prove_no_key_are_few_do_not_last_and_push_out_only_their_own_hos
     let mut sky = Sky::new(2);
     let quiet = sky.ends[0].accept_tunnel(sky.now, [192, 0, 2, 1].into());
     (0..1000).for_each(|_| _ = sky.ends[0].accept_tunnel(sky.now, [192, 0, 2, 2].into()));
-    assert_eq!(sky.ends[0].tunnels.len(), MAX_UNPROVEN_TUNNELS);
-    assert!(sky.ends[0].tunnels.contains_key(&quiet));
+    let closed: Vec<_> = std::iter::from_fn(|| sky.ends[0].next_tunnel_order()).collect();
+    assert_eq!(closed.len(), 1001 - MAX_UNPROVEN_TUNNELS);
+    assert!(!closed.contains(&TunnelOrder::Close(quiet)));
     sky.run(310.0);
     assert!(sky.ends[0].tunnels.is_empty());
 }

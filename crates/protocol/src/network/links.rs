@@ -14,6 +14,8 @@ use std::time::Duration;
 /// Between two ships, each with its own satellite hop.
 const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
+const COUNT_QUEUEING_EVERY: Duration = Duration::from_millis(250);
+
 pub struct Link {
     pub id: LinkId,
     pub key: Key,
@@ -90,13 +92,23 @@ pub struct Links {
     share_bytes_per_second: u64,
     /// Where the next round of sending starts, so that a busy uplink is shared fairly.
     first: usize,
+    /// When the sessions are next told how many of them wait in queues.
+    counts_queueing_at: Time,
 }
 
 impl Links {
     pub fn new(up_kbit: Option<u32>) -> Links {
         let uplink = Pacer::for_link(up_kbit);
         let share_bytes_per_second = uplink.bytes_per_second();
-        Links { slots: Vec::new(), last_id: 0, due_at: Time::NEVER, uplink, share_bytes_per_second, first: 0 }
+        Links {
+            slots: Vec::new(),
+            last_id: 0,
+            due_at: Time::NEVER,
+            uplink,
+            share_bytes_per_second,
+            first: 0,
+            counts_queueing_at: Time::default(),
+        }
     }
 
     pub fn next_id(&mut self) -> LinkId {
@@ -175,8 +187,10 @@ impl Links {
     }
 
     pub fn transmit(&mut self, now: Time, turn: TurnLength, traffic: &mut Traffic, out: &mut impl FnMut(Key, Vec<u8>)) {
-        if self.due(now).any(|link| link.session.take_pause()) {
-            self.iter_mut().for_each(|link| link.session.give_way(now));
+        if now >= self.counts_queueing_at {
+            self.counts_queueing_at = now + COUNT_QUEUEING_EVERY;
+            let sessions = self.iter().filter(|link| link.session.is_queueing(now)).count() as u32;
+            self.slots.iter_mut().for_each(|slot| slot.link.session.set_queueing_sessions(sessions));
         }
         // One packet from each link in turn, until none has more.
         let mut has_more = true;

@@ -111,9 +111,8 @@ pub struct Congestion {
     loss: Loss,
     overflows: u32,
     trial: Option<Trial>,
-    /// A trial with a pause has begun, and the sessions that share our uplink have not been told.
-    has_paused: bool,
-    gives_way_until: Time,
+    /// How many of this peer's sessions wait in a queue, which may well be the same. Together they take one share.
+    pub queueing_sessions: u32,
 }
 
 impl Congestion {
@@ -138,8 +137,7 @@ impl Congestion {
             loss: Loss::default(),
             overflows: 0,
             trial: None,
-            has_paused: false,
-            gives_way_until: Time::default(),
+            queueing_sessions: 1,
         }
     }
 
@@ -150,10 +148,7 @@ impl Congestion {
 
     /// When the next packet of data may go.
     pub fn free_at(&self) -> Time {
-        self.pacer
-            .free_at()
-            .max(self.gives_way_until)
-            .max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
+        self.pacer.free_at().max(self.trial.as_ref().map_or(Time::default(), |trial| trial.resumes_at))
     }
 
     /// The most that may be in flight. It binds when acknowledgements are late, and while a fast link gets going: it may
@@ -172,11 +167,13 @@ impl Congestion {
     }
 
     fn noise(&self) -> Duration {
-        CLOCK_NOISE + self.pacer.time_for(FULL_PACKET_BYTES) + self.path.jitter() + self.turn.duration()
+        CLOCK_NOISE
+            + (self.pacer.time_for(FULL_PACKET_BYTES) + self.path.jitter()) / self.queueing_sessions
+            + self.turn.duration()
     }
 
     fn tolerated_queue(&self) -> Duration {
-        (2 * self.pacer.burst()).max(self.path.others_queue()) + self.noise()
+        (2 * self.pacer.burst()).max(self.path.others_queue() / self.queueing_sessions) + self.noise()
     }
 
     fn is_shared(&self) -> bool {
@@ -215,16 +212,9 @@ impl Congestion {
         self.trial.as_mut().is_some_and(|trial| !std::mem::replace(&mut trial.has_resumed, true))
     }
 
-    pub fn take_pause(&mut self) -> bool {
-        std::mem::take(&mut self.has_paused)
-    }
-
-    /// Another session of ours has paused. If the queue is in our own uplink, each would take the other's packets for a
-    /// stranger's. So this one lets its own out too, which costs nothing if the queue is elsewhere.
-    pub fn give_way(&mut self, now: Time) {
-        if self.trial.is_none() && now - self.gives_way_until > 2 * self.path.clear_rtt() {
-            self.gives_way_until = now + (self.path.queue() + self.path.others_queue().min(self.slight_queue()));
-        }
+    /// Whether it has much to send, and its packets wait in a queue, whoever has filled that.
+    pub fn is_queueing(&self, now: Time) -> bool {
+        self.is_in_bulk(now) && self.path.queue() + self.path.others_queue() > 2 * self.pacer.burst()
     }
 
     /// What an outage swallowed, or a narrow path, says nothing about the rate.
@@ -310,7 +300,6 @@ impl Congestion {
         }
         self.overflows = if matches!(cause, Cause::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
-        self.has_paused = delivery_rate.is_some();
         self.trial = Some(Trial { cause, before, delivery_rate, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
@@ -368,8 +357,10 @@ impl Congestion {
             return;
         }
         if self.backlog.until >= self.last_round.sent_from {
-            let next =
-                self.growth.next(now, rate, self.path.clear_rtt() + queue).max((2 * rate).min(self.capacity / 2));
+            let next = self
+                .growth
+                .next(now, rate, self.path.clear_rtt() + queue, self.queueing_sessions)
+                .max((2 * rate).min(self.capacity / 2));
             // A rate that something else keeps from being used is not known to be there.
             self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate)));
             self.capacity = self.capacity.max(rate);

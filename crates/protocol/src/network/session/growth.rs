@@ -29,8 +29,8 @@ impl Growth {
         }
     }
 
-    /// The rate for the next round.
-    pub fn next(&mut self, now: Time, rate: u64, rtt: Duration) -> u64 {
+    /// The rate for the next round. So many sessions together grow like one TCP transfer.
+    pub fn next(&mut self, now: Time, rate: u64, rtt: Duration, sessions: u32) -> u64 {
         match *self {
             Growth::Alone { clear_rounds } => {
                 *self = Growth::Alone { clear_rounds: DIVISORS.len().min(clear_rounds + 1) };
@@ -38,7 +38,7 @@ impl Growth {
             }
             Growth::Shared { cut_at, from, to } => {
                 let (seconds, rtt) = ((now - cut_at).as_secs_f64(), rtt.as_secs_f64().max(0.001));
-                let segment = SEGMENT_BYTES / rtt;
+                let segment = SEGMENT_BYTES / rtt / f64::from(sessions);
                 let past_peak = seconds - (from.saturating_sub(to) as f64 / segment / CUBIC).cbrt();
                 let cubic = from as f64 + CUBIC * past_peak * past_peak * past_peak * segment;
                 let reno = to as f64 + RENO_SEGMENTS_PER_ROUND * seconds / rtt * segment;

@@ -250,16 +250,13 @@ impl Session {
         }
     }
 
-    /// Whether it has just paused to let a queue drain. True once for each time.
-    pub fn take_pause(&mut self) -> bool {
-        self.congestion.take_pause() && !self.local
+    /// Whether a transfer to another site waits in some queue.
+    pub fn is_queueing(&self, now: Time) -> bool {
+        !self.local && !self.is_stalled() && self.congestion.is_queueing(now)
     }
 
-    /// Another session on the same uplink has paused.
-    pub fn give_way(&mut self, now: Time) {
-        if !self.local && self.congestion.is_in_bulk(now) {
-            self.congestion.give_way(now);
-        }
+    pub fn set_queueing_sessions(&mut self, sessions: u32) {
+        self.congestion.queueing_sessions = if self.local { 1 } else { sessions.max(1) };
     }
 
     pub fn set_turn(&mut self, turn: TurnLength) {

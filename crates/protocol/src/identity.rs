@@ -49,6 +49,8 @@ pub struct Profile {
     pub up_kbit: u32,
     /// The same link, the other way.
     pub down_kbit: u32,
+    /// What its uplink was found to carry, if that is far less than is configured.
+    pub found_kbit: Option<u32>,
 }
 
 /// The site that was surely meant, if `site` is new and differs from it only in case. The two would share no link.
@@ -67,9 +69,12 @@ impl Profile {
         [self.up_kbit, self.down_kbit].map(|kbit| Some(kbit).filter(|&kbit| kbit > 0))
     }
 
-    /// The rates that relays and voters are chosen by: up, then down.
+    /// The rates that relays and voters are chosen by: up, then down. A site whose claim was found wrong
+    /// counts as no better than an ordinary one.
     pub fn planned_kbit(&self) -> [u32; 2] {
-        self.caps().map(|cap| cap.unwrap_or(ASSUMED_KBIT))
+        self.caps().map(|cap| {
+            cap.unwrap_or(ASSUMED_KBIT).min(self.found_kbit.map_or(u32::MAX, |found| found.min(ASSUMED_KBIT)))
+        })
     }
 }
 

@@ -47,6 +47,7 @@ pub fn profile(number: u8) -> Profile {
         site,
         up_kbit: 352,
         down_kbit: 352,
+        found_kbit: None,
     }
 }
 

@@ -112,7 +112,16 @@ impl Settings {
             _ => (self.advertise.clone().or(Some(bound.to_string())), None),
         };
         let (name, site) = (self.name.clone(), self.site.clone());
-        Profile { key, name, site, address, local_address, up_kbit: self.up_kbit, down_kbit: self.down_kbit }
+        Profile {
+            key,
+            name,
+            site,
+            address,
+            local_address,
+            up_kbit: self.up_kbit,
+            down_kbit: self.down_kbit,
+            found_kbit: None,
+        }
     }
 
     /// The public and the local address of a peer that guesses.

@@ -115,7 +115,7 @@ impl Handshake {
         self.joining.take_if(|joining| joining.key == from);
         self.starts.note_join(from, start);
         let session = SessionId(rng.random());
-        let terms = self.terms(neighbours, Role::Child, session, end, rtt);
+        let terms = self.terms(neighbours, (from, Role::Child), session, end, rtt);
         let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);
         let link = neighbours.links.get_mut(id)?;
         (link.invitation, link.unheard_start) = (invitation, Some(start));
@@ -191,13 +191,29 @@ impl Handshake {
         session: SessionId,
         theirs: End,
     ) -> LinkId {
-        let terms = self.terms(neighbours, joining.role, session, theirs, joining.rtt);
+        let terms = self.terms(neighbours, (joining.key, joining.role), session, theirs, joining.rtt);
         neighbours.open_link(now, joining.key, joining.role, joining.nonce, &terms)
     }
 
-    fn terms(&self, neighbours: &Neighbours, role: Role, id: SessionId, theirs: End, rtt: Duration) -> Terms {
+    fn terms(
+        &self,
+        neighbours: &Neighbours,
+        (key, role): (Key, Role),
+        id: SessionId,
+        theirs: End,
+        rtt: Duration,
+    ) -> Terms {
         let local = theirs.site == self.end.site;
         let caps_kbit = if local { [Some(LOCAL_KBIT); 2] } else { [self.up_kbit, theirs.down_kbit] };
-        Terms { id, local, dials: role != Role::Child || !(local || neighbours.topology.has_address()), caps_kbit, rtt }
+        let ends = [neighbours.topology.key(), &key].map(|key| neighbours.topology.member(key).filter(|_| !local));
+        let found_kbit = ends.into_iter().filter_map(|end| end?.found_kbit).min();
+        Terms {
+            id,
+            local,
+            dials: role != Role::Child || !(local || neighbours.topology.has_address()),
+            caps_kbit,
+            found_kbit,
+            rtt,
+        }
     }
 }

@@ -12,6 +12,7 @@
 
 mod crew;
 mod event;
+mod gauge;
 mod guests;
 mod handshake;
 mod lag;
@@ -27,6 +28,7 @@ mod upkeep;
 mod wire;
 
 pub use event::{Event, LinkId, LinkStatus, Traffic};
+pub use gauge::Uplink;
 pub use upkeep::CatchUp;
 pub use wire::{CARRIER_BYTES, MAX_PACKET_BYTES};
 
@@ -246,6 +248,11 @@ impl Network {
     pub fn thinnest_kbit(&self) -> u32 {
         let rates = self.neighbours.links.iter().filter(|link| link.peer.is_some()).map(|link| link.session.capacity());
         rates.map(|rate| (rate / 125) as u32).fold(ASSUMED_KBIT, u32::min)
+    }
+
+    /// What this site's uplink has been found to be, if the roster had it wrong.
+    pub fn uplink(&self) -> Option<Uplink> {
+        self.upkeep.gauge.finding
     }
 
     /// Whether all that was sent has been acknowledged.

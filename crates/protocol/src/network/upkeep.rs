@@ -5,6 +5,7 @@
 
 use super::crew::Crew;
 use super::event::LinkId;
+use super::gauge::Gauge;
 use super::handshake::{Handshake, Joiner};
 use super::lag::LONGEST_LAG;
 use super::neighbours::{Neighbours, Role};
@@ -52,6 +53,7 @@ pub struct Upkeep {
     offers: Offers,
     discovery: Discovery,
     crew: Crew,
+    pub gauge: Gauge,
     pub catch_up: CatchUp,
     /// A parent has seen another process with this peer's key.
     pub has_twin: bool,
@@ -66,6 +68,7 @@ impl Upkeep {
             offers: Offers::default(),
             discovery: Discovery::new(now, &mut rng),
             crew: Crew::default(),
+            gauge: Gauge::new(now),
             catch_up: CatchUp::Done,
             has_twin: false,
             rng,
@@ -131,6 +134,13 @@ impl Upkeep {
                     self.ignore(now, neighbours, from);
                 }
             }
+            Control::Mark { train, place } if neighbours.topology.trusts(&from) => {
+                neighbours.send_control(from, &Control::Marked { train, place, arrived_micros: now.micros });
+            }
+            Control::Marked { train, place, arrived_micros } => {
+                self.gauge.hear(now, neighbours, from, (train, place), arrived_micros);
+            }
+            Control::Mark { .. } | Control::Filler(_) => {}
             Control::Reset { session } => {
                 if let Some(id) = neighbours.links.by_session(&from, session).map(|link| link.id) {
                     neighbours.counts.bump("link reset");
@@ -286,7 +296,8 @@ impl Upkeep {
         }
         let seeks_at = self.seek_parent(now, neighbours).min(self.seek_crew(now, neighbours));
         neighbours.refresh_branch(now);
-        neighbours.upkeep_at = seeks_at.min(leaves_at).min(spread_news(now, neighbours));
+        neighbours.upkeep_at =
+            seeks_at.min(leaves_at).min(spread_news(now, neighbours)).min(self.gauge.run(now, neighbours));
     }
 
     /// A peer that has most of the fleet beneath it becomes the root, if its parent is gone or belongs beneath it.

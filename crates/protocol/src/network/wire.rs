@@ -160,6 +160,18 @@ pub enum Control {
     Refuse {
         nonce: u32,
     },
+    /// Asks when it arrived, to gauge the sender's uplink.
+    Mark {
+        train: u32,
+        place: u8,
+    },
+    Marked {
+        train: u32,
+        place: u8,
+        arrived_micros: u64,
+    },
+    /// Only takes up the sender's uplink, between two marks.
+    Filler(Vec<u8>),
     /// The sender has no such session, or has just ended it.
     Reset {
         session: SessionId,

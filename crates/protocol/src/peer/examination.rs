@@ -72,6 +72,7 @@ impl Examination {
             local_address: None,
             up_kbit: 1,
             down_kbit: 1,
+            found_kbit: None,
         });
         let mut env = Env::new(store, &config, 0, Time::default(), Wall::default());
         let replica = Replica::open(&mut env, &config, None);

@@ -79,6 +79,9 @@ impl Peer {
             self.links.iter_mut().for_each(|link| link.intake.reset());
         }
         self.network.advance(now);
+        if std::mem::replace(&mut self.own_profile.uplink, self.network.uplink()) != self.network.uplink() {
+            self.keep_profile_current();
+        }
         while let Some(event) = self.network.next_event() {
             self.handle_event(event);
         }

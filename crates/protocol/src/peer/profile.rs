@@ -4,6 +4,7 @@ use crate::change::Index;
 use crate::config::Config;
 use crate::identity::Profile;
 use crate::ledger::{Member, Roster};
+use crate::network::Uplink;
 use crate::wait::{Cause, Reason};
 
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub struct OwnProfile {
     /// The roster has had another profile since. Only a peer's own key can change that, and the ledger ignores
     /// motions from before its last decision, so it was no earlier start: a copy of this peer is running.
     has_clone: bool,
+    /// Overrules what the roster says was found.
+    pub uplink: Option<Uplink>,
 }
 
 impl OwnProfile {
@@ -22,7 +25,16 @@ impl OwnProfile {
     pub fn correction(&mut self, config: &Config, me: &Member, roster: &Roster, changed: Index) -> Option<Profile> {
         // Two copies that each put their own profile back would never stop.
         self.has_clone |= self.agreed.as_ref().is_some_and(|agreed| *agreed != me.profile);
-        let wanted = wanted(config, me, roster);
+        let found_kbit = match self.uplink {
+            Some(Uplink::Slow(kbit)) => Some(kbit),
+            Some(Uplink::Fast) => None,
+            // What was found holds only for the link that it was found on.
+            None => me
+                .profile
+                .found_kbit
+                .filter(|_| (&me.profile.site, me.profile.up_kbit) == (&config.profile.site, config.profile.up_kbit)),
+        };
+        let wanted = Profile { found_kbit, ..wanted(config, me, roster) };
         let asking = Some((wanted.clone(), changed));
         if self.has_clone || wanted == me.profile || asking == self.asked {
             return None;

@@ -123,6 +123,7 @@ impl Fleet {
                     local_address: site.has_local_addresses.then(|| format!("192.168.1.{peer}:1")),
                     up_kbit: site.configured_kbit,
                     down_kbit: site.configured_kbit,
+                    found_kbit: None,
                 }));
             }
         }

@@ -42,7 +42,16 @@ impl FleetSetup {
         let profile = |(peer, (name, site, [up_kbit, down_kbit])): (usize, Introduction)| {
             let mut key = Key(generator(seed, "key", peer).random());
             key.0[28..].copy_from_slice(&(peer as u32).to_le_bytes());
-            Profile { key, address: Some(format!("{name}:7420")), local_address: None, name, site, up_kbit, down_kbit }
+            Profile {
+                key,
+                address: Some(format!("{name}:7420")),
+                local_address: None,
+                name,
+                site,
+                up_kbit,
+                down_kbit,
+                found_kbit: None,
+            }
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
         let members = profiles[..founders].iter().map(|profile| (profile.clone(), true)).collect();

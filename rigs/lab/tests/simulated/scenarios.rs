@@ -113,3 +113,51 @@ fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
     assert_eq!(report.notes["counts"]["cut written off"].as_u64(), Some(1));
     assert!(report.figures.rejected < 3000, "{report}");
 }
+
+/// Three bases, and twenty stations of which four may be told a wrong rate.
+fn bases_and_stations(told_four: &str, told_others: &str, events: &str) -> Report {
+    let scenario = format!(
+        r#"
+        duration = "90s"
+        events = [{events}]
+        sites = [
+          {{ name = "base", count = 3, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" }},
+          {{ name = "four", count = 4, peers = 2, loss = 0.005, {told_four} }},
+          {{ name = "station", count = 16, peers = 1, loss = 0.005, {told_others} }},
+        ]
+        documents = {{ count = 40 }}
+        load = {{ rate = 400 }}
+        "#
+    );
+    let report = run(&scenario.replace(",  }", " }"), 2);
+    assert!(report.passed, "{report}");
+    report
+}
+
+#[test]
+fn sites_that_are_told_nothing_or_far_too_much_are_as_live_as_those_told_the_truth() {
+    let delay = |report: Report| report.figures.by_name()["delay_p99"].as_f64().unwrap();
+    let truth = delay(bases_and_stations("", "", ""));
+    assert!(delay(bases_and_stations("told_kbit = 0", "told_kbit = 0", "")) < 1.5 * truth);
+    let boasting = bases_and_stations("told_kbit = 100000", "", "");
+    assert_eq!(boasting.notes["counts"]["uplink found slow"].as_u64(), Some(4));
+    assert!(delay(boasting) < 1.5 * truth);
+}
+
+#[test]
+fn a_hub_on_its_backup_is_found_slow_and_then_fast_again() {
+    let scenario = r#"
+        duration = "25m"
+        events = [{ at = "1m", do = "link", who = ["base.0"], up_kbit = 88, down_kbit = 88, rtt = "1s", for = "12m" }]
+        sites = [
+          { name = "base", count = 3, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" },
+          { name = "ship", count = 3, peers = 1, told_kbit = 0, queue = "30s" },
+        ]
+        documents = { count = 2 }
+        load = { rate = 2 }
+    "#;
+    let report = run(scenario, 2);
+    assert!(report.passed, "{report}");
+    let found = ["uplink found slow", "uplink found fast again"].map(|count| report.notes["counts"][count].as_u64());
+    assert_eq!(found, [Some(1); 2]);
+}

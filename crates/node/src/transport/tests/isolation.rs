@@ -29,7 +29,16 @@ fn profile(end: usize) -> Profile {
         _ => (end, 352),
     };
     let (name, site, address) = (end.to_string(), site.to_string(), (site != 0).then(|| address(end).to_string()));
-    Profile { key: key(end), name, site, address, local_address: None, up_kbit: kbit, down_kbit: kbit }
+    Profile {
+        key: key(end),
+        name,
+        site,
+        address,
+        local_address: None,
+        up_kbit: kbit,
+        down_kbit: kbit,
+        found_kbit: None,
+    }
 }
 
 impl Voyage {

@@ -237,5 +237,8 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
     // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
     let lag = parent.session.their_lag();
     let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };
-    offer.is_settled && !offer.is_full && is_better
+    // A hub that has been found slow is worse than any that is still catching up.
+    let is_too_thin =
+        topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && member.site < topology.hubs();
+    (offer.is_settled || is_too_thin) && !offer.is_full && is_better
 }

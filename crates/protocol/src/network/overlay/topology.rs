@@ -26,6 +26,8 @@ pub struct RankedMember {
     pub has_address: bool,
     /// Only peers on its network can. That may include another site, as in a harbour, so it is worth a search.
     has_local_address: bool,
+    /// What its site's uplink was found to carry, if that is far less than is configured.
+    pub found_kbit: Option<u32>,
 }
 
 pub struct Topology {
@@ -55,6 +57,7 @@ pub struct Topology {
 struct SiteMembers<'a> {
     first: PeerId,
     link: Site,
+    found_kbit: Option<u32>,
     members: Vec<(PeerId, &'a Profile)>,
 }
 
@@ -87,6 +90,7 @@ impl Topology {
                 up_kbit: profile.planned_kbit()[0],
                 down_kbit: profile.planned_kbit()[1],
             },
+            found_kbit: None,
             members: Vec::new(),
         };
         // A fleet with no public address is on one network, such as a VPN.
@@ -98,13 +102,15 @@ impl Topology {
             let profile = &peer.profile;
             let group = groups.entry(profile.site.as_str()).or_insert_with(|| group(peer.id, profile));
             if peer.standing == Standing::Member {
-                if group.members.is_empty() {
+                if group.members.is_empty() || profile.found_kbit.is_some() {
                     [group.link.up_kbit, group.link.down_kbit] = profile.planned_kbit();
+                    group.found_kbit = profile.found_kbit;
                 }
                 group.members.push((peer.id, profile));
             }
             group.link.can_be_dialled |= has_address(profile);
         }
+        self.profile.found_kbit = roster.by_key(&self.profile.key).and_then(|me| me.profile.found_kbit);
         let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
         groups.entry(&home.site).or_insert_with(|| group(PeerId(u16::MAX), home));
         let mut groups: Vec<_> = groups.into_iter().collect();
@@ -116,7 +122,15 @@ impl Topology {
             self.members.extend(group.members.iter().map(|&(id, profile)| {
                 let (has_address, has_local_address) = (has_address(profile), profile.local_address.is_some());
                 let rank = Rank(group.rank() << 17 | u64::from(!has_address) << 16 | u64::from(id.0));
-                RankedMember { id, key: profile.key, rank, site, has_address, has_local_address }
+                RankedMember {
+                    id,
+                    key: profile.key,
+                    rank,
+                    site,
+                    has_address,
+                    has_local_address,
+                    found_kbit: group.found_kbit,
+                }
             }));
         }
         self.members.sort_by_key(|member| member.rank);
@@ -171,12 +185,27 @@ impl Topology {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
     }
 
+    /// Whether this peer's uplink is configured as at least this fast.
+    pub fn claims(&self, kbit: u32) -> bool {
+        self.profile.up_kbit >= kbit
+    }
+
+    /// What the roster says that this peer has found its uplink to carry.
+    pub fn found_kbit(&self) -> Option<u32> {
+        self.profile.found_kbit
+    }
+
     pub fn member(&self, key: &Key) -> Option<&RankedMember> {
         self.by_key.get(key)?.map(|at| &self.members[at])
     }
 
     pub fn members(&self) -> &[RankedMember] {
         &self.members
+    }
+
+    /// The sites before this position are hubs.
+    pub fn hubs(&self) -> usize {
+        self.hubs
     }
 
     pub fn mates(&self) -> &[RankedMember] {

@@ -12,6 +12,7 @@ use super::growth::Growth;
 use super::outbox::Progress;
 use super::pace::{Pacer, TurnLength};
 use super::path::{Path, Sample};
+use super::terms::Terms;
 use crate::identity::ASSUMED_KBIT;
 use crate::network::wire::{CARRIER_BYTES, MAX_PACKET_BYTES, Receipt};
 use crate::time::Time;
@@ -117,8 +118,10 @@ pub struct Congestion {
 
 impl Congestion {
     /// A ship that is back has no time for a slow start, so a session starts at its cap, or at an ordinary ship's rate.
-    pub fn new(now: Time, caps_kbit: [Option<u32>; 2], is_local: bool, rtt: Duration) -> Congestion {
-        let pacer = Pacer::for_link(caps_kbit.map(|cap| cap.unwrap_or(ASSUMED_KBIT)).into_iter().min());
+    pub fn new(now: Time, terms: &Terms) -> Congestion {
+        let &Terms { caps_kbit, found_kbit, local: is_local, rtt, .. } = terms;
+        let pacer =
+            Pacer::for_link(caps_kbit.map(|cap| cap.unwrap_or(ASSUMED_KBIT)).into_iter().chain(found_kbit).min());
         let [cap, ordinary] = [caps_kbit.into_iter().flatten().min(), Some(ASSUMED_KBIT)]
             .map(|it| Pacer::for_link(it).bytes_per_second());
         Congestion {
@@ -290,8 +293,8 @@ impl Congestion {
         let is_measured = self.was_backlogged_at(since);
         let before = (if is_measured { rate.min(2 * delivery_rate) } else { rate }, self.capacity);
         self.set_rate(match cause {
-            Cause::Overflow if self.last_round.was_mostly_lost => (rate * 3 / 4).min(2 * delivery_rate),
-            Cause::Overflow => rate * 3 / 4,
+            Cause::Overflow if self.last_round.was_mostly_lost => (rate * 7 / 10).min(2 * delivery_rate),
+            Cause::Overflow => rate * 7 / 10,
             _ if is_measured => delivery_rate.min(rate) * 9 / 10,
             _ => (delivery_rate.min(rate) * 9 / 10).max(rate / 2),
         });

@@ -14,10 +14,12 @@ mod pace;
 mod parity;
 mod path;
 mod rtt;
+mod terms;
 
 pub use inbox::{Garbled, Reader, Trust};
 pub use lane::Lane;
 pub use pace::{Pacer, TurnLength};
+pub use terms::Terms;
 
 use super::event::Traffic;
 use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
@@ -52,17 +54,6 @@ const WINDOW_LAG: Duration = Duration::from_secs(4);
 const SHORTEST_TRANSFER: Duration = Duration::from_secs(2);
 const HEADER_ROOM_BYTES: usize = 40;
 
-/// What the handshake settled.
-pub struct Terms {
-    pub id: SessionId,
-    pub local: bool,
-    /// This end can reach the other whenever it likes, and so does the probing.
-    pub dials: bool,
-    /// What is configured for our uplink and for their downlink.
-    pub caps_kbit: [Option<u32>; 2],
-    pub rtt: Duration,
-}
-
 pub struct Session {
     id: SessionId,
     local: bool,
@@ -90,7 +81,7 @@ impl Session {
             inbox: Inbox::new(now, ack_delay(terms.local)),
             outbox: Outbox::default(),
             guard: Guard::default(),
-            congestion: Congestion::new(now, terms.caps_kbit, terms.local, terms.rtt),
+            congestion: Congestion::new(now, terms),
             mtu: Mtu::default(),
             rtt: Rtt::new(terms.rtt),
             liveness: Liveness::new(now, terms.dials, terms.local),

@@ -42,7 +42,7 @@ impl Growth {
                 let past_peak = seconds - (from.saturating_sub(to) as f64 / segment / CUBIC).cbrt();
                 let cubic = from as f64 + CUBIC * past_peak * past_peak * past_peak * segment;
                 let reno = to as f64 + RENO_SEGMENTS_PER_ROUND * seconds / rtt * segment;
-                (cubic.max(reno) as u64).clamp(rate, rate + rate / 2)
+                (cubic.max(reno) as u64).clamp(rate, 2 * rate)
             }
         }
     }

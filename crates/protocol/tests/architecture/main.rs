@@ -66,8 +66,7 @@ fn the_protocols_modules_use_only_the_layers_below_them() {
 #[test]
 fn no_files_use_each_other_in_a_circle() {
     let circles = ["protocol", "text"].into_iter().flat_map(|name| circular_uses(&Sources::of_crate(name)));
-    // The one exception: a session's inbox and outbox take `Lane` from the file that holds them both.
-    assert_none(circles.filter(|circle| circle.matches("network::session").count() < 2).collect());
+    assert_none(circles.collect());
 }
 
 #[test]

@@ -76,9 +76,8 @@ impl Link {
             Ok(Arc::new(tun))
         };
         let (near, far) = (open(near)?, open(far)?);
-        let link = Link { up: Direction::start(near.clone(), far.clone()), down: Direction::start(far, near) };
-        link.set(terms);
-        Ok(link)
+        let up = Direction::start(near.clone(), far.clone(), terms, terms.up_kbit);
+        Ok(Link { up, down: Direction::start(far, near, terms, terms.down_kbit) })
     }
 
     pub fn set(&self, terms: Terms) {
@@ -91,8 +90,8 @@ impl Link {
 
 impl Direction {
     /// A thread each for the queue, the transmitter and the sky.
-    fn start(source: Arc<SyncDevice>, sink: Arc<SyncDevice>) -> Direction {
-        let state = State { terms: VSAT, bytes_per_second: 1.0, queued_bytes: 0, counts: Counts::default() };
+    fn start(source: Arc<SyncDevice>, sink: Arc<SyncDevice>, terms: Terms, kbit: usize) -> Direction {
+        let state = State { terms, bytes_per_second: 125.0 * kbit as f64, queued_bytes: 0, counts: Counts::default() };
         let direction = Direction(Arc::new(Mutex::new(state)));
         let ((enqueue, queue), (launch, sky)) = (mpsc::channel(), mpsc::channel::<(Instant, Vec<u8>)>());
         let (entrance, transmitter) = (direction.clone(), direction.clone());

@@ -1,4 +1,4 @@
-//! Real peers on the kernel's networking. `docs/network.md` lists the cases.
+//! Real peers on the kernel's networking. `docs/paths.md` has their figures.
 //!
 //! Every host is a network namespace, so no packet leaves this machine, and root is needed. The cases mostly wait, so all
 //! run at once. Each knows only the public interface, and its bound follows from the link, not from what the peers do now.

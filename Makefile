@@ -55,7 +55,7 @@ damage-short: toolchain
 	cargo build --workspace --locked
 	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 4 --ships 2 --jobs 2
 
-# Real peers behind the kernel's NAT, in about five minutes: see docs/network.md. It needs Linux and root, and the
+# Real peers behind the kernel's NAT, in about five minutes: see docs/paths.md. It needs Linux and root, and the
 # programs ip, nft, tinyproxy, wg and wireguard-go. ONLY=hour runs the one case that is left out.
 test-networks: toolchain
 	cargo build --release --locked -p driftline -p driftline-networks

@@ -9,7 +9,7 @@ one way to hear of the correction. Either half of the fix would have mended that
   container's bridge and a link-local address are there before the network too, so they never replace an address.
 - **Others keep what worked.** That also covers a wrong `advertise`. We keep the last three addresses that *answered a dial*.
   The last three that were advertised would have been simpler, but a laptop that visits three hotels would push out the good
-  one. Every other dial goes to the advertised address, so a stale one at most doubles the time to connect.
+  one. All of them get [an echo](finding-a-path.md), so a stale one costs a round trip.
 
 A fleet that is founded on a machine with no network now cannot invite anyone until it has one, or is given `--listen`.
 

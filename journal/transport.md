@@ -30,6 +30,7 @@ unanswered packet, so after 32,768 of them the connection is dropped and diallin
 the timeout. Instead each dial sends one packet, and a fresh dial follows after 2 s, then every second, and after a
 minute every 3 s, but only while the protocol has something to send. We considered resending the same first packet, which
 saves the key exchange, and did not build it: the first sample of the round trip would then be as long as the outage.
+That was too dear on a real link, and [echoes](finding-a-path.md) have since taken over from the redials.
 
 **Restarts.** The key for stateless resets is derived from the peer's own, so a restarted peer can end a connection that it
 has never seen. The other end knows one round trip after its next packet.

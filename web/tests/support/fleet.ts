@@ -45,6 +45,8 @@ async function freePort(): Promise<number> {
 
 export class Peer {
   readonly dir = scratchFolder();
+  /** Whether a start waits until it has been let in. */
+  isExpectedIn = true;
   url = "";
   token = "";
   private process?: ChildProcess;
@@ -75,7 +77,7 @@ export class Peer {
       stdio: ["ignore", "ignore", "inherit"],
       env: { DRIFTLINE_LOG: "error", ...process.env },
     });
-    await expect.poll(async () => (await this.status()).state).not.toBe("joining");
+    await expect.poll(async () => (await this.status()).state === "joining" && this.isExpectedIn).toBe(false);
   }
 
   kill(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {

@@ -69,7 +69,7 @@ pub fn a_sleep_is_not_taken_for_contact(world: &World) -> Result<String> {
     let fleet = ship.get("/v1/fleet")?;
     let shore = fleet["members"].as_array().into_iter().flatten().find(|member| member["name"] == "shore");
     let error = shore.and_then(|shore| shore["last_contact"].as_f64()).context("no last contact")? - cut_at;
-    let figure = format!("the last contact is out by {error:.0} s");
+    let figure = format!("the last contact is out by {:.0} s", error.abs());
     ensure!(error.abs() < 40.0, figure);
     Ok(figure)
 }

@@ -87,6 +87,8 @@ struct Trial {
     before: (u64, u64),
     /// None if there is no pause.
     delivery_rate: Option<u64>,
+    /// The rate to grow back to before trying for more.
+    peak: u64,
     resumes_at: Time,
     has_resumed: bool,
 }
@@ -301,9 +303,11 @@ impl Congestion {
         if is_measured {
             self.capacity = self.pacer.bytes_per_second();
         }
+        // If the queue empties whenever we pause, it was we who filled it, by sending more than arrived.
+        let peak = if self.is_shared() { before.0 } else { delivery_rate.min(rate) };
         self.overflows = if matches!(cause, Cause::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
-        self.trial = Some(Trial { cause, before, delivery_rate, resumes_at: now, has_resumed: false });
+        self.trial = Some(Trial { cause, before, delivery_rate, peak, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
     }
@@ -340,8 +344,8 @@ impl Congestion {
             self.undo(&trial);
         }
         if matches!(trial.cause, Cause::Overflow) || self.is_shared() {
-            let cut_at = trial.resumes_at.min(now);
-            self.growth = Growth::Shared { cut_at, from: trial.before.0, to: self.pacer.bytes_per_second() };
+            let (cut_at, to) = (trial.resumes_at.min(now), self.pacer.bytes_per_second());
+            self.growth = Growth::Shared { cut_at, from: trial.peak.max(to), to };
         }
     }
 

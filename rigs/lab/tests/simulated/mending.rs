@@ -168,7 +168,7 @@ fn a_document_that_is_repaired_after_the_last_checkpoint_loses_its_markers() {
     fleet.flip_a_bit(ada, "wind");
     fleet.start(ada);
     assert!(fleet.read(ada, Fleet::LOG).is_none());
-    assert!(fleet.run_until(|fleet| fleet.counts().contains_key("base by snapshot")));
+    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("base by snapshot"));
     assert!(fleet.markers(ada) > 0, "the base came purged");
     assert!(fleet.run_until(|fleet| fleet.markers(ada) == 0));
 }

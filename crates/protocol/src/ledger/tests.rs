@@ -31,6 +31,12 @@ fn ids(author: u16, len: u64) -> Version {
 
 impl Ledger {
     pub(crate) fn record(&mut self, seconds_later: u32, record: Record) {
+        self.record_unchecked(seconds_later, record);
+        self.check_invariants();
+    }
+
+    /// For a ledger that has believed garbage, and may contradict itself.
+    fn record_unchecked(&mut self, seconds_later: u32, record: Record) {
         let age = Age { seconds: self.age().seconds + seconds_later };
         let entry = Entry { leader: PeerId(0), age, wall: Wall { unix_seconds: age.seconds.into() }, record };
         self.apply(Position { term: 1, index: Index(self.index().0 + 1) }, Some(entry));
@@ -244,8 +250,8 @@ fn a_damaged_update_is_refused_or_harmless() {
         if ledger.learn(&update).is_err() {
             assert_eq!(ledger, history[at]);
         }
-        ledger.record(0, ledger.all_in(&ledger.newest.cut));
-        ledger.record(0, Record::Review);
+        ledger.record_unchecked(0, ledger.all_in(&ledger.newest.cut));
+        ledger.record_unchecked(0, Record::Review);
         encode(&(ledger.update_since(Index(0)), ledger.silence().blockers().len()));
     }
 }

@@ -61,9 +61,11 @@ pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -
         if let Some(loss) = look.losses.iter().find(needs_damage).filter(|_| !damage.is_any) {
             return Err(format!("{name} reports {loss:?}, and its disk was never damaged"));
         }
-        for original in
-            history.originals.iter().filter(|original| damage.is_any && fates.destroyed.covers(original.ids))
-        {
+        // A revoked peer may still have a member's edit, but nobody may take it from there.
+        let can_tell = look.island.is_some() && evidence.all_in_contact && !evidence.someone_is_away;
+        let is_out_of_reach = |ids| can_tell && evidence.records[peer].saved.covers(ids) && !fates.held.covers(ids);
+        let is_lost = |ids| fates.destroyed.covers(ids) || is_out_of_reach(ids);
+        for original in history.originals.iter().filter(|original| damage.is_any && is_lost(original.ids)) {
             let is_spoilt = damage.spoilt.covers(original.ids);
             if is_spoilt && !look.losses.iter().any(|loss| damage.is_told_by(loss, doc, original.ids)) {
                 return Err(format!("{name} lost {} in {doc} to damage, and reports no loss", show(original.ids)));

@@ -111,7 +111,8 @@ impl Fleet {
         BTreeSet::from_iter(reads).len() <= 1
     }
 
-    /// Whether only the peer that is kept away can deliver some of what the council has agreed on.
+    /// Whether only the peer that is kept away can deliver some of what the council has agreed on, since the other disks
+    /// that had it are lost or shut out. A cut that no other disk ever had is the council's fault.
     pub fn is_part_of_the_cut_away(&mut self) -> bool {
         let (mut cut, mut held) = (Version::default(), Version::default());
         for peer in self.in_good_standing() {
@@ -124,7 +125,9 @@ impl Fleet {
             held.merge(&have);
             held.merge(&self.machines[peer].host.record.answers_for());
         }
-        let lacking = cut.without(&held);
+        let others = self.peers().filter(|&peer| self.away != Some(peer));
+        let once_held = Version::from_iter(others.flat_map(|peer| self.machines[peer].host.record.ever_held()));
+        let lacking = cut.without(&held).intersection(&once_held);
         let is_away = |away: usize| self.machines[away].host.record.ever_held().any(|ids| lacking.touches(ids));
         self.away.is_some_and(is_away)
     }

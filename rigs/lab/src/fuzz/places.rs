@@ -84,7 +84,9 @@ impl Places {
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
         moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
         // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
-        let has_patchwork = fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
+        // Only damage is a reason for that, whatever the peers count.
+        let has_patchwork = fleet.peers().any(|peer| fleet.was_damaged(peer))
+            && fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
         let idle = moved.iter().filter(|_| !has_patchwork).filter(|report| {
             let mut texts = fleet.texts[&*report.doc].clone();
             texts.insert(fleet.versions.text_on_arrival(&report.doc, report.ids));

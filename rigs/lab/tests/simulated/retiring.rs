@@ -165,8 +165,8 @@ fn a_thiefs_document_that_was_mended_on_a_ship_is_not_left_on_that_ship_alone() 
     fleet.assert_promises_kept();
 }
 
-#[test]
-fn a_report_stands_though_damage_takes_the_edit_and_only_a_revoked_shipmate_has_it() {
+/// The ship has its report, and then damage takes the edit. Only its revoked shipmate still has that.
+fn fleet_whose_reported_edit_is_spoilt() -> (Fleet, usize) {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship, mate]);
     fleet.append(ship, " Soundings taken.");
@@ -194,7 +194,19 @@ fn a_report_stands_though_damage_takes_the_edit_and_only_a_revoked_shipmate_has_
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Day 1. Fog.");
-    fleet.assert_promises_kept();
+    (fleet, ship)
+}
+
+#[test]
+fn a_report_stands_though_damage_takes_the_edit_and_only_a_revoked_shipmate_has_it() {
+    fleet_whose_reported_edit_is_spoilt().0.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_that_only_a_revoked_shipmate_has_must_be_reported_as_lost() {
+    let (fleet, ship) = fleet_whose_reported_edit_is_spoilt();
+    let report = fleet.judge_after(|_, _, looks| looks[ship].as_mut().unwrap().losses.clear());
+    assert!(report.failures.iter().any(|failure| failure.contains("and reports no loss")), "{report}");
 }
 
 /// It is paused while the base is on its way, and so takes that and the news in one turn.

@@ -66,3 +66,32 @@ By 28d556f a seed took 155 ms of processor time, and half of that was the looks 
 compare all that the peer holds with all that had ever arrived, work out afresh which edits to ask `reach` about, and lock the disk a dozen times.
 The checker now keeps those answers until their inputs change, and still asks the peer the same questions. 500 seeds took 59 s where they had taken 84, with the
 same output. A build for the native processor with a profile of 120 seeds took 41 s, where a plain release of the old code took 72.
+
+## A second reader
+
+A fault test that is wrong may only be replaced by one as strict, and someone else must check that. So a second reader, who
+wrote none of this, went through the diffs from 75517be on. Where reading left doubt, a fault was planted. Figures are from
+1,500 simulated seeds, from 881200000.
+
+| Change | Was the old rule wrong? | What could still slip through | Now |
+|---|---|---|---|
+| A report stands if its edit was spoilt and no member holds it (0ab1210, d2a0100) | Yes: it was true when made. | **A silent loss.** While a revoked peer had the edit, no report of the loss was due either. With the ship's losses wiped from the evidence, the run passed. | Narrowed: that report is due. It has a test. |
+| No judgement without the absent member if part of the cut is only there (c671db6) | Yes: nobody could deliver it. | A cut that no other disk ever had, which is the council's fault. | Narrowed: another disk must have had that part. Its seed, 682092009, still passes at that commit. None of 761 other judgements was skipped. |
+| Order is excused by a reconstructed old copy, and no longer by any damage (a834cb4) | It was too lax. | A peer that reconstructs without cause excused itself, by its own count. | Narrowed: it takes both. It is still off for the whole fleet, in 443 of 2,261 judgements. |
+| The ledger's tests stopped checking its invariants (2a8582d) | In one test: a garbled update can pass for a true one, and then the roster contradicts the history. | A broken invariant in any of the others. | Back in all but that one. |
+| More reasons for `moved`: a re-issue's anchor, the text on arrival, the whole passage (5999115, 79ff482, de60dd6) | Yes: texts were only read between polls. | Some false `moved`. With every `exact` called `moved`, the rule catches 2,211 without the three, and 2,208, 2,080 and 2,063 with each in turn. Before a834cb4 it caught 1,575. | Kept. Counting the text on arrival only for sides caught 2,066, which was not worth a branch. |
+| A hole spoils others' later changes (de60dd6) | Yes: that limit is stated. | Another's change that is dropped for any cause, in that document and before the next start. Its author still answers for it. | Kept. It excused something once. |
+| The disk is read again if its peer ran on without its head (6a326eb) | Yes: the first reading counted old logs. | Any edit of a document whose journal has a hole as well, also one far from the hole. The loss must be reported. | Kept, though wider than its cause. It needs both heads and a journal damaged under a running peer. |
+| No report is due from a destroyed stranded entry (c671db6) | Yes. | The order of that peer's other edits, as after any lost report. | Kept. |
+| `exact` is not refuted once cleanup has passed a return (0ab1210) | Yes: the markers are gone. | Nothing new: cleanup that passes a member fails by itself. | Kept. |
+| The verdict waits for retired and revoked peers to read the ledger (c671db6) | Yes: it came 2 s after a delivery. | A wrong report that mends itself meanwhile. | Kept. 30 of 2,261 verdicts waited, none for the whole ten minutes. |
+| A wait has 140 s more if its reason has just ended (54864c5) | Yes: `status` has two minutes. | A reason that comes and goes, with gaps under 140 s. | Kept. None of 1,494 looks used it. |
+| A clone's five minutes count from the first change of roster (97277a3) | Yes: no promise says when a copy reaches the council. | A first change as late as the tenth minute. | Kept. This did move a limit after a failure. The elections that such a copy brings are [still open](waits.md). |
+| Each motion waits by itself (2b1d12e) | Yes: a refusal is an answer. | Nothing: one that is refused for ever fails the calm. | Kept. |
+| The operator connects before restoring, restores before waiting for a document, and restores a damaged lone voter (54864c5, e7a8923, fa746d7, c34be4f) | Yes: it did not do as `status` advises. | It no longer restores on advice while cut off, so only scripts try that. | Kept. |
+| A retry's first try is what was issued while it was sent (c671db6) | Yes: a creation passed for one. | Nothing: a failed commit's changes are noted at once. | Kept. |
+| An edit that was once spoilt need not be handed back (a834cb4) | No. | That text. | Its authors had mended it (79ff482). |
+| "It purges what it lacks" was dropped (87e3f0d) | No: the peer was wrong. | | Its authors had put it back (8ef6163). |
+| The store's fuzz target draws only copies that are a start of the log (befb790) | Yes: a disk in memory keeps only the copy's length. | A copy that differs and has good checksums. | Kept. |
+
+The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.

@@ -42,17 +42,13 @@ pub(super) struct Election {
     busy_until: Time,
     look_at: Time,
     stand_at: Option<Time>,
+    /// How many campaigns have come to nothing since it last had a leader.
     failures: u32,
 }
 
 impl Election {
     pub fn leader(&self, term: u64) -> Option<PeerId> {
         self.leader.filter(|leader| leader.1 >= term).map(|leader| leader.0)
-    }
-
-    /// How many campaigns have come to nothing since it last had a leader.
-    pub fn failures(&self) -> u32 {
-        self.failures
     }
 
     pub fn is_standing(&self) -> bool {

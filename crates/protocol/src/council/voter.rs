@@ -22,7 +22,7 @@ use crate::wait::{Cause, Reason};
 use driftline_rules::Rule;
 
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
-/// without a leader, a voter that is still below its floor asks for a new one.
+/// without a candidate that reaches it, a voter that is still below its floor asks for a new one.
 const ELECTIONS_BELOW_FLOOR: u32 = 4;
 
 pub(super) struct Voter {
@@ -37,6 +37,8 @@ pub(super) struct Voter {
     /// them, the disk is old, and it waits for a newer ledger.
     has_sat_before: bool,
     floor: Position,
+    /// How many elections it has sat out since it last heard from a candidate that reaches the floor.
+    sat_out: u32,
     election: Election,
     leader: Option<Leader>,
     /// The leader's poll, until this voter has read enough to answer it.
@@ -66,6 +68,7 @@ impl Voter {
             obstacle: None,
             has_sat_before: false,
             floor: Position::default(),
+            sat_out: 0,
             election: Election::default(),
             leader: None,
             poll: None,
@@ -241,6 +244,7 @@ impl Voter {
                 return turn.counts.bump("candidate-below-floor");
             }
             RaftBody::RequestVote { last, .. } if last >= log.last() && packet.term > log.term => {
+                self.sat_out = 0;
                 self.election.stand_back(turn)
             }
             // The leader has answered meanwhile.
@@ -258,9 +262,12 @@ impl Voter {
         if self.consensus.log().last() >= self.floor {
             self.consensus.campaign(turn);
             self.note_role(turn);
-        } else if self.election.failures() >= ELECTIONS_BELOW_FLOOR {
+            return;
+        }
+        self.sat_out += 1;
+        if self.sat_out >= ELECTIONS_BELOW_FLOOR {
             (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
-            self.election = Election::default();
+            (self.election, self.sat_out) = (Election::default(), 0);
             turn.counts.bump("voter-confirms-again");
         }
     }

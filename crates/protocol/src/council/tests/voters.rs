@@ -196,3 +196,32 @@ fn a_lone_voter_leaves_only_once_another_member_holds_its_cut() {
     assert!(fleet.peers[1].replica.have.contains(edit));
     fleet.within(MINUTE * 4, Fleet::is_clean);
 }
+
+/// A voter that asks for a new floor cannot vote for a minute, so two that did so by turns would never elect anybody.
+#[test]
+fn a_voter_keeps_its_floor_while_a_candidate_reaches_it() {
+    let mut fleet = Fleet::led(7, &[1; 4]);
+    fleet.loss = 0.0;
+    fleet.run(MINUTE);
+    let leader = fleet.leader();
+    let others = Vec::from_iter((0..4).filter(|&peer| peer != leader));
+    // Only the last of them gets this entry, and it is the last to stand.
+    fleet.unobservant = true;
+    others[..2].iter().for_each(|&peer| fleet.stop(peer));
+    fleet.submit(leader, leader, trivial());
+    fleet.run(SECOND * 3);
+    fleet.stop(leader);
+    fleet.unobservant = false;
+    fleet.start(others[0]);
+    for _ in 0..30 {
+        fleet.start(others[1]);
+        fleet.run(SECOND * 20);
+    }
+    assert_eq!(fleet.ask(others[2], trivial()), Ok(()));
+    (0..4).for_each(|peer| fleet.stop(peer));
+    assert!(
+        fleet.counts.contains_key("voter-below-floor") && !fleet.counts.contains_key("voter-confirms-again"),
+        "{:?}",
+        fleet.counts
+    );
+}

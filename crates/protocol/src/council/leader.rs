@@ -177,7 +177,7 @@ impl Leader {
         overdue: &[PeerId],
     ) -> Option<Vec<PeerId>> {
         let established = *self.established.get_or_insert(turn.now);
-        let is_settled = turn.is_due(established + SETTLE);
+        let is_settled = turn.is_due(established + turn.patience(SETTLE));
         let mut leaving = overdue.to_vec();
         for (batch, _) in self.batches.values() {
             let with_these = Vec::from_iter(leaving.iter().copied().chain(turn.ledger.expels(batch)));

@@ -103,7 +103,13 @@ impl Motions {
             decision.is_none()
         });
         // The council takes a batch in order, so one that would wait for days must not stand before the rest.
-        let is_ready = |pending: &&PendingMotion| pending.awaited(ledger, me, turn.cx.contact).is_empty();
+        // A removal also lets a claim go first. It must reach each new leader before that gives a seat back, and a claim
+        // can take minutes to cross.
+        let is_claiming = self.pending.iter().any(|pending| matches!(pending.motion, Motion::Claim(_)));
+        let is_ready = |pending: &&PendingMotion| {
+            pending.motion.expels().is_empty()
+                || (!is_claiming && pending.awaited(ledger, me, turn.cx.contact).is_empty())
+        };
         let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();
         if ready.is_empty() || !is_member || !turn.has_quorum() {
             return self.sent = None;

@@ -2,12 +2,23 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::api::State;
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn count(fleet: &mut Fleet, name: &str) -> u64 {
     fleet.counts().get(name).copied().unwrap_or(0)
+}
+
+/// Each start that writes adds ten bytes to the next checkpoint or claim.
+fn write_in_many_starts(fleet: &mut Fleet, peer: usize) {
+    for _ in 0..1000 {
+        fleet.crash(peer, Crash::Kill);
+        fleet.start(peer);
+        let now = fleet.read(peer, Fleet::LOG).unwrap();
+        assert!(fleet.edit(peer, &now, Vec::new()));
+    }
 }
 
 #[test]
@@ -30,13 +41,7 @@ fn a_checkpoint_that_takes_minutes_to_cross_costs_the_leader_nothing() {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 2, 3, 4], "wind 40 kn") });
     fleet.agree(1, Order::SetVoters(vec![1, 2, 3]));
     fleet.run_for(20 * MINUTE);
-    // Each start that writes adds ten bytes to the next checkpoint.
-    for _ in 0..1000 {
-        fleet.crash(4, Crash::Kill);
-        fleet.start(4);
-        let now = fleet.read(4, Fleet::LOG).unwrap();
-        assert!(fleet.edit(4, &now, Vec::new()));
-    }
+    write_in_many_starts(&mut fleet, 4);
     fleet.delete(4, "40");
     let elections = count(&mut fleet, "leader-elected");
     fleet.run_for(10 * MINUTE);
@@ -67,4 +72,31 @@ fn a_voter_that_has_lost_its_place_is_caught_up_while_motions_keep_coming() {
     fleet.agree(hut, Order::SetVoters(vec![base, camp, hut, sledge, ship]));
     fleet.settle();
     assert!(fleet.voters(base).unwrap().contains(&ship));
+}
+
+#[test]
+fn a_voter_is_removed_though_the_peer_that_asks_has_a_claim_that_takes_minutes_to_cross() {
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 10_000, 2], ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let [base, camp, ship] = [0, 1, 2];
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.delete(camp, "40");
+    write_in_many_starts(&mut fleet, ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| {
+        fleet.voters(ship).is_some_and(|voters| voters.contains(&ship))
+            && fleet.state(ship) == Some(State::Rejoining)
+            && fleet.voters(base).unwrap().len() == 3
+    });
+    // It starts afresh on both, while the council cannot spare the base.
+    fleet.crash(ship, Crash::Kill);
+    fleet.stop(camp);
+    fleet.order(ship, Order::Retire(vec![base]));
+    fleet.start(ship);
+    fleet.settle();
+    fleet.start(camp);
+    fleet.run_for(10 * MINUTE);
+    assert_eq!((fleet.state(base), fleet.state(ship)), (Some(State::Retired), Some(State::Member)));
 }

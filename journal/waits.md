@@ -89,10 +89,18 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | A peer that was retired unawares never finds the fleet (three). | Its group looked like the majority, so only the root searched, and the fleet looks for nobody that is out for good. | Every peer searches while its tree lacks the council's quorum. A tree that has a working council has the newest roster. |
 | A removed peer changes sponsors every 22 s, or a newcomer goes between two that never heard of its ticket (three). | A guest left a host outside the majority for any other, and each move began its round of hosts again. | It moves only to a host with the council's quorum or a newer roster, so the moves end. |
 | Not seen, but found by reading: two members can talk, and neither tries. | One was in the fleet. The other was cut off, not its group's root, and had the first as removed. | Every peer of a minority looks for the removed. |
+| Two newcomers, or a damaged peer and one that cannot mend it, each say for ever that documents are on their way (three). | A feed said how many documents it owed, and not whether it had any to send. | It says that too, and status then looks further. |
+| A voter is unseated and seated again every 100 s, and never removed. | The motion travelled with a claim of 30 kB, and reached each new leader only after that had given the seat back. | A removal waits for its sender's claim, and then travels light. |
+| The last member says that the cut may be with removed peers that are already connected to it. | Its disk was a copy, so it could not admit them. | It names only those whose contact would help. |
+| Three of four voters are in contact and elect nobody. | Two were below their floors, and each gave its floor up every other minute, during which it could not vote. The third needed both. | A voter keeps its floor while it hears from a candidate that reaches it. |
 
 For the first row we weighed doubling the timeouts after each fruitless term, which needs no knowledge of rates. By our reckoning it
 takes five terms to reach the 320 s needed, each of which sends the checkpoint again, so we did not build it. The rate comes from the
 roster; one that is too high brings the old behaviour back for that checkpoint.
+
+Making the rare common paid better than more seeds: a private copy of the fuzzer that always follows advice, with more
+administration, damage, newcomers or thin links, failed 4 of some 17,800 seeds over waits, which gave two of these rows. The simulated
+`delay_p99` of `peak-short` was 2.22 s before the first six rows and 2.24 s after (means of four seeds, which range from 2.06 to 2.42 s).
 
 ## Wrong guesses
 
@@ -108,3 +116,6 @@ A peer sees only its own state. If the voters are in contact and do not decide, 
 them. Sending their reason along would take a message that we have not added. A newcomer that has a parent says only "no contact" of a member
 that has not read of it, though a direct link would not help. The advice to restore a council that is
 out of contact is never followed by the fuzzer, since the old one might be alive.
+
+A fleet whose links all carry 2 kbit/s, and whose cut names thousands of starts, needs minutes to open each link. If members come and
+go meanwhile, a return can take longer than the fuzzer's ten minutes with nothing at fault. That was seen once, in the biased seeds.

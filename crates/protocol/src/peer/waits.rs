@@ -71,11 +71,14 @@ impl Inspector<'_> {
             let alive = peer.links.iter().filter(|link| peer.network.is_alive(link.id()));
             let unaware = alive.filter(|link| link.obstacle(ledger.index()) == Some(Cause::UnknownToNeighbour));
             let reason = Some(Cause::UnknownToNeighbour.about(unaware.map(|link| link.key)));
-            let nobody = || Cause::NoMemberInReach.about_peers(ledger.roster(), self.absent(ledger));
+            let nobody = || match self.absent(ledger) {
+                absent if absent.is_empty() => self.why_undecided(ledger, 0),
+                absent => Cause::NoMemberInReach.about_peers(ledger.roster(), absent),
+            };
             return reason.filter(|reason| !reason.whom.is_empty()).unwrap_or_else(nobody);
         }
         // With nothing on its way from the neighbours, it must come from those who made the cut.
-        let reason = self.catching_up().or_else(|| peer.council.lost_cut()).or_else(|| peer.council.obstacle());
+        let reason = self.catching_up().or_else(|| self.lost_cut()).or_else(|| peer.council.obstacle());
         reason.unwrap_or_else(|| {
             Cause::UnderWay { progress: peer.replica.documents.progress.held().index.0 }
                 .about(self.feeding_neighbours())
@@ -130,7 +133,7 @@ impl Inspector<'_> {
         if !silent.is_empty() {
             reasons.push(Cause::Silent.about_peers(roster, silent));
         }
-        let shortfall = self.0.council.lost_cut().filter(|_| self.catching_up().is_none());
+        let shortfall = self.lost_cut().filter(|_| self.catching_up().is_none());
         // With no council to record it, a member that has answered would be taken for one that has not.
         let is_table_current = shortfall.is_none() && self.0.council.obstacle().is_none();
         reasons.extend(shortfall);
@@ -158,25 +161,45 @@ impl Inspector<'_> {
         self.0.council.obstacle().unwrap_or_else(under_way)
     }
 
+    /// Those who may hold the newest cut, if bringing them into contact would help. One that has a link here already, or
+    /// that a council which cannot decide would have to admit, waits for the council.
+    fn lost_cut(&self) -> Option<Reason> {
+        let peer = &*self.0;
+        let mut reason = peer.council.lost_cut()?;
+        let (roster, can_admit) = (self.ledger()?.roster(), peer.council.obstacle().is_none());
+        reason.whom.retain(|key| {
+            let is_linked = peer.links.iter().any(|link| link.key == *key && peer.network.is_alive(link.id()));
+            roster.by_key(key).is_some_and(|it| it.is_member()) || (can_admit && !is_linked)
+        });
+        Some(reason).filter(|reason| !reason.whom.is_empty())
+    }
+
     fn catching_up(&self) -> Option<Reason> {
-        let documents = self.0.links.freshness(&self.0.network)?.behind();
+        let documents = self.0.links.freshness(&self.0.network).filter(|freshness| !freshness.is_stuck())?.behind();
         (documents > 0).then(|| Cause::CatchingUp { documents }.about(self.feeding_neighbours()))
     }
 
     /// All that any neighbour has yet to send, where [`Inspector::catching_up`] goes by one.
     fn backlogs(&self, ledger: &Ledger) -> Vec<Reason> {
         let (network, mut documents, mut senders, mut relays) = (&self.0.network, 0u32, Vec::new(), Vec::new());
+        let mut stuck = Vec::new();
         for link in self.0.links.iter() {
             // One that is joining always says that it owes something, so that nobody takes its word for being fresh.
             let has_joined = ledger.roster().by_key(&link.key).is_some_and(|peer| ledger.row(peer.id) > Index(0));
             let is_heard = (has_joined || link.upward) && link.obstacle(ledger.index()).is_none();
-            let owed = link.freshness(network).filter(|_| is_heard).map_or(0, Freshness::behind);
+            let freshness = link.freshness(network).filter(|_| is_heard);
+            stuck.extend(freshness.is_some_and(Freshness::is_stuck).then_some(link.key));
+            let owed = freshness.filter(|freshness| !freshness.is_stuck()).map_or(0, Freshness::behind);
             let backlog = link.backlog(network);
             documents = documents.saturating_add(owed).saturating_add(backlog.documents);
             senders.extend((owed > 0 || backlog.documents > 0).then_some(link.key));
             relays.extend(backlog.elsewhere.then_some(link.key));
         }
-        let reasons = [Cause::CatchingUp { documents }.about(senders), Cause::BacklogElsewhere.about(relays)];
+        let reasons = [
+            Cause::CatchingUp { documents }.about(senders),
+            Cause::BacklogElsewhere.about(relays),
+            Cause::UnderWay { progress: 0 }.about(stuck),
+        ];
         reasons.into_iter().filter(|reason| !reason.whom.is_empty()).collect()
     }
 

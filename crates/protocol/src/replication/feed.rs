@@ -58,7 +58,7 @@ pub struct Transfer {
 pub struct ProgressSent {
     /// The checkpoint that this peer held when it last looked for one to tell of.
     pub looked: Index,
-    pub owed: Option<(u32, Vec<DocId>)>,
+    pub owed: Option<(u32, bool, Vec<DocId>)>,
     pub progress_at: Time,
 }
 

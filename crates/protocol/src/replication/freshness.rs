@@ -9,12 +9,23 @@ pub struct Freshness {
     /// None until the neighbour has said.
     owed: Option<u32>,
     most_owed: u32,
+    /// The neighbour has none of them to send, so waiting for it is in vain.
+    is_stuck: bool,
     fresh: BTreeSet<DocId>,
 }
 
 impl Freshness {
     pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
-        *self = Freshness { owed: Some(owed), most_owed: if owed == 0 { 0 } else { self.most_owed.max(owed) }, fresh };
+        let most_owed = if owed == 0 { 0 } else { self.most_owed.max(owed) };
+        *self = Freshness { owed: Some(owed), most_owed, is_stuck: false, fresh };
+    }
+
+    pub fn note_stuck(&mut self) {
+        self.is_stuck = true;
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck && self.owed.is_some()
     }
 
     /// The neighbour's word no longer holds.

@@ -99,11 +99,14 @@ impl Link {
                 return Ok(fed.then_some(ForPeer::Hold(checkpoint)));
             }
             Message::Repeat if fed => self.hear_repeat(docs)?,
-            Message::Owed { count, fresh } if fed => {
+            Message::Owed { count, is_stuck, fresh } if fed => {
                 if count == 0 {
                     self.intake.last_large = LastIgnored::default();
                 }
                 self.intake.freshness.update(count, fresh.iter().filter_map(|name| docs.catalog.find(name)).collect());
+                if is_stuck {
+                    self.intake.freshness.note_stuck();
+                }
             }
             Message::Custody(ids) if ids.iter().any(|ids| ids.start.counter.checked_add(ids.len).is_none()) => {
                 return Err(Garbage);

@@ -124,6 +124,8 @@ pub enum Message<'a> {
     /// How many documents are still to come, and the wanted ones that are not among them.
     Owed {
         count: u32,
+        /// The sender can send none of them, and none is on its way to it from above.
+        is_stuck: bool,
         fresh: Vec<String>,
     },
 

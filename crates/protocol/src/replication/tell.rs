@@ -11,7 +11,7 @@ const PROGRESS_PACE: Duration = Duration::from_secs(1);
 
 impl Feed {
     pub fn deadline(&self) -> Time {
-        let settled = self.owed.is_empty() && self.told.owed.as_ref().is_some_and(|(count, _)| *count == 0);
+        let settled = self.owed.is_empty() && self.told.owed.as_ref().is_some_and(|(count, ..)| *count == 0);
         if settled { Time::NEVER } else { self.told.progress_at }
     }
 
@@ -50,10 +50,11 @@ impl Feed {
             !self.owed.contains_key(doc) && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))
         };
         let fresh = if count > 0 { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
-        if self.told.owed.as_ref().is_none_or(|told| (told.0, &told.1) != (count, &fresh)) {
+        let is_stuck = count > 0 && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
+        if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
-            turn.send(&Message::Owed { count, fresh: names });
-            self.told.owed = Some((count, fresh));
+            turn.send(&Message::Owed { count, is_stuck, fresh: names });
+            self.told.owed = Some((count, is_stuck, fresh));
         }
     }
 }

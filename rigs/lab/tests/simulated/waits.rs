@@ -1,7 +1,7 @@
 //! Whatever waits says for what or whom.
 
 use driftline_lab::fleet::{Fleet, LONG_WAIT, Plan};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::wait::{Cause, Work};
@@ -160,4 +160,40 @@ fn nobody_expects_documents_through_a_peer_whose_parent_does_not_know_it() {
     fleet.settle();
     assert!(fleet.waits(ship, Work::Delivery).contains(&(Cause::UnknownToNeighbour, vec![hub])));
     assert_eq!(fleet.waits(mate, Work::Delivery), [(Cause::OutOfContact, vec![hub, base])]);
+}
+
+#[test]
+fn two_newcomers_with_no_documents_expect_none_from_each_other() {
+    let mut fleet = Fleet::new(Plan { founders: 1, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let [base, ada, bo] = [0, 1, 2];
+    for newcomer in [ada, bo] {
+        fleet.agree(base, Order::Invite(newcomer));
+        fleet.start(newcomer);
+        fleet.run_to_the_moment(|fleet| fleet.standing(newcomer, newcomer).is_some());
+        fleet.isolate(&[newcomer]);
+    }
+    fleet.connect(&[ada, bo]);
+    fleet.settle();
+    fleet.check_waits();
+    assert!(!fleet.has_failed());
+    for newcomer in [ada, bo] {
+        assert_eq!(fleet.waits(newcomer, Work::Join), [(Cause::NoQuorum, vec![base])]);
+    }
+}
+
+#[test]
+fn a_last_member_that_cannot_admit_those_who_hold_the_cut_does_not_ask_for_them() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.order(base, Order::Remove(vec![ship]));
+    fleet.run_to_the_moment(|fleet| fleet.standing(ship, ship) == Some(Standing::Removed));
+    fleet.isolate(&[ship]);
+    fleet.restore(base, &Backup::default());
+    fleet.start(base);
+    fleet.heal();
+    fleet.settle();
+    for wait in fleet.stated_by(base) {
+        assert_eq!(wait.cause, Cause::CopiedDisk, "{wait:?}");
+    }
 }

@@ -108,18 +108,20 @@ fn laptops_that_keep_restarting_do_not_take_the_council_from_the_bases() {
 
 #[test]
 fn two_voters_that_lose_what_they_had_cut_go_on_and_clean_up() {
-    let report = run(include_str!("../../../../scenarios/two-lost-disks.toml"), 1);
-    assert!(report.passed, "{report}");
-    assert_eq!(report.notes["counts"]["cut written off"].as_u64(), Some(1));
-    assert!(report.figures.rejected < 3000, "{report}");
+    let scenario = include_str!("../../../../scenarios/two-lost-disks.toml");
+    // At 24 kbit/s the first to lose its disk may catch up before the second does, and then no cut is lost.
+    let [as_written, thinner] = [scenario, &scenario.replace("kbit = 24", "kbit = 12")].map(|text| run(text, 1));
+    for report in [&as_written, &thinner] {
+        assert!(report.passed && report.figures.rejected < 3000, "{report}");
+    }
+    assert_eq!(thinner.notes["counts"]["cut written off"].as_u64(), Some(1));
 }
 
 /// Three bases, and twenty stations of which four may be told a wrong rate.
-fn bases_and_stations(told_four: &str, told_others: &str, events: &str) -> Report {
+fn bases_and_stations(told_four: &str, told_others: &str) -> Report {
     let scenario = format!(
         r#"
         duration = "90s"
-        events = [{events}]
         sites = [
           {{ name = "base", count = 3, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms" }},
           {{ name = "four", count = 4, peers = 2, loss = 0.005, {told_four} }},
@@ -137,9 +139,9 @@ fn bases_and_stations(told_four: &str, told_others: &str, events: &str) -> Repor
 #[test]
 fn sites_that_are_told_nothing_or_far_too_much_are_as_live_as_those_told_the_truth() {
     let delay = |report: Report| report.figures.by_name()["delay_p99"].as_f64().unwrap();
-    let truth = delay(bases_and_stations("", "", ""));
-    assert!(delay(bases_and_stations("told_kbit = 0", "told_kbit = 0", "")) < 1.5 * truth);
-    let boasting = bases_and_stations("told_kbit = 100000", "", "");
+    let truth = delay(bases_and_stations("", ""));
+    assert!(delay(bases_and_stations("told_kbit = 0", "told_kbit = 0")) < 1.5 * truth);
+    let boasting = bases_and_stations("told_kbit = 100000", "");
     assert_eq!(boasting.notes["counts"]["uplink found slow"].as_u64(), Some(4));
     assert!(delay(boasting) < 1.5 * truth);
 }

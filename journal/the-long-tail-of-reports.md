@@ -30,6 +30,7 @@ Each has a scripted test that fails without its fix.
 | A peer held a checkpoint whose documents it lacked (3831949588). | It had one base of a lost cut. The leader had never heard of the others, and so owed nothing. | Nobody is told that it holds a checkpoint which a write-off has passed. |
 | A delete was never finished. | Its note went by the document's number, and was dropped when more damage took the name. | It goes by the name, and nothing drops it. |
 | A revoked laptop showed its old text for good. | It read of its revocation in the turn that mended it, and such a peer never let go of an old copy. | It does, if nothing of its own is in it. |
+| Deleted text came back (1131574825, 1901212986). | After damage, changes from several lists were sorted within each stream alone. That could put a delete before its target, which it then dropped. | Loose changes are put in causal order. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
 
 ## Faults of the checks

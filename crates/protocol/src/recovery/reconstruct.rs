@@ -4,17 +4,18 @@
 //! their old copy is *reconstructed* from whatever can be read. The user sees and edits it. But it does not decide where
 //! a change goes in the fleet's copy: each goes at its own anchor, if the fleet has that.
 
+use super::order::in_causal_order;
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Fidelity};
 use crate::documents::{Condition, Documents, journal};
 use crate::env::Env;
 use crate::store::Kind;
 use driftline_text::{Document, Edit, Id, Span, Version};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Makes `changes` the document's stranded ones, in place of any that were. The caller sees to the view.
 pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>) {
-    let changes = in_stream_order(changes);
+    let changes = in_causal_order(changes);
     let (earlier, ground) = (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
@@ -103,17 +104,4 @@ fn apply_those_that_fit<'a>(copy: &mut Document, changes: &'a [Change]) -> Vec<&
         }
     }
     rest
-}
-
-/// Keeps the first copy of each change. Each stream's changes are sorted among the places that they have.
-pub fn in_stream_order(mut changes: Vec<Change>) -> Vec<Change> {
-    let mut seen = BTreeSet::new();
-    changes.retain(|change| seen.insert(change.span().start));
-    let streams: Vec<_> = changes.iter().map(|change| change.span().start.stream).collect();
-    let mut by_id: BTreeMap<_, _> = changes.into_iter().map(|change| (change.span().start, change)).collect();
-    let next = |stream| {
-        let (&first, _) = by_id.range(Id { stream, counter: 0 }..).next()?;
-        by_id.remove(&first)
-    };
-    streams.into_iter().filter_map(next).collect()
 }

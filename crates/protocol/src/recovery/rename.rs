@@ -1,6 +1,6 @@
 //! Giving stranded changes the new ids that a claim has announced for them, so that all their holders agree.
 
-use super::reconstruct::in_stream_order;
+use super::order::in_causal_order;
 use crate::api::Observation;
 use crate::change::DocId;
 use crate::documents::Documents;
@@ -27,7 +27,7 @@ fn rename_stranded(env: &mut Env, documents: &mut Documents, doc: DocId, renamin
     }
     env.counts.bump("stranded changes renamed");
     changes.iter_mut().flat_map(|change| &mut change.edits).for_each(|edit| renaming.edit(edit));
-    let (changes, copy) = (in_stream_order(changes), renaming.document(&stranded::old_copy(&mut env.store, doc)));
+    let (changes, copy) = (in_causal_order(changes), renaming.document(&stranded::old_copy(&mut env.store, doc)));
     let mut provenance = documents.stranded.take_provenance(doc);
     provenance.rename(renaming);
     if copy.is_err() {

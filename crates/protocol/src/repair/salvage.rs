@@ -2,7 +2,7 @@
 
 use crate::change::{Change, DocId};
 use crate::codec::JournalReader;
-use crate::recovery::in_stream_order;
+use crate::recovery::in_causal_order;
 use crate::store::{Damaged, Kind, Orphan, Store, Write};
 use driftline_text::Document;
 use serde::de::DeserializeOwned;
@@ -80,7 +80,7 @@ pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String
     let base = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
     let mut copy = base.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
     let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
-    let changes = in_stream_order(kept.flatten().chain(more).collect());
+    let changes = in_causal_order(kept.flatten().chain(more).collect());
     copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
     copy.text()
 }

@@ -31,6 +31,10 @@ pub struct Connection {
     pub used: Instant,
     /// When we first sent since then, and how often.
     unanswered: Option<(Instant, u32)>,
+    /// Since when the protocol has said that nothing it sends here is acknowledged.
+    stalled_since: Option<Instant>,
+    /// Packets came all the same. They are delivered, but do not show that it works.
+    pub is_one_way: bool,
     timers_ran: Instant,
 }
 
@@ -48,6 +52,8 @@ impl Connection {
             sent,
             used,
             unanswered: None,
+            stalled_since: None,
+            is_one_way: false,
             timers_ran,
         }
     }
@@ -88,6 +94,11 @@ impl Connection {
 
     pub fn hear(&mut self, now: Instant) {
         (self.heard, self.used, self.unanswered) = (now, now, None);
+    }
+
+    pub fn note_stalled(&mut self, now: Instant, is_stalled: bool) {
+        self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
+        self.is_one_way = self.stalled_since.is_some_and(|since| self.heard > since);
     }
 
     pub fn send(&mut self, now: Instant, bytes: Vec<u8>) {

@@ -157,6 +157,13 @@ impl Transport {
         self.connections.values_mut().filter(|it| it.key == Some(key)).for_each(|it| it.is_invited = true);
     }
 
+    /// Says, every few seconds, who acknowledges nothing. Only so does a connection show that is blocked in one direction.
+    pub fn note_stalled(&mut self, now: Instant, keys: &[Key]) {
+        for (key, handle) in &self.routes {
+            self.connections.entry(*handle).and_modify(|route| route.note_stalled(now, keys.contains(key)));
+        }
+    }
+
     pub fn send(&mut self, now: Instant, to: Key, bytes: Vec<u8>) {
         let Some(handle) = self.route(now, &to) else {
             if self.is_known(&to) {
@@ -375,9 +382,11 @@ impl Transport {
         while let Some(from) = connection.key.filter(|_| connection.established)
             && let Some(bytes) = connection.quic.datagrams().recv()
         {
-            connection.hear(now);
-            self.dialler.hear(now, from, connection.carrier());
-            self.routes.insert(from, handle);
+            if !connection.is_one_way {
+                connection.hear(now);
+                self.dialler.hear(now, from, connection.carrier());
+                self.routes.insert(from, handle);
+            }
             self.events.push_back(Event::Packet { from, bytes });
         }
         // The endpoint is told of the end in `forget`, and must be told only once.

@@ -24,6 +24,14 @@ pub fn tcp_stands_in_while_udp_is_blocked(world: &World) -> Result<String> {
     Ok(format!("on TCP after {fell_back:.0} s, {exchanged}; back on UDP after {came_back:.0} s"))
 }
 
+/// The shore's probes still arrive, so the ship's connection is never silent.
+pub fn tcp_stands_in_while_udp_passes_one_way(world: &World) -> Result<String> {
+    let (ship, shore, _site) = world.voyage(VSAT, "")?;
+    world.internet.filter("udp dport 7701 drop")?;
+    shore.write("The shore has news too.\n")?;
+    Ok(format!("on TCP after {:.0} s, {}", ship.reaches(&shore, 120)?, exchange(&ship, &shore)?))
+}
+
 /// The path is narrow too.
 pub fn port_443_alone_will_do(world: &World) -> Result<String> {
     let (shore, site) = (world.shore(&format!("{FAST} --listen-on-443"))?, world.site(Terms { mtu: 1280, ..VSAT })?);

@@ -38,6 +38,7 @@ pub const CASES: &[(&str, Case)] = named![
     addresses::shipmates_find_each_other_without_dhcp,
     addresses::a_laptop_that_moves_is_soon_found,
     firewalls::tcp_stands_in_while_udp_is_blocked,
+    firewalls::tcp_stands_in_while_udp_passes_one_way,
     firewalls::port_443_alone_will_do,
     firewalls::a_proxy_alone_will_do,
     firewalls::wireguard_without_icmp_will_do,

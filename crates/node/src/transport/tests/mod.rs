@@ -22,6 +22,8 @@ struct Sky {
     one_way: Duration,
     /// Of UDP datagrams.
     loss: f64,
+    /// The end whose UDP is all lost.
+    muted: Option<usize>,
     rng: SmallRng,
     /// The size of every UDP payload sent.
     sent: Vec<usize>,
@@ -63,6 +65,7 @@ impl Sky {
             in_flight: VecDeque::new(),
             one_way: ONE_WAY,
             loss: 0.0,
+            muted: None,
             rng: SmallRng::seed_from_u64(1),
             sent: Vec::new(),
             open_port: None,
@@ -119,7 +122,7 @@ impl Sky {
         }
         self.sent.push(len);
         let end = (0..self.ends.len()).find(|&end| address(end) == to).filter(|_| !self.rng.random_bool(self.loss));
-        end.map(|end| (end, address(from)))
+        end.filter(|_| self.muted != Some(from)).map(|end| (end, address(from)))
     }
 
     fn other_end(&self, own: (usize, TunnelId)) -> Option<(usize, TunnelId)> {

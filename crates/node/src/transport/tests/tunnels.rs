@@ -34,6 +34,28 @@ fn packets_take_a_tunnel_while_udp_is_blocked_and_no_longer() {
 }
 
 #[test]
+fn packets_take_a_tunnel_while_udp_is_blocked_in_one_direction() {
+    for muted in [0, 1] {
+        let mut sky = Sky::connected();
+        sky.ends[1].set_addresses([(key(0), Listing::default())]);
+        (sky.muted, sky.open_port) = (Some(muted), Some(443));
+        // A session stalls at both ends, whichever way is blocked.
+        let passes_both_ways = |sky: &mut Sky| {
+            let passes = talk(sky, 5) > 0 && !sky.events[0].is_empty();
+            for end in [0, 1] {
+                sky.ends[end].note_stalled(sky.now, (!passes).then(|| key(1 - end)).as_slice());
+            }
+            passes
+        };
+        assert!((0..9).any(|_| passes_both_ways(&mut sky)), "end {muted}");
+        assert!((0..60).all(|_| passes_both_ways(&mut sky)));
+        sky.muted = None;
+        assert!((0..12).all(|_| passes_both_ways(&mut sky)));
+        assert!(sky.tunnels.is_empty());
+    }
+}
+
+#[test]
 fn no_tunnel_is_tried_while_udp_works() {
     let mut sky = Sky::new(2);
     sky.loss = 0.05;

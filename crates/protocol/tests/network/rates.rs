@@ -98,7 +98,9 @@ fn a_path_that_narrows_without_a_word_is_still_filled() {
 /// A guest waits only 20 s for its host's ledger, and each new link has to find the MTU again.
 #[test]
 fn a_lone_paste_crosses_a_narrow_path() {
-    for (configured_kbit, length, limit) in [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 960, secs(15))] {
+    for (configured_kbit, length, limit) in
+        [(0, 4000, secs(10)), (0, 700, secs(12)), (2, 960, secs(15)), (2, 1100, secs(40))]
+    {
         let ship = Site { link: CERTUS, configured_kbit, ..SHIP.of(1) };
         let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Idle);
         fleet.fabric.set_mtu(1, 576);
@@ -106,6 +108,19 @@ fn a_lone_paste_crosses_a_narrow_path() {
         fleet.node_mut(1).send(now, link, length);
         fleet.run_until(limit, |fleet| fleet.node(0).received_bytes == length);
     }
+}
+
+#[test]
+fn a_link_comes_up_on_a_narrow_path_and_a_paste_holds_nothing_up_for_long() {
+    let ship = Site { peers: 1, link: CERTUS, configured_kbit: 0, has_addresses: false, ..SHORE };
+    let mut fleet = Fleet::stopped(1, &[SHORE, ship], Load::Stream(100));
+    fleet.start(0);
+    fleet.fabric.set_mtu(1, 576);
+    fleet.start(1);
+    fleet.run_until(secs(10), Fleet::is_one_tree);
+    let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
+    fleet.node_mut(1).send(now, link, 4000);
+    fleet.run_until(secs(10), |fleet| fleet.node(0).received_bytes > 4000);
 }
 
 #[test]

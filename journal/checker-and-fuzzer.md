@@ -93,5 +93,10 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | An edit that was once spoilt need not be handed back (a834cb4) | No. | That text. | Its authors had mended it (79ff482). |
 | "It purges what it lacks" was dropped (87e3f0d) | No: the peer was wrong. | | Its authors had put it back (8ef6163). |
 | The store's fuzz target draws only copies that are a start of the log (befb790) | Yes: a disk in memory keeps only the copy's length. | A copy that differs and has good checksums. | Kept. |
+| The paste on a narrow path became another test, and then a shorter paste with less time (86684f1, 1c6d626) | No: both first cases pass. | A link that does not come up on a narrow path, or a paste of 1,100 bytes at 2 kbit/s. | Both are back, beside the new one. |
+| Two lost disks must lose a cut at 12 kbit/s, and no longer at 24 (572f525) | Yes: the catch-up now ends in time, so nothing is lost. | Nothing: the run at 24 must still pass. | Kept. This did change a workload. |
+| A repaired base's markers are looked for every millisecond (fcb2790) | Yes: they now go within a second. | Nothing: with the fix taken out, it fails. | Kept. |
+| An edit has had time to leave only at the slowest rate that its link ever has | It knew no changes of rate. | In a scenario with a `link` event and a lost disk, an edit that a faster hour could have saved. | Kept. No scenario has both. |
+| Dialling through an outage is held to 20 kB, and no longer to 250 datagrams (3c61ede) | It counted small echoes as whole handshakes. | More datagrams, all small. | Kept. |
 
 The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.

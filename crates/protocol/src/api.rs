@@ -1,7 +1,7 @@
 //! What passes between a peer and the clients that its driver serves.
 //!
-//! A new request is a variant of [`Request`], which `peer/requests.rs` answers. No reply comes out before what it says
-//! is on disk.
+//! A request that changes something is a variant of [`Request`], which `peer/requests.rs` answers. A mere question is a
+//! method of [`Inspector`](crate::Inspector). Neither is answered before what the answer says is on disk.
 
 use crate::change::{Change, Index};
 use crate::identity::Key;
@@ -300,7 +300,7 @@ pub struct Report {
     pub position: Option<usize>,
 }
 
-/// What a stranded edit did in the end.
+/// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks only `Refused`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {

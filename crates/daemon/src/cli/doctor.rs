@@ -8,7 +8,7 @@ use cap_std::fs::{Dir, OpenOptions};
 use clap::Args;
 use driftline_node::Folder;
 use driftline_node::disk::{self, Finding, ScratchDisk};
-use driftline_protocol::store::{Kind, Loss};
+use driftline_protocol::store::{Kind, StoreLoss};
 use driftline_protocol::{Examination, Salvaged};
 use serde::Serialize;
 use std::io::{ErrorKind, Write};
@@ -127,15 +127,15 @@ impl From<Finding> for Damage {
 /// A sentence for each thing that this disk no longer has.
 fn lost(examination: &Examination) -> impl Iterator<Item = String> {
     let loss = examination.loss.map(|loss| match loss {
-        Loss::Commit => "A commit is damaged both in the log and in its copy.".into(),
-        Loss::Blobs => "Part of the table is gone, and nothing says which.".into(),
+        StoreLoss::Commit => "A commit is damaged both in the log and in its copy.".into(),
+        StoreLoss::Blobs => "Part of the table is gone, and nothing says which.".into(),
     });
     loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {
         let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));
         match slot.kind {
             Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),
             Kind::Journal | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
-            Kind::Entry => format!("The name of {doc} is damaged."),
+            Kind::Metadata => format!("The name of {doc} is damaged."),
             kind => format!("Part of this peer's own records is damaged ({}).", format!("{kind:?}").to_lowercase()),
         }
     }))

@@ -38,7 +38,7 @@ impl Documents {
         let snapshot = self.adopt(env, doc, Cow::Owned(base), info, journal);
         env.store.rearrange(Kind::Base.slot(doc.0), snapshot);
         env.store.rearrange(Kind::Journal.slot(doc.0), entries);
-        env.store.rearrange(Kind::Entry.slot(doc.0), self.catalog[doc].encode());
+        env.store.rearrange(Kind::Metadata.slot(doc.0), self.catalog[doc].encode());
     }
 
     /// Saves a base of checkpoint `at`, and drops what it covers from the journal. The document is sound afterwards.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 /// The kinds of slot that are numbered by document.
 pub const DOCUMENT_SLOTS: [Kind; 7] =
-    [Kind::Entry, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
+    [Kind::Metadata, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
 
 /// Whether a document is there, and can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,8 +143,8 @@ pub struct Catalog {
 impl Catalog {
     /// Lists the documents whose names can be read.
     pub fn load(&mut self, env: &mut Env) {
-        for doc in env.store.numbers(Kind::Entry).into_iter().map(DocId) {
-            if let Ok(Some(stored)) = env.store.try_load(Kind::Entry.slot(doc.0)) {
+        for doc in env.store.numbers(Kind::Metadata).into_iter().map(DocId) {
+            if let Ok(Some(stored)) = env.store.try_load(Kind::Metadata.slot(doc.0)) {
                 self.list(env, doc, stored);
             }
         }
@@ -152,7 +152,7 @@ impl Catalog {
 
     /// Lists a document that was created after a commit which damage has taken. Only its name still counts.
     pub fn list_orphan(&mut self, env: &mut Env, doc: DocId, stored: StoredMetadata) {
-        if self.find(&stored.name).is_none() && env.store.try_read(Kind::Entry.slot(doc.0)) == Ok(None) {
+        if self.find(&stored.name).is_none() && env.store.try_read(Kind::Metadata.slot(doc.0)) == Ok(None) {
             self.list(env, doc, StoredMetadata { base: BaseInfo::default(), is_incomplete: false, ..stored });
             self.save(&mut env.store, doc);
         }
@@ -258,7 +258,7 @@ impl Catalog {
     }
 
     fn save(&self, store: &mut Store, doc: DocId) {
-        store.put(Kind::Entry.slot(doc.0), &self[doc].encode());
+        store.put(Kind::Metadata.slot(doc.0), &self[doc].encode());
     }
 
     pub(super) fn check_invariants(&self) {

@@ -14,7 +14,7 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// Adds one reason to fetch this document before others.
+    /// Adds one reason to fetch this document before others. Only this peer's parent is told, and passes it on.
     pub fn want(&mut self, effects: &mut Effects, doc: DocId) {
         let reasons = self.wanted.entry(doc).or_default();
         *reasons += 1;

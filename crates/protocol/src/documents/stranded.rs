@@ -60,7 +60,7 @@ pub struct Provenance {
     pub left_out: Version,
     /// Some of the user's own stand at a guess in it.
     pub has_guesses: bool,
-    /// Some were given up alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
+    /// Some were withdrawn alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
     pub has_living: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     pub others: Version,

@@ -1,6 +1,7 @@
 //! The entries of Raft's log.
 //!
-//! A new kind of entry is a variant of [`Record`]. The council's `leader` proposes it, and `apply` says what it does.
+//! What the council's `leader` proposes by itself is a variant of [`Record`], and `apply` says what it does. What a peer
+//! or an operator asks for is a [`Motion`](super::Motion), and needs no new record.
 
 use super::checkpoint::Checkpoint;
 use super::motion::MotionBatch;

@@ -53,7 +53,7 @@ impl<T: Clone> Dated<T> {
     }
 }
 
-/// The parts that are small, and change so rarely that they travel together.
+/// The parts that are small, and change so rarely that they travel together. A new one needs nothing in `update`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Settings {
     pub(super) policy: Policy,

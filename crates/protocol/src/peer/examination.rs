@@ -8,14 +8,14 @@ use crate::documents::{DOCUMENT_SLOTS, stranded};
 use crate::env::Env;
 use crate::identity::{Key, Profile};
 use crate::repair::readable_text;
-use crate::store::{Disk, DiskError, Kind, Loss, Slot, Store};
+use crate::store::{Disk, DiskError, Kind, Slot, Store, StoreLoss};
 use crate::time::{Time, Wall};
 use std::collections::BTreeMap;
 
 /// What was found on a disk.
 pub struct Examination {
     /// What the store has lost beyond single slots, if anything.
-    pub loss: Option<Loss>,
+    pub loss: Option<StoreLoss>,
     /// Each with the name of its document, if it has one and that is known.
     pub damaged: Vec<(Slot, Option<String>)>,
     /// The bytes of those that hold text, taken before they are mended.
@@ -55,7 +55,7 @@ impl Examination {
         let mut store = Store::open(disk)?;
         let (loss, mut damaged, mut remains) = (store.loss(), Vec::new(), Vec::new());
         for slot in store.find_damaged() {
-            let stored = DOCUMENT_SLOTS.contains(&slot.kind).then(|| store.try_load(Kind::Entry.slot(slot.number)));
+            let stored = DOCUMENT_SLOTS.contains(&slot.kind).then(|| store.try_load(Kind::Metadata.slot(slot.number)));
             let name: Option<String> = stored.and_then(Result::ok).flatten();
             if slot.kind != Kind::Receipts {
                 let name = name.clone().unwrap_or(format!("{:?} {}", slot.kind, slot.number).to_lowercase());

@@ -16,7 +16,7 @@ use crate::documents::Progress;
 use crate::env::{Env, USUAL_OUTPUTS};
 use crate::ledger::{Member, Motion};
 use crate::network::Network;
-use crate::recovery::Parent;
+use crate::recovery::ParentLocation;
 use crate::replication::{LinkContext, Replication};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
@@ -107,7 +107,7 @@ impl Peer {
         Ok(self.synced)
     }
 
-    /// Rows, claims and the council, until the ledger stands still.
+    /// Gives recovery, cleanup and the council their turn, and does so again as long as that changes the ledger.
     fn advance_fleet(&mut self) {
         while let Some(ledger) = self.council.ledger() {
             let (now, wall, read) = (self.env.now, self.env.wall, ledger.index());
@@ -116,7 +116,7 @@ impl Peer {
             let decides_alone = self.replica.documents.me().is_some_and(|me| ledger.voters() == [me]);
             let is_fresh = |doc| alone || links.freshness(network).map_or(decides_alone, |it| it.is_fresh(doc));
             let is_local = links.iter().any(|link| link.upward && link.local);
-            let parent = if is_local { Parent::SameSite } else { Parent::Elsewhere };
+            let parent = if is_local { ParentLocation::SameSite } else { ParentLocation::Elsewhere };
             let claim = self.replica.advance_recovery(&mut self.env, ledger, is_fresh, parent);
             // A re-issued change must be offered before a checkpoint can be taken to cover it.
             self.spread_events();

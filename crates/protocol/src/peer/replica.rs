@@ -11,7 +11,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
-use crate::recovery::{Parent, Recovery};
+use crate::recovery::{ParentLocation, Recovery};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
@@ -49,7 +49,8 @@ impl Replica {
         self.cleanup.compactor.deadline(&self.documents).min(self.recovery.deadline())
     }
 
-    /// Must follow every change to the ledger, before anything else is sent or received (`ledger-first`).
+    /// Must follow every change to the ledger, before anything else is sent or received. That is the rule `ledger-first`
+    /// in `docs/protocol.md`.
     pub(super) fn read_ledger(&mut self, env: &mut Env, ledger: &Ledger, me: Option<PeerId>) {
         let read_in_full = self.documents.read_in_full();
         self.documents.begin_reading(&mut env.store, ledger, me);
@@ -88,7 +89,7 @@ impl Replica {
         env: &mut Env,
         ledger: &Ledger,
         is_fresh: impl Fn(DocId) -> bool,
-        parent: Parent,
+        parent: ParentLocation,
     ) -> Option<Claim> {
         let advance = self.recovery.advance(env, &mut self.documents, &mut self.reports, ledger, is_fresh, parent);
         if advance.has_reissued {

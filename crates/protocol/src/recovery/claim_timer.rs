@@ -21,7 +21,7 @@ const RETRY_WAIT_MILLIS: Range<u64> = 5_000..20_000;
 
 /// Where this peer's parent in the tree is.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Parent {
+pub enum ParentLocation {
     /// Then it probably holds the same stranded changes, and is nearer to the council.
     SameSite,
     /// Or there is none.
@@ -36,7 +36,7 @@ pub(super) struct Claimable {
 }
 
 #[derive(Clone, Copy, Default)]
-enum Stage {
+enum ClaimStage {
     #[default]
     Idle,
     /// There has been something to claim `since` then, and this peer has drawn so long a `wait`.
@@ -47,7 +47,7 @@ enum Stage {
 
 #[derive(Default)]
 pub(super) struct ClaimTimer {
-    stage: Stage,
+    stage: ClaimStage,
     due_at: Option<Time>,
     /// When it read the first and the last claim on what it has stranded.
     claims_read: Option<(Time, Time)>,
@@ -69,37 +69,45 @@ impl ClaimTimer {
     }
 
     pub(super) fn note_submitted(&mut self) {
-        self.stage = Stage::Submitted;
+        self.stage = ClaimStage::Submitted;
     }
 
     pub(super) fn note_granted(&mut self) {
-        self.stage = Stage::Idle;
+        self.stage = ClaimStage::Idle;
     }
 
     pub(super) fn note_denied(&mut self, now: Time, rng: &mut impl Rng) {
-        self.stage = Stage::Waiting { since: now, wait: Duration::from_millis(rng.random_range(RETRY_WAIT_MILLIS)) };
+        self.stage =
+            ClaimStage::Waiting { since: now, wait: Duration::from_millis(rng.random_range(RETRY_WAIT_MILLIS)) };
     }
 
     /// Whether to claim now. If not, [`ClaimTimer::deadline`] says when to ask again.
-    pub(super) fn is_due(&mut self, now: Time, claimable: Claimable, parent: Parent, rng: &mut impl Rng) -> bool {
+    pub(super) fn is_due(
+        &mut self,
+        now: Time,
+        claimable: Claimable,
+        parent: ParentLocation,
+        rng: &mut impl Rng,
+    ) -> bool {
         self.due_at = None;
         let (since, wait) = match self.stage {
-            Stage::Submitted => return false,
+            ClaimStage::Submitted => return false,
             _ if claimable.spans == 0 => {
-                self.stage = Stage::Idle;
+                self.stage = ClaimStage::Idle;
                 return false;
             }
-            Stage::Waiting { since, wait } => (since, wait),
-            Stage::Idle => {
+            ClaimStage::Waiting { since, wait } => (since, wait),
+            ClaimStage::Idle => {
                 let millis = if claimable.is_author { AUTHORS_WAIT_MILLIS } else { OTHERS_WAIT_MILLIS };
                 (now, Duration::from_millis(rng.random_range(millis)))
             }
         };
         let spaced = self.claims_read.map(|(first, last)| last + ((last - first) / 2).min(LONGEST_GAP));
         let gathered = spaced.filter(|_| !claimable.is_watched).map_or(since, |spaced| spaced.max(since));
-        let deference = DEFERENCE_PER_SPAN * if parent == Parent::SameSite { claimable.spans as u32 } else { 0 };
+        let deference =
+            DEFERENCE_PER_SPAN * if parent == ParentLocation::SameSite { claimable.spans as u32 } else { 0 };
         self.due_at = Some(gathered + wait + deference).filter(|&at| at > now);
-        self.stage = if self.due_at.is_some() { Stage::Waiting { since, wait } } else { Stage::Idle };
+        self.stage = if self.due_at.is_some() { ClaimStage::Waiting { since, wait } } else { ClaimStage::Idle };
         self.due_at.is_none()
     }
 }

@@ -1,6 +1,6 @@
 //! Deciding, for each document with stranded changes, which step comes next.
 
-use super::claim_timer::{ClaimTimer, Claimable, Parent};
+use super::claim_timer::{ClaimTimer, Claimable, ParentLocation};
 use super::claims::Claims;
 use super::reconstruct::restore_old_copy;
 use super::refresh::Refresher;
@@ -68,8 +68,8 @@ impl Recovery {
         self.timer.deadline().min(self.resume_at.unwrap_or(Time::NEVER))
     }
 
-    /// Withdraws what has died since the ledger was last read. Stable was last heeded at `read_in_full`. Returns whether
-    /// anything has.
+    /// Withdraws what has died since the ledger was last read. Returns whether anything has. `read_in_full` is as for
+    /// `withdraw`.
     pub fn read_ledger(
         &mut self,
         env: &mut Env,
@@ -121,7 +121,7 @@ impl Recovery {
         reports: &mut Reports,
         ledger: &Ledger,
         is_fresh: impl Fn(DocId) -> bool,
-        parent: Parent,
+        parent: ParentLocation,
     ) -> Advance {
         let mut advance = Advance::default();
         let has_freshened = self.stale.iter().any(|&doc| is_fresh(doc));

@@ -27,7 +27,7 @@ mod strand;
 mod unfinished;
 mod withdraw;
 
-pub use claim_timer::Parent;
+pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
 pub use erase::{erase, erase_if_unwritten};
 pub use order::in_causal_order;

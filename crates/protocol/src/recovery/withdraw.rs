@@ -45,7 +45,8 @@ impl Doomed {
     }
 }
 
-/// Strands all that is `doomed`, with its dependents. Stable was last heeded at `read_in_full`.
+/// Strands all that is `doomed`, with its dependents. `read_in_full` is how far this peer had read when it
+/// last took the ledger's stable checkpoint for its own, which a removed peer puts off.
 pub(super) fn withdraw(
     env: &mut Env,
     documents: &mut Documents,
@@ -55,7 +56,8 @@ pub(super) fn withdraw(
     doomed: Doomed,
     read_in_full: Index,
 ) {
-    // What dies of a long absence was seen only on board, unless it was back with the fleet once already.
+    // A change that the fleet has shown is placed differently when it is issued again. One that dies of a long absence
+    // was shown only to its own crew, unless it has been issued again before.
     let was_away = read_in_full < ledger.stable().index;
     let (reissued, moved) = earlier_reissues(ledger, documents.progress.read());
     let mut withdrawn = Vec::new();
@@ -67,11 +69,11 @@ pub(super) fn withdraw(
         }
         let copy = documents.fleet_copy(env, doc);
         let leaning = |copy| typed_before(&dead.without(&doomed.shut_out), &journal, copy, &ledger.newest().cut);
-        let mut given_up = copy.as_ref().map(leaning).unwrap_or_default();
-        env.counts.add("given up with a dead right neighbour", given_up.spans().count() as u64);
-        let has_living = !dead.includes(&given_up);
-        given_up.merge(&dead);
-        let mut changes = Vec::from_iter(with_dependents(&journal, &given_up).cloned());
+        let mut taken = copy.as_ref().map(leaning).unwrap_or_default();
+        env.counts.add("given up with a dead right neighbour", taken.spans().count() as u64);
+        let has_living = !dead.includes(&taken);
+        taken.merge(&dead);
+        let mut changes = Vec::from_iter(with_dependents(&journal, &taken).cloned());
         let ids: Version = changes.iter().map(Change::span).collect();
         withdrawn.extend(changes.iter().map(Change::span));
         env.counts.add("changes withdrawn", changes.len() as u64);
@@ -118,11 +120,11 @@ fn place_hidden(documents: &Documents, doc: DocId, copy: &mut Document, dead: &m
     dead.retain(|change| documents.is_ours(change.span()) || change.edits.iter().all(has_place));
 }
 
-/// The uncut changes that may have been typed just before something `dead`.
+/// The changes in no cut that may have been typed just before something `dead`.
 ///
-/// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are given up
-/// and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any more.
-/// The order of arrival is no guide, since it differs among holders.
+/// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are withdrawn
+/// alive, and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any
+/// more. The order of arrival is no guide, since it differs among holders.
 fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
     let leaning = copy.leaning_on(dead, cut);
     journal.iter().map(Change::span).filter(|&span| leaning.touches(span)).collect()

@@ -28,7 +28,8 @@ impl Orphans {
 
     /// The name of a document whose metadata they write.
     fn name(&self, doc: DocId) -> Option<String> {
-        let entry = self.0.iter().flatten().find(|it| it.slot == Kind::Entry.slot(doc.0) && it.write == Write::Put)?;
+        let entry =
+            self.0.iter().flatten().find(|it| it.slot == Kind::Metadata.slot(doc.0) && it.write == Write::Put)?;
         values_of(&entry.bytes).next()
     }
 
@@ -91,7 +92,7 @@ pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
     let (orphans, mut all) = (Orphans::take(store), Vec::new());
     let numbers = [Kind::Journal, Kind::Stranded].into_iter().flat_map(|kind| store.numbers(kind));
     for doc in BTreeSet::from_iter(numbers.map(DocId).chain(orphans.docs())) {
-        let name = store.try_load(Kind::Entry.slot(doc.0)).ok().and_then(|name| name.or_else(|| orphans.name(doc)));
+        let name = store.try_load(Kind::Metadata.slot(doc.0)).ok().and_then(|name| name.or_else(|| orphans.name(doc)));
         let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
         all.extend(kept.flatten().chain(orphans.changes(doc)).map(|change| (name.clone(), change)));
     }

@@ -13,7 +13,7 @@ use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, jou
 use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
-use crate::store::{Kind, Loss};
+use crate::store::{Kind, StoreLoss};
 use std::collections::BTreeSet;
 
 /// How much of a journal is known to rest on what its base has.
@@ -28,7 +28,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
     let orphans = Orphans::take(&mut env.store);
     reports.losses.report_own_holes(env);
     documents.catalog.load(env);
-    for (number, stored) in orphans.values::<StoredMetadata>(Kind::Entry) {
+    for (number, stored) in orphans.values::<StoredMetadata>(Kind::Metadata) {
         documents.catalog.list_orphan(env, DocId(number), stored);
     }
     documents.catalog.load_dates(&mut env.store);
@@ -49,7 +49,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
 
     let has_lost_its_place =
         documents.progress.read() == Index(0) && listed.iter().any(|&doc| !documents.catalog[doc].is_damaged());
-    let is_all_in_doubt = has_lost_its_place || env.store.loss() == Some(Loss::Blobs);
+    let is_all_in_doubt = has_lost_its_place || env.store.loss() == Some(StoreLoss::Blobs);
     if is_all_in_doubt || env.store.loss().is_some() {
         env.counts.bump(if is_all_in_doubt { "damage: all in doubt" } else { "damage: lost commit" });
         reports.losses.report(env, None, Lost::Unknown);

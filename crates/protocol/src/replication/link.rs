@@ -31,6 +31,7 @@ pub struct NewLink {
     pub upward: bool,
 }
 
+/// Replication's state for one of the network's links: the feed each way, and what is known of the neighbour.
 pub struct Link {
     pub key: Key,
     /// None until the roster has the neighbour.

@@ -87,6 +87,7 @@ impl Feed {
         interrupted.or_else(|| turn.net_change(doc, Recipient { level, have: &self.theirs.have, priority }))
     }
 
+    /// Sends owed documents while the link has room.
     fn pay_off(&mut self, turn: &mut FeedContext) {
         // A document's replay must not pass its earlier changes.
         turn.batcher.drain_low_priority(turn.cx.now, turn.cx.network);

@@ -63,7 +63,7 @@ impl Reports {
             let span = change.span();
             let found = provenance.conflicts.of(span);
             let outcome = found.unwrap_or(outcome);
-            // One that was only given up may have lived on elsewhere, just as it was.
+            // One that was withdrawn alive may have lived on elsewhere, just as it was.
             let is_claimed = self.outcomes.is_claimed(span);
             let is_unknown =
                 (is_claimed || found.is_some() || self.absence.fleet_lacked(span)) && !issued_here.touches(span);

@@ -31,9 +31,9 @@ pub(crate) use contents::{Cursor, Part, encode};
 pub use disk::{Blob, Disk, DiskError, LogHealth};
 pub(crate) use entries::Entries;
 pub(crate) use log::Write;
-pub use memory::{Harm, MemoryDisk, Place};
-pub use recovery::Loss;
+pub use memory::{Harm, MemoryDisk, Region};
 pub(crate) use recovery::Orphan;
+pub use recovery::StoreLoss;
 pub use slot::{Kind, Slot};
 
 use crate::config::Thresholds;
@@ -68,7 +68,7 @@ pub struct Store {
     /// No neighbour can be reached, so what is saved now will be on this disk alone for some time.
     pub is_cut_off: bool,
     scrub: Scrub,
-    loss: Option<Loss>,
+    loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
 }
 
@@ -91,7 +91,7 @@ impl Store {
     }
 
     /// What this start found missing. Every start says so, until one has made a commit.
-    pub fn loss(&self) -> Option<Loss> {
+    pub fn loss(&self) -> Option<StoreLoss> {
         self.loss
     }
 

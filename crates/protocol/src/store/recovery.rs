@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 /// Damage that cannot be pinned on a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Loss {
+pub enum StoreLoss {
     /// A confirmed commit is gone. The slots are as they were before it, and the writes after it are orphans.
     Commit,
     /// Blobs have vanished from the table. Any slot may be missing, or have lost its newest entries.
@@ -34,7 +34,7 @@ pub struct Recovered {
     pub wal: Wal,
     /// The disk is not fit to be appended to as it is.
     pub needs_flush: bool,
-    pub loss: Option<Loss>,
+    pub loss: Option<StoreLoss>,
     pub orphans: Vec<Result<Orphan, Damaged>>,
 }
 
@@ -67,21 +67,21 @@ impl Recovered {
             return self.do_without_head();
         };
         (self.wal.generation, self.wal.log, self.contents.layers) = (head.generation, head.log % 2, layers);
-        self.loss = (head.fingerprint != self.contents.blobs.fingerprint()).then_some(Loss::Blobs);
+        self.loss = (head.fingerprint != self.contents.blobs.fingerprint()).then_some(StoreLoss::Blobs);
         Ok(())
     }
 
     /// The disk is empty, or has lost both copies of its head. Then the layers cannot be read, and nothing says which
     /// log the blobs have overtaken, so all writes in both are orphans.
     fn do_without_head(&mut self) -> Result<(), DiskError> {
-        (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| Loss::Blobs));
+        (self.needs_flush, self.loss) = (true, self.contents.blobs.keys().next().map(|_| StoreLoss::Blobs));
         for layer in self.contents.numbers(Kind::Layer) {
             self.contents.remember(Write::Delete, Kind::Layer.slot(layer).key(), &[]);
             self.contents.layers = Layers::after(layer);
         }
         let generations = [self.read_log(0)?.generation(), self.read_log(1)?.generation()];
         if let Some(oldest) = (0..2).filter_map(|log| Some((generations[log]?, log))).min() {
-            ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(Loss::Blobs));
+            ((self.wal.generation, self.wal.log), self.loss) = (oldest, Some(StoreLoss::Blobs));
             self.lose_commit();
         }
         Ok(())
@@ -130,7 +130,7 @@ impl Recovered {
     }
 
     fn lose_commit(&mut self) {
-        self.loss.get_or_insert(Loss::Commit);
+        self.loss.get_or_insert(StoreLoss::Commit);
         self.orphans.push(Err(Damaged));
     }
 

@@ -14,7 +14,7 @@ pub enum Kind {
     /// The cut of a base that is ahead of that checkpoint.
     Cut,
     /// A document's name, and what is known of its base.
-    Entry,
+    Metadata,
     /// A document's snapshot at a checkpoint.
     Base,
     /// A document's changes since its base.
@@ -64,7 +64,7 @@ impl Kind {
     pub(super) fn is_kept_twice(self) -> bool {
         matches!(
             self,
-            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Entry | Kind::Losses
+            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Metadata | Kind::Losses
         )
     }
 }

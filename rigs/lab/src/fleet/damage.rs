@@ -6,7 +6,7 @@ use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Reply, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::readable_changes;
-use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Place, Store};
+use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -42,14 +42,14 @@ impl Survey {
         let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
         let damaged = slots.iter().map(|slot| slot.kind).collect();
         let journals = slots.iter().filter(|slot| slot.kind == Kind::Journal);
-        let holed = journals.filter_map(|slot| store.try_load(Kind::Entry.slot(slot.number)).ok()?).collect();
+        let holed = journals.filter_map(|slot| store.try_load(Kind::Metadata.slot(slot.number)).ok()?).collect();
         let (mut changes, mut nameless) = (Vec::new(), Version::default());
         for (doc, change) in readable_changes(&mut store) {
             if doc.is_some() { changes.push(change.span()) } else { nameless.insert(change.span()) }
         }
         let named = changes.iter().copied().collect();
         let losses = store.load_each(Kind::Losses.slot(0)).into_iter().flatten().collect();
-        let entries = store.numbers(Kind::Entry).into_iter().map(|number| Kind::Entry.slot(number));
+        let entries = store.numbers(Kind::Metadata).into_iter().map(|number| Kind::Metadata.slot(number));
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
         let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
         let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
@@ -61,7 +61,7 @@ impl Survey {
     }
 
     fn may_lack_reports(&self) -> bool {
-        let matters = [Kind::Reports, Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Entry];
+        let matters = [Kind::Reports, Kind::Unreported, Kind::Progress, Kind::Ledger, Kind::Metadata];
         self.has_loss || self.damaged.iter().any(|kind| matters.contains(kind))
     }
 }
@@ -72,7 +72,7 @@ impl Fleet {
     ///
     /// Says whether it did. It leaves the last commit of a log alone, which nothing could tell from a write that was torn.
     /// Nor does it take every last blob, which would be an empty disk.
-    pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Place]) -> bool {
+    pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Region]) -> bool {
         let disk = &mut self.machines[peer].host.disk.clone();
         let spoil =
             |disk: &MemoryDisk, mut rng: SmallRng| places.iter().all(|&place| disk.damage(harm, place, &mut rng));
@@ -146,7 +146,7 @@ impl Fleet {
     pub fn damage_base(&mut self, peer: usize, number: u32) {
         self.say(format_args!("{peer}'s base {number} is damaged"));
         self.machines[peer].is_damaged = true;
-        self.machines[peer].host.disk.damage(Harm::FlipBit, Place::Slot(Kind::Base.slot(number)), &mut self.rng);
+        self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
     pub fn was_damaged(&self, peer: usize) -> bool {
@@ -180,7 +180,7 @@ impl Fleet {
     /// If that is nowhere.
     pub fn flip_a_bit(&mut self, peer: usize, text: &str) {
         self.stop(peer);
-        assert!(self.damage(peer, Harm::FlipBit, &[Place::Text(text.as_bytes())]), "{text:?} is not on the disk");
+        assert!(self.damage(peer, Harm::FlipBit, &[Region::Text(text.as_bytes())]), "{text:?} is not on the disk");
     }
 
     /// Kills the peer, and spoils the commit in its log that has this text.
@@ -189,7 +189,7 @@ impl Fleet {
     /// If there is none, or if it is the last.
     pub fn lose_a_commit(&mut self, peer: usize, text: &str) {
         self.crash(peer, Crash::Kill);
-        assert!(self.damage(peer, Harm::FlipBit, &[Place::Text(text.as_bytes())]), "{text:?} is not in the log");
+        assert!(self.damage(peer, Harm::FlipBit, &[Region::Text(text.as_bytes())]), "{text:?} is not in the log");
     }
 
     /// The names of the documents that the peer knows to be damaged.

@@ -6,7 +6,7 @@ use driftline_lab::fleet::Fleet;
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Observation, Outcome, Reach, Rejection};
 use driftline_protocol::change::{Change, Index};
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, StreamId, Version};
 
@@ -166,7 +166,7 @@ fn an_edit_that_was_once_spoilt_must_be_handed_back_if_it_can_be_read_when_its_d
         fleet.settle();
         fleet.restore(damage::MATE, &Backup::default());
         fleet.stop(damage::SHIP);
-        assert!(fleet.damage(damage::SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
+        assert!(fleet.damage(damage::SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
         fleet.peers().for_each(|peer| fleet.start(peer));
         let report = fleet.judge_after(|_, _, looks| {
             let losses = &mut looks[damage::SHIP].as_mut().unwrap().losses;

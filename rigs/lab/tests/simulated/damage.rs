@@ -3,7 +3,7 @@
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
 pub const SHORE: [usize; 3] = [0, 1, 2];
@@ -186,7 +186,7 @@ fn a_document_whose_every_edit_is_lost_still_exists_everywhere() {
         restart(&mut fleet, SHIP);
     });
     fleet.stop(SHIP);
-    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Place::Slot(Kind::Journal.slot(1))]));
+    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::Slot(Kind::Journal.slot(1))]));
     end(fleet, "Day 1.\n........");
 }
 
@@ -274,7 +274,7 @@ fn a_loss_is_remembered_until_it_is_dismissed() {
 #[test]
 fn damage_to_any_other_slot_loses_no_edit() {
     use Kind::*;
-    for kind in [Entry, Progress, Ledger, Base, Receipts] {
+    for kind in [Metadata, Progress, Ledger, Base, Receipts] {
         for harm in [Harm::FlipBit, Harm::Unreadable, Harm::Vanish] {
             let mut fleet = alone_at_sea("Day 1.\nEnd.");
             fleet.insert_after(SHIP, "Day 1.\n", "Day 2.\n");
@@ -285,7 +285,7 @@ fn damage_to_any_other_slot_loses_no_edit() {
                 restart(&mut fleet, SHIP);
             }
             fleet.stop(SHIP);
-            assert!(fleet.damage(SHIP, harm, &[Place::Slot(kind.slot(0))]), "{kind:?}");
+            assert!(fleet.damage(SHIP, harm, &[Region::Slot(kind.slot(0))]), "{kind:?}");
             end(fleet, "Day 1.\nDay 2.\nEnd.");
         }
     }
@@ -310,7 +310,7 @@ fn a_document_that_has_lost_both_copies_of_its_name_comes_back_and_its_edits_are
 fn cold_damage_is_found_and_mended_though_nobody_reads_it() {
     let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "Day 1.\n") });
     fleet.settle();
-    assert!(fleet.damage(2, Harm::FlipBit, &[Place::Text(b"Day 1")]));
+    assert!(fleet.damage(2, Harm::FlipBit, &[Region::Text(b"Day 1")]));
     fleet.settle();
     assert_eq!(fleet.counts().get("base by snapshot"), Some(&1));
     fleet.assert_promises_kept();

@@ -5,7 +5,7 @@ use crate::lost_cut::fleet_whose_cut_is_at_sea;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 
 fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
     fleet.losses(peer).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(had) if had.starts_with(text)))
@@ -68,7 +68,7 @@ fn a_lost_edit_is_named_though_the_peer_restarts_before_it_has_a_ledger_again() 
     let mut fleet = alone_at_sea("Day 1.\n");
     let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
     fleet.flip_a_bit(SHIP, "-41 C");
-    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Ledger.slot(0))]));
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     fleet.start(SHIP);
     restart(&mut fleet, SHIP);
     come_home(&mut fleet, SHIP);
@@ -87,7 +87,7 @@ fn an_unfinished_delete_outlasts_the_name_of_its_document() {
     fleet.lose_a_commit(SHIP, "Route is safe");
     come_home(&mut fleet, SHIP);
     fleet.stop(SHIP);
-    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Entry.slot(0))]));
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
     come_home(&mut fleet, SHIP);
     come_home(&mut fleet, MATE);
     assert_eq!(fleet.text(SHIP), "Day 1.\n");
@@ -129,7 +129,7 @@ fn an_edit_that_a_cut_covers_is_not_called_lost_by_a_peer_that_has_lost_its_chec
     fleet.settle();
     fleet.isolate(&[SHIP]);
     fleet.stop(SHIP);
-    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Progress.slot(0))]));
     fleet.start(SHIP);
     fleet.settle();
     assert_eq!((fleet.append_as(SHIP, "reading-1", "-41 C"), lost_edits(&mut fleet, SHIP)), (ids, 0));
@@ -145,8 +145,8 @@ fn a_peer_that_was_told_to_do_without_a_document_gets_it_once_its_neighbour_is_m
             let mut fleet = Fleet::new(Plan { audit_chance: 0.0, documents, ..Plan::new(&[0, 1, 2], "") });
             fleet.run_for(MOMENT);
             fleet.stop(peer);
-            assert!(fleet.damage(peer, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
-            assert!(fleet.damage(neighbour, Harm::FlipBit, &[Place::Text(text.as_bytes())]));
+            assert!(fleet.damage(peer, Harm::FlipBit, &[Region::BothCopies(Kind::Progress.slot(0))]));
+            assert!(fleet.damage(neighbour, Harm::FlipBit, &[Region::Text(text.as_bytes())]));
             come_home(&mut fleet, peer);
             assert!(fleet.damaged(peer).is_empty(), "peer {peer} lacks {text:?}, which {neighbour} had lost");
         }
@@ -182,7 +182,7 @@ fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_resto
     fleet.agree(ada, Order::SetVoters(vec![ada]));
     fleet.settle();
     fleet.stop(ada);
-    assert!(fleet.damage(ada, Harm::Unreadable, &[Place::BothCopies(Kind::Ledger.slot(0))]));
+    assert!(fleet.damage(ada, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
     fleet.start(ada);
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.needs_restoring(ada)));
@@ -242,7 +242,7 @@ fn a_peer_whose_checkpoint_has_vanished_purges_by_no_older_record() {
         restart(&mut fleet, SHIP);
     }
     fleet.stop(SHIP);
-    assert!(fleet.damage(SHIP, Harm::Vanish, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    assert!(fleet.damage(SHIP, Harm::Vanish, &[Region::BothCopies(Kind::Progress.slot(0))]));
     fleet.start(SHIP);
     fleet.run_for(10 * MOMENT);
     come_home(&mut fleet, SHIP);

@@ -6,7 +6,7 @@ use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::{EpochKind, Standing};
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
 
 /// Three voters ashore, a vessel with two laptops, and a camp that may fall silent.
@@ -496,7 +496,7 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
     assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Outcome::Refused)]);
     // The report cannot be made again.
     fleet.stop(ship);
-    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Stranded.slot(0))]));
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Stranded.slot(0))]));
     fleet.start(ship);
     fleet.heal();
     fleet.settle();
@@ -520,7 +520,7 @@ fn an_edit_whose_stranded_entry_is_damaged_stays_in_the_text_and_the_damage_is_r
     fleet.heal();
     run_until_caught_up(&mut fleet, ship);
     fleet.stop(ship);
-    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Stranded.slot(0))]));
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Stranded.slot(0))]));
     fleet.start(ship);
     fleet.settle();
     assert!(fleet.text(ship).contains(" Ice.") && !fleet.losses(ship).is_empty());

@@ -6,7 +6,7 @@ use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_rules::Rule;
 use std::time::Duration;
 
@@ -134,7 +134,7 @@ fn a_retired_laptop_takes_back_a_refusal_when_its_shipmate_delivers_the_edit() {
         assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Refused)]);
         if is_damaged {
             fleet.stop(ship);
-            assert!(fleet.damage(ship, Harm::FlipBit, &[Place::Slot(Kind::Stranded.slot(0))]));
+            assert!(fleet.damage(ship, Harm::FlipBit, &[Region::Slot(Kind::Stranded.slot(0))]));
             fleet.start(ship);
         }
         fleet.heal();
@@ -189,7 +189,7 @@ fn fleet_whose_reported_edit_is_spoilt() -> (Fleet, usize) {
         fleet.run_for(Duration::from_secs(1));
     }
     fleet.stop(ship);
-    assert!(fleet.damage(ship, Harm::Unreadable, &[Place::Slot(Kind::Journal.slot(0))]));
+    assert!(fleet.damage(ship, Harm::Unreadable, &[Region::Slot(Kind::Journal.slot(0))]));
     fleet.start(ship);
     fleet.heal();
     fleet.settle();
@@ -214,7 +214,7 @@ fn an_edit_that_only_a_revoked_shipmate_has_must_be_reported_as_lost() {
 fn a_laptop_that_is_revoked_as_it_is_mended_shows_the_mended_document() {
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
     fleet.stop(ship);
-    assert!(fleet.damage(ship, Harm::FlipBit, &[Place::BothCopies(Kind::Progress.slot(0))]));
+    assert!(fleet.damage(ship, Harm::FlipBit, &[Region::BothCopies(Kind::Progress.slot(0))]));
     fleet.append(base, " Day 2.");
     fleet.settle();
     fleet.order(base, Order::Revoke(vec![ship]));

@@ -4,7 +4,7 @@ use super::*;
 use crate::disk::pages::PAGE_BYTES;
 use crate::disk::parity::STRIPES;
 use crate::disk::protected::parity_of;
-use driftline_protocol::store::Loss;
+use driftline_protocol::store::StoreLoss;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// The files of a stopped peer, to be put back before each trial.
@@ -202,7 +202,7 @@ fn without_parity_no_flipped_bit_among_the_keys_of_a_page_goes_unnoticed() {
 fn a_missing_file_loses_nothing_or_is_known_to_be_a_loss() {
     let (_folder, data, journals) = stored();
     let backup = Backup::of(&data);
-    let [sound, lost_commit, lost_blobs] = [None, Some(Loss::Commit), Some(Loss::Blobs)];
+    let [sound, lost_commit, lost_blobs] = [None, Some(StoreLoss::Commit), Some(StoreLoss::Blobs)];
     let cases: [(&[&str], _); 7] = [
         (&["format"], sound),
         (&["log"], sound),

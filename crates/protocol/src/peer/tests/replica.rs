@@ -13,9 +13,9 @@ use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
 use crate::ledger::{Checkpoint, Claim, Ledger};
 use crate::peer::replica::Replica;
-use crate::recovery::Parent;
+use crate::recovery::ParentLocation;
 use crate::replication::Intake;
-use crate::store::{Harm, Kind, MemoryDisk, Place, Store};
+use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Edit, Id, Span, Splice, Version};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -165,7 +165,7 @@ impl Shelf {
     fn claim(&mut self, is_fresh: fn(DocId) -> bool) -> Option<Claim> {
         (0..120).find_map(|_| {
             self.env.now = self.env.now + Duration::from_secs(1);
-            self.replica.advance_recovery(&mut self.env, &self.ledger, is_fresh, Parent::Elsewhere)
+            self.replica.advance_recovery(&mut self.env, &self.ledger, is_fresh, ParentLocation::Elsewhere)
         })
     }
 }
@@ -363,7 +363,7 @@ fn a_large_old_copy_is_refreshed_less_often() {
         for counter in 0..120 {
             shelf.receive(Id { stream: OTHER.stream(0), counter }, Some(2), "!");
             shelf.env.now = shelf.env.now + Duration::from_secs(1);
-            shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, Parent::Elsewhere);
+            shelf.replica.advance_recovery(&mut shelf.env, &shelf.ledger, FRESH, ParentLocation::Elsewhere);
         }
         shelf.env.counts.iter().find(|&(name, _)| name == "old copy refreshed").map_or(0, |(_, times)| times)
     };
@@ -489,7 +489,7 @@ fn a_start_leaves_no_damaged_note_of_progress_for_the_scrub_to_find_again() {
     let (mut env, mut replica) = open(disk.clone(), 0, Wall::default());
     replica.documents.progress.note_caught_up(&mut env.store);
     env.store.commit().unwrap();
-    assert!(disk.damage(Harm::FlipBit, Place::BothCopies(slot), &mut SmallRng::seed_from_u64(0)));
+    assert!(disk.damage(Harm::FlipBit, Region::BothCopies(slot), &mut SmallRng::seed_from_u64(0)));
     assert_eq!(open(disk, 0, Wall::default()).0.store.find_damaged(), []);
 }
 

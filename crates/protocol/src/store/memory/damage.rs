@@ -24,7 +24,7 @@ pub enum Harm {
 
 /// Where damage strikes.
 #[derive(Clone, Copy, Debug)]
-pub enum Place<'a> {
+pub enum Region<'a> {
     /// Any byte, each as likely as another.
     Anywhere,
     /// One of its own blobs. Its newest entries may be in a layer or a log instead.
@@ -45,7 +45,7 @@ enum File {
 
 impl MemoryDisk {
     /// False if there is no such place.
-    pub fn damage(&self, harm: Harm, place: Place, rng: &mut impl Rng) -> bool {
+    pub fn damage(&self, harm: Harm, place: Region, rng: &mut impl Rng) -> bool {
         let state = &mut *self.state();
         let spots = state.find(place, rng);
         spots.iter().for_each(|&(file, at)| state.harm(file, at, harm, rng));
@@ -54,22 +54,22 @@ impl MemoryDisk {
 }
 
 impl DiskState {
-    fn find(&self, place: Place, rng: &mut impl Rng) -> Vec<(File, usize)> {
+    fn find(&self, place: Region, rng: &mut impl Rng) -> Vec<(File, usize)> {
         let logs = self.logs.iter().enumerate().map(|(log, it)| (File::Log(log), &it.bytes[..]));
         let blobs = self.blobs.iter().map(|(&key, blob)| (File::Blob(key), &blob[..]));
         let mut files: Vec<_> = logs.chain(blobs).collect();
         match place {
-            Place::Anywhere => {}
-            Place::Slot(slot) => {
+            Region::Anywhere => {}
+            Region::Slot(slot) => {
                 files.retain(|it| matches!(it.0, File::Blob(key) if Slot::from_key(key) == Some(slot)))
             }
-            Place::BothCopies(slot) => {
+            Region::BothCopies(slot) => {
                 let spare = self.blobs.get_key_value(&spare_of(slot.key()));
                 let spot = spare.map(|(&key, blob)| (File::Blob(key), rng.random_range(0..blob.len())));
-                return self.find(Place::Slot(slot), rng).into_iter().chain(spot).collect();
+                return self.find(Region::Slot(slot), rng).into_iter().chain(spot).collect();
             }
-            Place::Log => files.retain(|it| matches!(it.0, File::Log(_))),
-            Place::Text(text) => {
+            Region::Log => files.retain(|it| matches!(it.0, File::Log(_))),
+            Region::Text(text) => {
                 let spots = |(file, bytes): (File, &[u8])| {
                     let starts = bytes.windows(text.len()).enumerate().filter(|(_, window)| *window == text);
                     Vec::from_iter(starts.map(|(at, _)| (file, at)))

@@ -2,7 +2,7 @@
 
 mod damage;
 
-pub use damage::{Harm, Place};
+pub use damage::{Harm, Region};
 
 use super::disk::{Blob, Disk, DiskError};
 use rand::Rng;

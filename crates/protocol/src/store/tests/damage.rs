@@ -56,11 +56,11 @@ fn a_log_and_its_copy_stand_in_for_each_other() {
 fn a_lost_commit_is_named_until_the_next_and_later_writes_are_handed_over() {
     for (lost, kept, later) in [("wind", "", " 40 kn"), (" 40", "wind", " kn"), (" kn", "wind 40", "")] {
         let disk = logged();
-        disk.damage(Harm::FlipBit, Place::Text(lost.as_bytes()), &mut rng());
+        disk.damage(Harm::FlipBit, Region::Text(lost.as_bytes()), &mut rng());
         drop(open(&disk).unwrap());
         let mut store = open(&disk).unwrap();
         let orphans: Vec<_> = store.take_orphans().into_iter().flatten().flat_map(|orphan| orphan.bytes).collect();
-        assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (Some(Loss::Commit), kept.into()));
+        assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (Some(StoreLoss::Commit), kept.into()));
         assert_eq!(orphans, later.as_bytes());
         store.commit().unwrap();
         assert_eq!(open(&disk).unwrap().loss(), None);
@@ -90,7 +90,7 @@ fn a_flipped_bit_costs_one_entry_wherever_it_lies_and_fails_no_flush() {
             store.append(JOURNAL, entry(number).as_bytes());
             if number % 7 < 3 {
                 flush(&mut store);
-                is_flipped |= disk.damage(Harm::FlipBit, Place::Text(entry(lost).as_bytes()), &mut rng());
+                is_flipped |= disk.damage(Harm::FlipBit, Region::Text(entry(lost).as_bytes()), &mut rng());
             }
         }
         let expected = (0..60).map(|number| if number == lost { "?".into() } else { entry(number) });
@@ -113,7 +113,7 @@ fn no_damage_stops_a_start_or_a_flush_or_goes_unnoticed() {
             write_at_random(&mut store, &mut model, rng);
             store.commit().unwrap();
         }
-        (0..rng.random_range(1..4)).for_each(|_| _ = disk.damage(HARMS[rng.random_range(0..4)], Place::Anywhere, rng));
+        (0..rng.random_range(1..4)).for_each(|_| _ = disk.damage(HARMS[rng.random_range(0..4)], Region::Anywhere, rng));
         let mut store = open(&disk).unwrap();
         let is_whole = store.loss().is_none();
         for _ in 0..2 {
@@ -132,22 +132,22 @@ fn no_damage_stops_a_start_or_a_flush_or_goes_unnoticed() {
 #[test]
 fn a_slot_that_is_kept_twice_outlives_each_copy_in_turn() {
     for (slot, harm) in
-        [HEAD, Kind::Entry.slot(3), Kind::Ledger.slot(0)].into_iter().flat_map(|it| HARMS.map(|h| (it, h)))
+        [HEAD, Kind::Metadata.slot(3), Kind::Ledger.slot(0)].into_iter().flat_map(|it| HARMS.map(|h| (it, h)))
     {
         let disk = logged();
         let mut store = open(&disk).unwrap();
-        store.put(Kind::Entry.slot(3), b"log");
+        store.put(Kind::Metadata.slot(3), b"log");
         store.append(Kind::Ledger.slot(0), b"epoch");
         flush(&mut store);
         store.append(JOURNAL, b"!");
         store.commit().unwrap();
         for round in 0..3 {
             match round % 2 {
-                0 => assert!(disk.damage(harm, Place::Slot(slot), &mut rng())),
+                0 => assert!(disk.damage(harm, Region::Slot(slot), &mut rng())),
                 _ => disk.flip_bit(spare_of(slot.key()), &mut rng()),
             }
             let mut store = open(&disk).unwrap();
-            let read = [Kind::Entry.slot(3), Kind::Ledger.slot(0), JOURNAL].map(|slot| shown(&mut store, slot));
+            let read = [Kind::Metadata.slot(3), Kind::Ledger.slot(0), JOURNAL].map(|slot| shown(&mut store, slot));
             assert_eq!((store.loss(), read), (None, ["log", "epoch", "wind 40 kn!"].map(String::from)));
             store.commit().unwrap();
         }
@@ -177,7 +177,7 @@ fn blobs_that_have_fallen_behind_the_log_are_a_loss() {
     older.append_log(&disk.read_log().unwrap()).unwrap();
     let mut store = open(&older).unwrap();
     let orphan = Orphan { slot: JOURNAL, write: Write::Append, bytes: b"logged".into() };
-    assert_eq!((store.loss(), store.take_orphans()), (Some(Loss::Commit), vec![Err(Damaged), Ok(orphan)]));
+    assert_eq!((store.loss(), store.take_orphans()), (Some(StoreLoss::Commit), vec![Err(Damaged), Ok(orphan)]));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn a_slot_that_has_lost_one_copy_and_cannot_read_the_other_is_damaged_and_not_em
     let mut store = open(&disk).unwrap();
     store.append(slot, b"handed back");
     flush(&mut store);
-    assert!(disk.damage(Harm::Vanish, Place::Slot(slot), &mut rng()));
+    assert!(disk.damage(Harm::Vanish, Region::Slot(slot), &mut rng()));
     disk.flip_bit(spare_of(slot.key()), &mut rng());
     assert_eq!(open(&disk).unwrap().find_damaged(), [slot]);
 }
@@ -215,7 +215,7 @@ fn the_older_log_is_kept_until_a_sound_head_stands_for_it() {
     journals.into_iter().for_each(|slot| store.append(slot, b"wind"));
     store.commit().unwrap();
     disk.sync_blobs().unwrap();
-    assert!(disk.damage(Harm::FlipBit, Place::BothCopies(HEAD), &mut rng()));
+    assert!(disk.damage(Harm::FlipBit, Region::BothCopies(HEAD), &mut rng()));
     store.append(Kind::Journal.slot(3), b"fog and ice");
     store.commit().unwrap();
     disk.lose_power();

@@ -7,7 +7,7 @@ use super::Storm;
 use driftline_protocol::Inspector;
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Standing;
-use driftline_protocol::store::{Harm, Kind, Place};
+use driftline_protocol::store::{Harm, Kind, Region};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -31,8 +31,16 @@ const TARGETS: [Kind; 12] = [
 ];
 
 /// Chance would hardly ever hit both copies of these.
-const KEPT_TWICE: [Kind; 8] =
-    [Kind::Entry, Kind::Entry, Kind::Entry, Kind::Head, Kind::Ledger, Kind::Council, Kind::Progress, Kind::Losses];
+const KEPT_TWICE: [Kind; 8] = [
+    Kind::Metadata,
+    Kind::Metadata,
+    Kind::Metadata,
+    Kind::Head,
+    Kind::Ledger,
+    Kind::Council,
+    Kind::Progress,
+    Kind::Losses,
+];
 
 impl Storm {
     pub(super) fn damage(&mut self, peer: usize) -> bool {
@@ -70,18 +78,18 @@ impl Storm {
         is_done
     }
 
-    fn draw_places(&mut self) -> Vec<Place<'static>> {
+    fn draw_places(&mut self) -> Vec<Region<'static>> {
         match self.rng.random_range(0..11) {
-            0..3 => vec![Place::Log],
-            3..5 => vec![Place::Anywhere],
-            5 => vec![Place::Anywhere; self.rng.random_range(2..20)],
+            0..3 => vec![Region::Log],
+            3..5 => vec![Region::Anywhere],
+            5 => vec![Region::Anywhere; self.rng.random_range(2..20)],
             6 => {
                 let kind = KEPT_TWICE.choose(&mut self.rng).expect("not empty");
-                vec![Place::BothCopies(kind.slot(self.rng.random_range(0..5) * self.rng.random_range(0..2)))]
+                vec![Region::BothCopies(kind.slot(self.rng.random_range(0..5) * self.rng.random_range(0..2)))]
             }
             _ => {
                 let kind = TARGETS.choose(&mut self.rng).expect("not empty");
-                vec![Place::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]
+                vec![Region::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]
             }
         }
     }

@@ -3,7 +3,7 @@
 use driftline_protocol::api::{Output, Request, RequestId};
 use driftline_protocol::config::{Config, Limits, Thresholds};
 use driftline_protocol::identity::{Invitation, Key, PeerId, Profile};
-use driftline_protocol::ledger::{Ledger, Motion, Policy};
+use driftline_protocol::ledger::{Founder, Ledger, Motion, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Job, Peer, found};
@@ -110,7 +110,8 @@ pub struct Past {
 }
 
 pub static PAST: LazyLock<Past> = LazyLock::new(|| {
-    let (disk, members) = (MemoryDisk::new(), (0..3).map(|number| (profile(number), true)).collect());
+    let (disk, members) =
+        (MemoryDisk::new(), (0..3).map(|number| Founder { profile: profile(number), operator: true }).collect());
     let documents = vec![("log".into(), "wind 40 kn".into()), ("cargo".into(), "fuel".into())];
     let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall: WALL, storage_id: 0 };
     found(Box::new(disk.clone()), founding).expect("the disk is sound");

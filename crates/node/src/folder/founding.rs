@@ -5,7 +5,7 @@ use crate::disk::FileDisk;
 use crate::engine::system_wall;
 use crate::random;
 use anyhow::{Context, Result};
-use driftline_protocol::ledger::Policy;
+use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::{Founding, found};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -23,7 +23,8 @@ pub fn found_fleet(
     let folders: Vec<_> = peers.iter().map(|(path, ..)| Folder::new(path)).collect();
     let mut members = Vec::new();
     for (folder, (_, settings, operator)) in folders.iter().zip(peers) {
-        members.push((settings.profile(folder.create(settings)?.key(), settings.listen), *operator));
+        let profile = settings.profile(folder.create(settings)?.key(), settings.listen);
+        members.push(Founder { profile, operator: *operator });
     }
     let fleet = u64::from_le_bytes(random());
     found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0 })
@@ -32,7 +33,7 @@ pub fn found_fleet(
 /// Gives some of the founding members, whose folders have been created, their contacts and their first data.
 /// The storage id is taken from the first folder, whatever `founding` says.
 pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
-    let members = || founding.members.iter().map(|(profile, _)| profile);
+    let members = || founding.members.iter().map(|member| &member.profile);
     for folder in folders {
         let key = folder.secret()?.key();
         let me = members().find(|member| member.key == key).context("this peer is no founding member")?;

@@ -10,13 +10,14 @@ use super::entry::{CheckpointProposal, Entry, Record, StableCut};
 use super::epoch::EpochKind;
 use super::policy::Policy;
 use super::position::{Age, Position};
+use super::roster::Founder;
 use super::state::{Dated, Head, Ledger, Settings, Warning, is_council};
 use super::table::AckTable;
 use super::transition::Transition;
 use super::voters::{Attendance, choose_voters};
 use crate::change::Index;
 use crate::codec::decode_version;
-use crate::identity::{PeerId, PeerSet, Profile};
+use crate::identity::{PeerId, PeerSet};
 use crate::time::Wall;
 use driftline_rules::Rule;
 use driftline_text::Version;
@@ -25,12 +26,11 @@ use std::sync::Arc;
 const WRITE_OFF_REASON: &str = "edits that the council had confirmed are on no disk that could be reached";
 
 impl Ledger {
-    /// A fleet's first ledger: one checkpoint, stable and acknowledged by all, and a full council. Each member comes with
-    /// whether it is an operator.
+    /// A fleet's first ledger: one checkpoint, stable and acknowledged by all, and a full council.
     ///
     /// # Panics
     /// If there are no members.
-    pub fn found(fleet: u64, members: Vec<(Profile, bool)>, policy: Policy, first_cut: Version, wall: Wall) -> Ledger {
+    pub fn found(fleet: u64, members: Vec<Founder>, policy: Policy, first_cut: Version, wall: Wall) -> Ledger {
         assert!(!members.is_empty(), "a fleet needs a member");
         let index = Index(1);
         let first = Checkpoint { index, cut: Arc::new(first_cut) };
@@ -44,7 +44,7 @@ impl Ledger {
             ..Ledger::default()
         };
         let mut founding = Transition { ledger: &mut ledger, follows: Index(0) };
-        let peers = members.into_iter().map(|member| founding.enrol(member)).collect();
+        let peers = members.into_iter().map(|member| founding.enrol(member.profile, member.operator)).collect();
         founding.begin_epoch(EpochKind::Founded, peers, None, String::new());
         ledger.voters =
             Dated { changed: index, value: choose_voters(&ledger, |_| true, |_| Some(Attendance::default())) };

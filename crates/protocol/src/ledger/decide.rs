@@ -50,7 +50,7 @@ impl Transition<'_> {
                 Some(known) => self.readmit(known.id),
                 None => {
                     let ticket = self.use_ticket(&invitation)?;
-                    let peer = self.enrol((profile, ticket.operator));
+                    let peer = self.enrol(profile, ticket.operator);
                     self.inherit_seat(peer);
                     self.begin_epoch(EpochKind::Joined, vec![peer], Some(ticket.by), String::new());
                 }

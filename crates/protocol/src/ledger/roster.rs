@@ -27,6 +27,15 @@ impl Standing {
     }
 }
 
+/// A peer that a fleet begins with.
+#[derive(Clone, Debug)]
+pub struct Founder {
+    /// What it says of itself.
+    pub profile: Profile,
+    /// See [`Member::operator`].
+    pub operator: bool,
+}
+
 /// One line of the roster. Despite its name, the peer may have left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

@@ -21,7 +21,7 @@ pub(crate) fn profile(number: u16) -> Profile {
 
 /// Only the first peer is an operator.
 pub(crate) fn found(peers: u16) -> Ledger {
-    let members = (0..peers).map(|number| (profile(number), number == 0)).collect();
+    let members = (0..peers).map(|number| Founder { profile: profile(number), operator: number == 0 }).collect();
     Ledger::found(1, members, Policy::default(), Version::default(), Wall::default())
 }
 
@@ -68,9 +68,12 @@ fn invite(uses: u32) -> Motion {
     Motion::Invite { invitation: TICKET, uses, expires: Duration::from_secs(100), operator: false }
 }
 
-pub(crate) fn expel(peer: u16, for_good: bool) -> Motion {
-    let (peers, reason) = (vec![PeerId(peer)], String::new());
-    if for_good { Motion::Revoke { peers, reason } } else { Motion::Remove { peers, reason } }
+pub(crate) fn remove(peer: u16) -> Motion {
+    Motion::Remove { peers: vec![PeerId(peer)], reason: String::new() }
+}
+
+pub(crate) fn revoke(peer: u16) -> Motion {
+    Motion::Revoke { peers: vec![PeerId(peer)], reason: String::new() }
 }
 
 #[test]
@@ -118,15 +121,15 @@ fn a_newcomer_is_refused_whose_site_differs_from_another_only_in_case() {
 #[test]
 fn only_operators_change_the_roster_and_a_revoked_key_never_returns() {
     let mut ledger = found(10);
-    for motion in [invite(1), expel(9, false), expel(9, true), Motion::SetVoters(Vec::new())] {
+    for motion in [invite(1), remove(9), revoke(9), Motion::SetVoters(Vec::new())] {
         assert_eq!(ledger.ask(1, 1, motion.clone()), Some(Err(Denial::NotOperator)));
         assert_eq!(ledger.ask(1, 0, motion), Some(Err(Denial::NotOperator)));
     }
-    assert_eq!(ledger.ask(0, 0, expel(0, true)), Some(Err(Denial::LastOperator)));
-    assert_eq!(ledger.ask(0, 0, expel(9, false)), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, revoke(0)), Some(Err(Denial::LastOperator)));
+    assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
     assert_eq!(ledger.ask(9, 9, Motion::Return), None);
     assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Ok(())));
-    assert_eq!(ledger.ask(0, 0, expel(9, true)), Some(Ok(())));
+    assert_eq!(ledger.ask(0, 0, revoke(9)), Some(Ok(())));
     assert_eq!(ledger.ask(1, 9, Motion::Return), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.join(9), Some(Err(Denial::Revoked)));
     assert_eq!(ledger.ask_claim(1, ids(9, 1)), Some(Err(Denial::RevokedAuthor)));
@@ -209,7 +212,7 @@ fn history(rng: &mut SmallRng) -> Vec<Ledger> {
         match rng.random_range(0..8) {
             0 => _ = ledger.ask(0, 0, invite(2)),
             1 => _ = ledger.join(round + 8),
-            2 => _ = ledger.ask(0, 0, expel(peer, rng.random_bool(0.2))),
+            2 => _ = ledger.ask(0, 0, if rng.random_bool(0.2) { revoke(peer) } else { remove(peer) }),
             3 => _ = ledger.ask(0, peer, Motion::Return),
             4 => _ = ledger.ask_claim(peer, ids(round + 1, 3)),
             5 => ledger.record(100_000, Record::Review),

@@ -18,7 +18,7 @@ pub(super) struct Transition<'a> {
 
 impl Transition<'_> {
     /// Gives a peer, with whether it is an operator, its number. The epoch that follows admits it.
-    pub fn enrol(&mut self, (profile, operator): (Profile, bool)) -> PeerId {
+    pub fn enrol(&mut self, profile: Profile, operator: bool) -> PeerId {
         let id = PeerId(u16::try_from(self.ledger.roster.len()).expect("joining checks for room"));
         let (standing, index, since) = (Standing::Member, self.ledger.index(), self.ledger.age());
         self.ledger.roster.put(Member {

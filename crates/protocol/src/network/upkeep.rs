@@ -395,7 +395,7 @@ fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::tests::{expel, found, profile};
+    use crate::ledger::tests::{found, profile, remove};
     use crate::network::Network;
 
     #[test]
@@ -414,7 +414,7 @@ mod tests {
                 child.advance(now);
             }
             if is_removed {
-                assert_eq!(ledger.ask(0, 0, expel(8, false)), Some(Ok(())));
+                assert_eq!(ledger.ask(0, 0, remove(8)), Some(Ok(())));
                 [&mut child, &mut parent].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
             }
             pass(now, &mut child, 9, &mut parent);

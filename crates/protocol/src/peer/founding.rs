@@ -4,8 +4,8 @@ use super::replica::Replica;
 use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
-use crate::identity::{PeerId, Profile};
-use crate::ledger::{Ledger, Policy};
+use crate::identity::PeerId;
+use crate::ledger::{Founder, Ledger, Policy};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Document, Id, Span, Version};
@@ -15,8 +15,8 @@ use driftline_text::{Document, Id, Span, Version};
 pub struct Founding {
     /// Random. It tells this fleet from any other.
     pub fleet: u64,
-    /// Each with whether it is an operator. There must be at least one.
-    pub members: Vec<(Profile, bool)>,
+    /// There must be at least one.
+    pub members: Vec<Founder>,
     /// What is done about silent members.
     pub policy: Policy,
     /// Names and texts. They are written in this order, in one stream of the first member.
@@ -48,7 +48,7 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
     let (first, cut) = (founding.first_id(), founding.cut());
     let Founding { fleet, members, policy, documents, wall, storage_id } = founding;
 
-    let config = Config::new(members[0].0.clone());
+    let config = Config::new(members[0].profile.clone());
     let ledger = Ledger::found(fleet, members, policy, cut, wall);
     let mut store = Store::open(disk)?;
     Council::install(&mut store, &ledger, storage_id);

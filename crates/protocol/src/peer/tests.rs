@@ -6,8 +6,8 @@ mod replica;
 use super::*;
 use crate::api::{Request, RequestId};
 use crate::identity::{Invitation, PeerId};
-use crate::ledger::tests::{expel, profile};
-use crate::ledger::{Motion, Policy, Position};
+use crate::ledger::tests::{profile, remove, revoke};
+use crate::ledger::{Founder, Motion, Policy, Position};
 use crate::store::MemoryDisk;
 use crate::store::Store;
 use crate::time::Wall;
@@ -27,7 +27,10 @@ impl Site {
     fn new(seed: u64) -> Site {
         let profile = |number| crate::identity::Profile { address: Some(format!("host-{number}")), ..profile(number) };
         let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
-        let (members, documents) = ((0..3).map(|n| (profile(n), true)).collect(), vec![("log".into(), "ice".into())]);
+        let (members, documents) = (
+            (0..3).map(|n| Founder { profile: profile(n), operator: true }).collect(),
+            vec![("log".into(), "ice".into())],
+        );
         found(
             Box::new(disk.clone()),
             Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 },
@@ -68,7 +71,7 @@ impl Site {
     }
 
     fn revoke_the_rogue(&mut self) {
-        self.peers[0].submit(self.now, RequestId(0), expel(ROGUE as u16, true));
+        self.peers[0].submit(self.now, RequestId(0), revoke(ROGUE as u16));
         self.run_for(Duration::from_secs(120));
         assert!(self.peers[ROGUE].me().is_some_and(|me| !me.is_member()));
     }
@@ -91,7 +94,8 @@ impl Site {
 #[test]
 fn a_ledger_that_has_lost_its_end_is_not_believed() {
     let (disk, now, wall) = (MemoryDisk::new(), Time::default(), Wall::default());
-    let (members, documents) = (vec![(profile(0), true)], vec![("log".into(), "ice".into())]);
+    let (members, documents) =
+        (vec![Founder { profile: profile(0), operator: true }], vec![("log".into(), "ice".into())]);
     let founding = Founding { fleet: 1, members, policy: Policy::NEVER_REMOVE, documents, wall, storage_id: 0 };
     found(Box::new(disk.clone()), founding).unwrap();
     let (slot, open) = (crate::store::Kind::Ledger.slot(0), || Store::open(Box::new(disk.clone())).unwrap());
@@ -166,8 +170,8 @@ fn strangers_keep_out_neither_a_newcomer_nor_a_removed_peer_nor_the_news_of_a_re
     site.peers[0].submit(site.now, RequestId(1), invite);
     site.run_for(Duration::from_secs(30));
     site.absent = vec![1, ROGUE];
-    site.peers[0].submit(site.now, RequestId(2), expel(1, false));
-    site.peers[0].submit(site.now, RequestId(3), expel(ROGUE as u16, true));
+    site.peers[0].submit(site.now, RequestId(2), remove(1));
+    site.peers[0].submit(site.now, RequestId(3), revoke(ROGUE as u16));
     site.run_for(Duration::from_secs(30));
     (0..40).for_each(|_| _ = site.add_newcomer(Some(Invitation([0; 16]))));
     site.run_for(Duration::from_secs(60));

@@ -4,7 +4,7 @@ use crate::node::{Load, Node};
 use driftline_links::{Fabric, HEADER_BYTES, Hop, LinkSpec};
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile};
-use driftline_protocol::ledger::{Ledger, Policy};
+use driftline_protocol::ledger::{Founder, Ledger, Policy};
 use driftline_protocol::network::CARRIER_BYTES;
 use driftline_protocol::time::{Time, Wall};
 use driftline_text::Version;
@@ -164,7 +164,10 @@ impl Fleet {
     }
 
     pub fn give_roster(&mut self, peer: usize, members: usize) {
-        let profiles = self.configs[..members].iter().map(|config| (config.profile.clone(), false)).collect();
+        let profiles = self.configs[..members]
+            .iter()
+            .map(|config| Founder { profile: config.profile.clone(), operator: false })
+            .collect();
         let (ledger, now) =
             (Ledger::found(1, profiles, Policy::default(), Version::default(), Wall::default()), self.now);
         self.node_mut(peer).network.set_roster(now, ledger.roster());

@@ -5,7 +5,7 @@ use crate::chance::generator;
 use crate::check::FleetRecord;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Invitation, Key, Profile};
-use driftline_protocol::ledger::Policy;
+use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
 use driftline_protocol::{Founding, Peer, found};
@@ -54,7 +54,8 @@ impl FleetSetup {
             }
         };
         let profiles: Vec<Profile> = peers.into_iter().enumerate().map(profile).collect();
-        let members = profiles[..founders].iter().map(|profile| (profile.clone(), true)).collect();
+        let members =
+            profiles[..founders].iter().map(|profile| Founder { profile: profile.clone(), operator: true }).collect();
         let founding =
             Founding { fleet: seed, members, policy, documents: documents.clone(), wall: FOUNDED, storage_id: 0 };
         let first_disk = MemoryDisk::new();

@@ -14,7 +14,7 @@ use driftline_node::folder::found_in;
 use driftline_node::transport::Secret;
 use driftline_node::{Folder, Settings};
 use driftline_protocol::Founding;
-use driftline_protocol::ledger::Policy;
+use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::time::Wall;
 use rand::Rng;
 use rayon::prelude::*;
@@ -146,7 +146,7 @@ pub fn observation_name(peer: &str) -> String {
 pub fn founding(seed: u64, layout: &Layout, load: &Load) -> Founding {
     let member = |peer| {
         let settings = public_settings(layout, peer);
-        (settings.profile(secret(seed, peer).key(), settings.listen), true)
+        Founder { profile: settings.profile(secret(seed, peer).key(), settings.listen), operator: true }
     };
     let document = |doc| (document_name(doc), load.initial_text(doc));
     Founding {

@@ -3,7 +3,7 @@
 use super::*;
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::Profile;
-use driftline_protocol::ledger::{Ledger, Policy};
+use driftline_protocol::ledger::{Founder, Ledger, Policy};
 use driftline_protocol::network::Network;
 use driftline_protocol::time::{Time, Wall};
 use driftline_text::Version;
@@ -43,7 +43,8 @@ fn profile(end: usize) -> Profile {
 
 impl Voyage {
     fn new() -> Voyage {
-        let (mut sky, profiles) = (Sky::new(2), (0..49).map(|end| (profile(end), false)).collect());
+        let (mut sky, profiles) =
+            (Sky::new(2), (0..49).map(|end| Founder { profile: profile(end), operator: false }).collect());
         let ledger = Ledger::found(1, profiles, Policy::default(), Version::default(), Wall::default());
         let listings = (1..49).map(|end| (key(end), Listing { is_mate: profile(end).site == "0", ..listing(end) }));
         sky.ends[0].set_addresses(

@@ -6,7 +6,7 @@ use crate::change::Index;
 use crate::config::Config;
 use crate::council::{Context, Council, MotionId};
 use crate::identity::{PeerId, PeerSet};
-use crate::ledger::{BadUpdate, Denial, Ledger, Motion, Policy, Row};
+use crate::ledger::{BadUpdate, Denial, Founder, Ledger, Motion, Policy, Row};
 use crate::store::{MemoryDisk, Store};
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Version};
@@ -43,7 +43,10 @@ impl Fleet {
     /// The number of peers at each site. Everyone is an operator.
     pub fn found(seed: u64, sites: &[usize]) -> Fleet {
         let sites = sites.iter().enumerate().flat_map(|(site, &peers)| std::iter::repeat_n(site, peers));
-        let members: Vec<_> = sites.enumerate().map(|(number, site)| (profile(number, site), true)).collect();
+        let members: Vec<_> = sites
+            .enumerate()
+            .map(|(number, site)| Founder { profile: profile(number, site), operator: true })
+            .collect();
         let ledger = Ledger::found(7, members.clone(), Policy::default(), Version::default(), Wall::default());
         let disk = MemoryDisk::new();
         let mut store = Store::open(Box::new(disk.clone())).unwrap();
@@ -51,7 +54,7 @@ impl Fleet {
         store.commit().unwrap();
         let mut fleet = Fleet {
             now: Time::default(),
-            peers: members.into_iter().map(|(profile, _)| Peer::new(profile, disk.fork())).collect(),
+            peers: members.into_iter().map(|member| Peer::new(member.profile, disk.fork())).collect(),
             oracle: Oracle::default(),
             decisions: BTreeMap::new(),
             counts: BTreeMap::new(),

@@ -95,18 +95,22 @@ fn an_operator_overrides_the_voters() {
     fleet.within(MINUTE * 3, |fleet| fleet.voters().len() == 5);
 }
 
+enum Disk {
+    Old,
+    Empty,
+}
+
 /// Two voters decide something, one of them forgets it, and then meets only the third.
-fn forgetful_voter_meets_a_lagging_one(wiped: bool) {
+fn forgetful_voter_meets_a_lagging_one(disk: Disk) {
     let mut fleet = Fleet::led(6, &[1, 1, 1]);
     fleet.run(SECOND * 10);
     let backup = fleet.back_up(1);
     fleet.cut_off(&[2]);
     assert_eq!(fleet.ask(0, trivial()), Ok(()));
     fleet.cut_off(&[0]);
-    if wiped {
-        fleet.wipe(1)
-    } else {
-        fleet.restore(1, &backup)
+    match disk {
+        Disk::Old => fleet.restore(1, &backup),
+        Disk::Empty => fleet.wipe(1),
     }
     let motion = fleet.submit(2, 2, remove(&[0]));
     fleet.run(MINUTE * 10);
@@ -118,20 +122,20 @@ fn forgetful_voter_meets_a_lagging_one(wiped: bool) {
 
 #[test]
 fn a_forgetful_voter_waits_for_the_one_that_remembers() {
-    forgetful_voter_meets_a_lagging_one(false);
-    forgetful_voter_meets_a_lagging_one(true);
+    forgetful_voter_meets_a_lagging_one(Disk::Old);
+    forgetful_voter_meets_a_lagging_one(Disk::Empty);
 }
 
 #[test]
 #[should_panic = "the ledger forked"]
 fn without_voter_confirms_an_old_disk_forks_the_ledger() {
-    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(false));
+    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(Disk::Old));
 }
 
 #[test]
 #[should_panic = "the ledger forked"]
 fn without_voter_confirms_an_empty_disk_forks_the_ledger() {
-    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(true));
+    Rule::VoterConfirms.dropped(|| forgetful_voter_meets_a_lagging_one(Disk::Empty));
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn a_delete_that_comes_to_name_over_a_million_scraps_is_issued_again() {
     site.run_for(Duration::from_secs(60));
     site.absent = vec![1, SHIP];
     for peer in [1, SHIP] {
-        site.peers[0].submit(site.now, RequestId(peer as u64), expel(peer as u16, false));
+        site.peers[0].submit(site.now, RequestId(peer as u64), remove(peer as u16));
     }
     site.edit(SHIP, splice(0, 2 * SCRAPS, "New season")).unwrap();
     for first in (0..SCRAPS).step_by(10_000) {

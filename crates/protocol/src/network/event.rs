@@ -71,7 +71,7 @@ pub struct LinkStatus {
     pub received_bytes: u64,
 }
 
-/// Bytes sent to other sites since the start, by purpose. Each packet counts [`CARRIER_BYTES`](super::CARRIER_BYTES) more than its length.
+/// Bytes sent to other sites since the start, by purpose. Each packet counts [`OVERHEAD_BYTES`](super::OVERHEAD_BYTES) more than its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     /// Pings, probes, and acknowledgements that found no packet to ride on.

@@ -1,11 +1,11 @@
-//! Checks the claim of a site that is configured as fast, since the plan makes a hub of it.
+//! Measures the uplink of a site that is configured as fast, since the tree would make a hub of it.
 //!
-//! A session cannot tell whose end is the slow one. So the site sends a **train**: three small marks to one site, and
-//! between the last two, some kilobytes of filler to another. Only its own uplink carries both, so the time that the
-//! filler adds between the marks is that link's alone.
+//! A session cannot tell whose end is the slow one. So the site sends a **train**: three small packets, the **marks**,
+//! to one site, and between the last two, some kilobytes of filler to another. Only its own uplink carries both, so the
+//! time that the filler adds between the marks is that link's alone.
 
 use super::neighbours::Neighbours;
-use super::wire::{CARRIER_BYTES, Control};
+use super::wire::{Control, OVERHEAD_BYTES};
 use crate::identity::Key;
 use crate::time::Time;
 use std::time::Duration;
@@ -14,9 +14,9 @@ const FILLERS: usize = 4;
 const FILLER_BYTES: usize = 1100;
 /// A slower uplink is a finding. A faster one cannot be told from jitter.
 const SLOW_KBIT: u64 = 1_000;
-/// No lesser claim is checked.
+/// A site that is configured as slower than this is not checked.
 const FAST_KBIT: u32 = 4_000;
-/// So many trains running must agree, to change what was found.
+/// So many trains in a row must agree, to change what was found.
 const AGREEING_TRAINS: usize = 3;
 const MOST_TRAINS: u8 = 8;
 /// The tree takes about this long to form.
@@ -48,7 +48,7 @@ pub struct Gauge {
     trains_sent: u32,
     /// Of this check.
     trains_left: u8,
-    /// The results that contradict the roster, running.
+    /// The latest results in a row that contradict the roster.
     results: Vec<Uplink>,
 }
 
@@ -97,7 +97,7 @@ impl Gauge {
         let [Some(first), Some(second), Some(third)] = train.arrivals else { return };
         self.train = None;
         let added_micros = third.saturating_sub(second).saturating_sub(second.saturating_sub(first));
-        let kbit = (FILLERS * (FILLER_BYTES + CARRIER_BYTES)) as u64 * 8_000 / added_micros.max(1);
+        let kbit = (FILLERS * (FILLER_BYTES + OVERHEAD_BYTES)) as u64 * 8_000 / added_micros.max(1);
         let result = if kbit < SLOW_KBIT { Uplink::Slow(kbit.max(1) as u32) } else { Uplink::Fast };
         if (result == Uplink::Fast) == neighbours.topology.found_kbit().is_none() {
             self.finding = None;

@@ -4,7 +4,7 @@
 use super::event::{LinkId, Traffic};
 use super::overlay::{News, NewsSent};
 use super::queued::QueuedMail;
-use super::session::{Lane, Pacer, Session, Trust, TurnLength};
+use super::session::{Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::twins::StartId;
 use super::wire::SessionId;
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
@@ -16,12 +16,13 @@ const USUAL_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 const COUNT_QUEUEING_EVERY: Duration = Duration::from_millis(250);
 
+/// One neighbour, as the network sees it: a session, and its place in the tree.
 pub struct Link {
     pub id: LinkId,
     pub key: Key,
     /// `None` unless it is a member by our roster.
     pub peer: Option<PeerId>,
-    pub trust: Trust,
+    pub access: ReadAccess,
     /// What it showed when it joined.
     pub invitation: Option<Invitation>,
     /// Which start of a child joined, until its first packet.
@@ -53,7 +54,7 @@ impl Link {
         self.session.send(Lane::Tree, &postcard::to_allocvec(news).expect("news can be coded"), traffic);
     }
 
-    /// This peer's own. A link that is out is told when it is back.
+    /// `lag` is this peer's own. A stalled link is told of it when it is back.
     pub fn allow_for_lag(&mut self, lag: Duration, traffic: &mut Traffic) {
         self.session.allow_for_our_lag(lag);
         if !self.session.is_stalled() && std::mem::replace(&mut self.told_lag, lag) != lag {
@@ -67,12 +68,13 @@ impl Link {
         if answers { self.session.lag() + self.session.rtt().saturating_sub(USUAL_ROUND_TRIP) } else { Duration::ZERO }
     }
 
-    /// What the overlay acts on.
+    /// Whether it is suspect, and whether it has stalled. The tree is looked at again when either changes.
     pub fn health(&self) -> (bool, bool) {
         (self.session.is_suspect(), self.session.is_stalled())
     }
 }
 
+/// What a poll needs of a link without looking into it.
 struct Slot {
     id: LinkId,
     session: SessionId,
@@ -88,7 +90,7 @@ pub struct Links {
     due_at: Time,
     /// The site's link, which all sessions with other sites share.
     uplink: Pacer,
-    /// Each backlogged session's part of it.
+    /// Each backlogged session's part of the uplink.
     share_bytes_per_second: u64,
     /// Where the next round of sending starts, so that a busy uplink is shared fairly.
     first: usize,

@@ -9,6 +9,9 @@
 //!
 //! Each part uses only those after it: `upkeep` decides which links to have, `handshake` opens them, `neighbours` holds
 //! them, `overlay` knows the shape of the tree, and a `session` carries one link's bytes.
+//!
+//! A session's *stream* is those bytes, and has nothing to do with a stream of edits. A peer's *lag* is how late it runs
+//! because it is overloaded. Its *mates* are the other members at its site, and its *uplink* is that site's link.
 
 mod crew;
 mod event;
@@ -30,7 +33,7 @@ mod wire;
 pub use event::{Event, LinkId, LinkStatus, Traffic};
 pub use gauge::Uplink;
 pub use upkeep::CatchUp;
-pub use wire::{CARRIER_BYTES, MAX_PACKET_BYTES};
+pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
@@ -38,7 +41,7 @@ use crate::ledger::{Roster, Tickets};
 use crate::time::Time;
 use lag::Lag;
 use neighbours::Neighbours;
-use session::{Lane, Reader, Trust, TurnLength};
+use session::{Lane, ReadAccess, Reader, TurnLength};
 use smallvec::SmallVec;
 use std::time::Duration;
 use upkeep::Upkeep;
@@ -117,14 +120,14 @@ impl Network {
         if let Some(start) = link.unheard_start.take().filter(|_| link.peer.is_some()) {
             self.upkeep.handshake.starts.note_in_use(from, start);
         }
-        let (trust, had_discarded) = (link.trust, link.session.has_discarded());
+        let (access, had_discarded) = (link.access, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let deliver = &mut |lane, bytes| match lane {
             Lane::Payload => self.neighbours.events.push_back(Event::Message { link: id, bytes }),
-            Lane::Routed | Lane::Tree if trust == Trust::Full => for_us.push((lane, bytes)),
+            Lane::Routed | Lane::Tree if access == ReadAccess::Full => for_us.push((lane, bytes)),
             Lane::Routed | Lane::Tree => {}
         };
-        let reader = &mut Reader { trust, deliver };
+        let reader = &mut Reader { access, deliver };
         link.session.count_received(length);
         let mut result = match packet {
             Packet::Segment(segment) => link.session.receive(now, segment, reader),

@@ -7,8 +7,8 @@ use super::event::{Event, LinkId, Traffic};
 use super::links::{Link, Links};
 use super::overlay::{Branch, NewsSent, Parent, Place, Topology};
 use super::queued::QueuedMail;
-use super::session::{Session, Terms, Trust};
-use super::wire::{CARRIER_BYTES, Control};
+use super::session::{ReadAccess, Session, Terms};
+use super::wire::{Control, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerSet};
@@ -89,8 +89,8 @@ impl Neighbours {
         remote_children.count() >= self.topology.max_remote_children()
     }
 
-    pub fn trust_in(&self, key: &Key) -> Trust {
-        if self.topology.trusts(key) { Trust::Full } else { Trust::FirstBytes(self.untrusted_bytes) }
+    pub fn access_of(&self, key: &Key) -> ReadAccess {
+        if self.topology.trusts(key) { ReadAccess::Full } else { ReadAccess::FirstBytes(self.untrusted_bytes) }
     }
 
     pub fn send_control(&mut self, key: Key, control: &Control) {
@@ -98,7 +98,7 @@ impl Neighbours {
         if queued < MAX_CONTROLS / 4 || (queued < MAX_CONTROLS && self.topology.trusts(&key)) {
             let packet = control.encode();
             if self.topology.member(&key).is_none_or(|member| !self.topology.is_mate(member)) {
-                self.traffic.tree += (packet.len() + CARRIER_BYTES) as u64;
+                self.traffic.tree += (packet.len() + OVERHEAD_BYTES) as u64;
             }
             self.controls.push((key, packet));
         }
@@ -111,7 +111,7 @@ impl Neighbours {
             id,
             key,
             peer: self.topology.member(&key).map(|member| member.id),
-            trust: self.trust_in(&key),
+            access: self.access_of(&key),
             invitation: None,
             unheard_start: None,
             upward,
@@ -212,8 +212,8 @@ impl Neighbours {
         for link in self.links.iter() {
             let member = self.topology.member(&link.key).map(|member| member.id);
             assert_eq!(link.peer, member, "a link knows its neighbour by the current roster");
-            assert!(link.trust == self.trust_in(&link.key), "a link trusts its neighbour as the roster does");
-            assert!(link.trust != Trust::Full || !link.session.has_discarded(), "a trusted stream is read whole");
+            assert!(link.access == self.access_of(&link.key), "a link trusts its neighbour as the roster does");
+            assert!(link.access != ReadAccess::Full || !link.session.has_discarded(), "a trusted stream is read whole");
             let is_counted = self.is_reshaped || !link.is_branch();
             assert!(
                 is_counted || link.beneath.iter().all(|peer| self.branch.beneath().contains(peer)),

@@ -11,7 +11,7 @@ use super::lag::LONGEST_LAG;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
 use super::overlay::{Discovery, Listener, News, Offers};
-use super::session::{Garbled, Trust};
+use super::session::{Garbled, ReadAccess};
 use super::wire::{Control, End, SessionId};
 use crate::config::Config;
 use crate::identity::{Key, PeerSet};
@@ -80,19 +80,19 @@ impl Upkeep {
         let was_me = neighbours.topology.me();
         neighbours.topology.read(roster);
         self.crew.read(roster, neighbours.topology.key());
-        let trusts = Vec::from_iter(neighbours.links.iter().map(|link| neighbours.trust_in(&link.key)));
+        let accesses = Vec::from_iter(neighbours.links.iter().map(|link| neighbours.access_of(&link.key)));
         let (mut unfit, topology) = (Vec::new(), &neighbours.topology);
-        for (link, trust) in neighbours.links.iter_mut().zip(trusts) {
+        for (link, access) in neighbours.links.iter_mut().zip(accesses) {
             let peer = topology.member(&link.key).map(|member| member.id);
             if (peer, topology.me()) != (link.peer, was_me) {
                 link.news_sent.start_over();
             }
-            (link.peer, link.trust) = (peer, trust);
+            (link.peer, link.access) = (peer, access);
             let is_fit = match link.upward {
                 true => topology.may_attach(&link.key, topology.epoch()),
                 false => self.crew.has(&link.key) || (topology.me().is_some() && self.crew.link != Some(link.id)),
             };
-            if !is_fit || (link.trust == Trust::Full && link.session.has_discarded()) {
+            if !is_fit || (link.access == ReadAccess::Full && link.session.has_discarded()) {
                 unfit.push(link.id);
             }
         }

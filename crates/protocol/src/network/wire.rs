@@ -18,7 +18,7 @@ pub const MAX_PACKET_BYTES: usize = 1150;
 /// Fits inside the 576 bytes that every host must accept.
 pub const NARROW_PACKET_BYTES: usize = 480;
 /// What QUIC, UDP and IP add to each packet.
-pub const CARRIER_BYTES: usize = 75;
+pub const OVERHEAD_BYTES: usize = 75;
 /// The most runs of bytes that a receiver keeps beyond a gap. An acknowledgement names them all.
 pub const MAX_ISLANDS: usize = 48;
 
@@ -57,7 +57,7 @@ pub struct Ack {
     pub number: u64,
     /// How long ago that packet arrived.
     pub delay_micros: u64,
-    pub receipt: Receipt,
+    pub arrival: Arrival,
     /// Every byte before this offset has arrived.
     pub through: u64,
     pub islands: SmallVec<[Range<u64>; 2]>,
@@ -67,28 +67,28 @@ pub struct Ack {
 
 /// The receiver's clock, and its count of bytes, when the highest packet arrived. Both wrap round.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Receipt {
+pub struct Arrival {
     clock: u16,
     counter: u16,
 }
 
-impl Receipt {
-    pub fn new(now: Time, received_bytes: u64) -> Receipt {
-        Receipt {
+impl Arrival {
+    pub fn new(now: Time, received_bytes: u64) -> Arrival {
+        Arrival {
             clock: (now.micros / CLOCK_UNIT_MICROS) as u16,
             counter: (received_bytes / COUNTER_UNIT_BYTES) as u16,
         }
     }
 
     /// How much longer its packet took than one that was sent this much before it. Exact within a minute either way.
-    pub fn micros_later_than(self, earlier: Receipt, sent_apart: Duration) -> i64 {
+    pub fn micros_later_than(self, earlier: Arrival, sent_apart: Duration) -> i64 {
         let (apart, unit) = (sent_apart.as_micros() as u64, CLOCK_UNIT_MICROS);
         let units = self.clock.wrapping_sub(earlier.clock).wrapping_sub((apart / unit) as u16) as i16;
         i64::from(units) * unit as i64 - (apart % unit) as i64
     }
 
     /// Exact up to 2 MiB, and no more than that is ever in flight.
-    pub fn bytes_since(self, earlier: Receipt) -> u64 {
+    pub fn bytes_since(self, earlier: Arrival) -> u64 {
         u64::from(self.counter.wrapping_sub(earlier.counter)) * COUNTER_UNIT_BYTES
     }
 }
@@ -201,7 +201,7 @@ impl Segment<'_> {
         out.extend_from_slice(&session.0.to_le_bytes());
         out.push((ack.delay_micros / ACK_DELAY_UNIT_MICROS).min(u8::MAX.into()) as u8);
         out.push(ack.islands.len() as u8 | if ack.reordered { REORDERED } else { 0 });
-        out.extend([ack.receipt.clock, ack.receipt.counter].map(u16::to_le_bytes).as_flattened());
+        out.extend([ack.arrival.clock, ack.arrival.counter].map(u16::to_le_bytes).as_flattened());
         put_varint(out, ack.number);
         put_varint(out, ack.through);
         let mut at = ack.through;
@@ -256,7 +256,7 @@ impl Packet<'_> {
         let mut ack = Ack {
             number: take_number(&mut rest)?,
             delay_micros: u64::from(delay) * ACK_DELAY_UNIT_MICROS,
-            receipt: Receipt { clock: u16::from_le_bytes(clock), counter: u16::from_le_bytes(counter) },
+            arrival: Arrival { clock: u16::from_le_bytes(clock), counter: u16::from_le_bytes(counter) },
             through: take_number(&mut rest)?,
             islands: SmallVec::new(),
             reordered: islands & REORDERED != 0,

@@ -5,7 +5,7 @@ use driftline_links::{Fabric, HEADER_BYTES, Hop, LinkSpec};
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, Profile};
 use driftline_protocol::ledger::{Founder, Ledger, Policy};
-use driftline_protocol::network::CARRIER_BYTES;
+use driftline_protocol::network::OVERHEAD_BYTES;
 use driftline_protocol::time::{Time, Wall};
 use driftline_text::Version;
 use rand::rngs::SmallRng;
@@ -236,7 +236,7 @@ impl Fleet {
             return;
         }
         self.packets += 1;
-        match self.fabric.send(self.now.micros, from, to, bytes.len() + CARRIER_BYTES - HEADER_BYTES) {
+        match self.fabric.send(self.now.micros, from, to, bytes.len() + OVERHEAD_BYTES - HEADER_BYTES) {
             Hop::Dropped => {}
             Hop::Arrives(micros) => self.deliver(Time { micros }, from, to, bytes),
             Hop::ReachesCore(micros) => self.schedule(Time { micros }, Happening::AtCore { from, to, bytes }),
@@ -282,7 +282,8 @@ impl Fleet {
                 }
                 Happening::Wake(_) => {}
                 Happening::AtCore { from, to, bytes } => {
-                    if let Some(micros) = self.fabric.descend(at.micros, to, bytes.len() + CARRIER_BYTES - HEADER_BYTES)
+                    if let Some(micros) =
+                        self.fabric.descend(at.micros, to, bytes.len() + OVERHEAD_BYTES - HEADER_BYTES)
                     {
                         self.deliver(Time { micros }, from, to, bytes);
                     }

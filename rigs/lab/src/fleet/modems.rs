@@ -2,7 +2,7 @@
 
 use super::{Fleet, Weather};
 use driftline_links::Queue;
-use driftline_protocol::network::CARRIER_BYTES;
+use driftline_protocol::network::OVERHEAD_BYTES;
 use driftline_protocol::time::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub(super) struct Modems {
 impl Modems {
     /// When a packet between two sites has passed the queues of both, unless it is dropped.
     pub(super) fn pass(&mut self, at: Time, sites: [usize; 2], length: usize) -> Option<Time> {
-        let bytes = length + CARRIER_BYTES;
+        let bytes = length + OVERHEAD_BYTES;
         sites.iter().enumerate().try_fold(at, |at, (way, site)| match self.queues.get_mut(site) {
             _ if self.mtus.get(site).is_some_and(|&mtu| bytes > mtu) => None,
             Some(queues) => queues[way].push(at.micros, bytes as u64).map(|micros| Time { micros }),

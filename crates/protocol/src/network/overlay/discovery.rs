@@ -62,10 +62,10 @@ impl Retry {
 #[derive(Default)]
 pub struct Discovery {
     mates: Retry,
-    first_uplink: Retry,
+    first_candidate: Retry,
     /// The first solicitation or its answer may be lost, and people are waiting.
     second_try: Retry,
-    uplinks: Retry,
+    candidates: Retry,
     spare: Retry,
     search: Retry,
     /// Asks again after an offer that waits to be taken.
@@ -105,7 +105,7 @@ impl Discovery {
         match offers.orphaned_since() {
             Some(since) => {
                 self.ask_mates(&mut round, since);
-                self.ask_uplinks(&mut round, since, offers.has_senior_mate(place));
+                self.ask_candidates(&mut round, since, offers.has_senior_mate(place));
             }
             None if place.topology.me().is_some() => {
                 self.find_other_gateways(&mut round);
@@ -139,12 +139,12 @@ impl Discovery {
     }
 
     /// One of them is asked often, the spare if there was one, and the others in turn.
-    fn ask_uplinks(&mut self, round: &mut Round<'_>, since: Time, has_senior_mate: bool) {
+    fn ask_candidates(&mut self, round: &mut Round<'_>, since: Time, has_senior_mate: bool) {
         let place = round.place;
-        let planned = || place.topology.uplinks().iter().filter(|member| is_outside(place, member));
-        let uplinks = planned().map(|member| member.key).chain(place.topology.strange_contacts());
+        let planned = || place.topology.candidates().iter().filter(|member| is_outside(place, member));
+        let candidates = planned().map(|member| member.key).chain(place.topology.strange_contacts());
         let spare = self.spare_key.filter(|&key| planned().any(|member| member.key == key));
-        let Some(first) = spare.or(uplinks.clone().next()) else { return };
+        let Some(first) = spare.or(candidates.clone().next()) else { return };
         let (often, in_turn) = match place.parent {
             // Most likely the site's own link is out, and the session's probes will notice when it is back.
             Some(_) if place.is_gateway() && !place.branch.spans_sites() => {
@@ -157,12 +157,12 @@ impl Discovery {
             }
         };
         let once = Backoff { delay: often.delay + SECOND_TRY, shortest: FOR_EVER, longest: FOR_EVER, since };
-        if round.is_due(&mut self.first_uplink, often) | round.is_due(&mut self.second_try, once) {
+        if round.is_due(&mut self.first_candidate, often) | round.is_due(&mut self.second_try, once) {
             round.targets.push(first);
         }
-        let others = uplinks.filter(|&key| key != first);
-        if others.clone().next().is_some() && round.is_due(&mut self.uplinks, in_turn) {
-            round.solicit_in_turn(others, 1, self.uplinks.turn);
+        let others = candidates.filter(|&key| key != first);
+        if others.clone().next().is_some() && round.is_due(&mut self.candidates, in_turn) {
+            round.solicit_in_turn(others, 1, self.candidates.turn);
         }
     }
 
@@ -187,7 +187,7 @@ impl Discovery {
         if !place.is_gateway() && mates.any(is_senior) {
             return;
         }
-        let spares = topology.uplinks().iter().filter(|spare| is_elsewhere_in_tree(place, spare));
+        let spares = topology.candidates().iter().filter(|spare| is_elsewhere_in_tree(place, spare));
         let Some(spare) = spares.min_by_key(|spare| (spare.site == parent.site, topology.preference(spare))) else {
             return;
         };
@@ -201,10 +201,14 @@ impl Discovery {
 
     fn try_other_hosts(&mut self, round: &mut Round<'_>) {
         let topology = round.place.topology;
-        let hosts =
-            topology.mates().iter().chain(topology.uplinks()).map(|host| host.key).chain(topology.strange_contacts());
-        if round.is_due(&mut self.uplinks, backoff(self.placed_at, 20_000, 2000, 60_000)) {
-            round.solicit_in_turn(hosts, 2, self.uplinks.turn);
+        let hosts = topology
+            .mates()
+            .iter()
+            .chain(topology.candidates())
+            .map(|host| host.key)
+            .chain(topology.strange_contacts());
+        if round.is_due(&mut self.candidates, backoff(self.placed_at, 20_000, 2000, 60_000)) {
+            round.solicit_in_turn(hosts, 2, self.candidates.turn);
         }
     }
 
@@ -232,7 +236,7 @@ impl Discovery {
             if is_root { backoff(since, 3000, 1000, 10_000) } else { backoff(since, 10_000, 2000, 30_000) }
         } else if orphaned_since.is_none() {
             backoff(since, 15_000, 8000, 30_000)
-        } else if topology.uplinks().is_empty() {
+        } else if topology.candidates().is_empty() {
             backoff(since, 1000, 1000, 2000)
         } else {
             backoff(since, 10_000, 4000, 15_000)
@@ -252,7 +256,7 @@ impl Discovery {
         // The removed may be back, and be the whole fleet now, with no more reason to look for us than we have for them.
         round.solicit_in_turn(removed.iter().copied(), 1, self.search.turn);
         // Those that the gateway has failed to reach are still the likeliest way out.
-        let planned = topology.uplinks().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
+        let planned = topology.candidates().iter().filter(|_| !is_root && self.search.turn.is_multiple_of(2));
         let steps = (0..members.len()).map(|_| {
             self.cursor = (self.cursor + STRIDE) % members.len();
             &members[self.cursor]

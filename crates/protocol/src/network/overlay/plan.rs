@@ -47,18 +47,18 @@ impl Plan<'_> {
 
     /// The sites that this one should attach to, best first: its parent, its parent's equals, and then where it would
     /// be if there were no hubs.
-    pub fn uplinks(&self, site: usize) -> Vec<usize> {
+    pub fn candidates(&self, site: usize) -> Vec<usize> {
         if site < self.hubs {
             return (0..self.hubs).filter(|&hub| hub != site).collect();
         }
-        let mut uplinks = self.parents(site);
+        let mut candidates = self.parents(site);
         let without_hubs = Plan::new(&self.sites[self.hubs..]);
         if site - self.hubs >= without_hubs.hubs {
-            uplinks.push(without_hubs.parents(site - self.hubs)[0] + self.hubs);
+            candidates.push(without_hubs.parents(site - self.hubs)[0] + self.hubs);
         } else if site > self.hubs {
-            uplinks.push(self.hubs);
+            candidates.push(self.hubs);
         }
-        uplinks
+        candidates
     }
 
     fn parents(&self, site: usize) -> Vec<usize> {

@@ -1,6 +1,6 @@
 //! What the roster means for this peer: who may be its parent, and whom it would rather have.
 //!
-//! Its **mates** are the other members at its site, and its **uplinks** are the members at other sites that the plan
+//! Its **mates** are the other members at its site, and its **candidates** are the members at other sites that the plan
 //! would have it attach to.
 
 use super::plan::{Plan, Site};
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// How many peers of another site are tried by name. The rest are left to the search for absent members.
-const PEERS_PER_UPLINK: usize = 5;
+const CANDIDATES_PER_SITE: usize = 5;
 const FASTEST_KBIT: u32 = (1 << 28) - 1;
 
 #[derive(Clone, Copy)]
@@ -47,9 +47,9 @@ pub struct Topology {
     hubs: usize,
     /// The members at this site, best first, without this peer.
     mates: Vec<RankedMember>,
-    uplink_sites: Vec<usize>,
+    candidate_sites: Vec<usize>,
     /// The members of those sites that can be dialled, in the order to try them.
-    uplinks: Vec<RankedMember>,
+    candidates: Vec<RankedMember>,
     capacity: usize,
 }
 
@@ -76,8 +76,8 @@ impl Topology {
             site: 0,
             hubs: 0,
             mates: Vec::new(),
-            uplink_sites: Vec::new(),
-            uplinks: Vec::new(),
+            candidate_sites: Vec::new(),
+            candidates: Vec::new(),
             capacity: 0,
         }
     }
@@ -146,17 +146,18 @@ impl Topology {
     }
 
     fn follow(&mut self, plan: &Plan<'_>) {
-        (self.hubs, self.capacity, self.uplink_sites) = (plan.hubs, plan.capacity(self.site), plan.uplinks(self.site));
+        (self.hubs, self.capacity, self.candidate_sites) =
+            (plan.hubs, plan.capacity(self.site), plan.candidates(self.site));
         let at = |site| self.members.iter().filter(move |member| member.site == site);
         self.mates = at(self.site).filter(|mate| mate.key != self.profile.key).copied().collect();
         // Whole sites fail more often than single peers, so other sites come before the standbys.
-        let mut uplinks = Vec::new();
-        for (choice, &site) in self.uplink_sites.iter().enumerate() {
-            let dialled = at(site).filter(|member| member.has_address).take(PEERS_PER_UPLINK);
-            uplinks.extend(dialled.enumerate().map(|(turn, member)| (choice + 4 * turn, *member)));
+        let mut candidates = Vec::new();
+        for (choice, &site) in self.candidate_sites.iter().enumerate() {
+            let dialled = at(site).filter(|member| member.has_address).take(CANDIDATES_PER_SITE);
+            candidates.extend(dialled.enumerate().map(|(turn, member)| (choice + 4 * turn, *member)));
         }
-        uplinks.sort_by_key(|&(order, _)| order);
-        self.uplinks = uplinks.into_iter().map(|(_, member)| member).collect();
+        candidates.sort_by_key(|&(order, _)| order);
+        self.candidates = candidates.into_iter().map(|(_, member)| member).collect();
     }
 
     /// `None` for a guest: a peer that has no roster, or is not a member by it.
@@ -212,8 +213,8 @@ impl Topology {
         &self.mates
     }
 
-    pub fn uplinks(&self) -> &[RankedMember] {
-        &self.uplinks
+    pub fn candidates(&self) -> &[RankedMember] {
+        &self.candidates
     }
 
     /// The contacts that the roster does not know, which are all of them while there is none.
@@ -272,7 +273,7 @@ impl Topology {
 
     /// Lower is better, and `None` is not in the plan at all. To a hub, one hub is as good as another.
     pub fn preference(&self, parent: &RankedMember) -> Option<usize> {
-        let choice = self.uplink_sites.iter().position(|&site| site == parent.site)?;
+        let choice = self.candidate_sites.iter().position(|&site| site == parent.site)?;
         Some(if self.site < self.hubs { 0 } else { choice })
     }
 

@@ -1,24 +1,25 @@
-//! How fast a session sends. It finds the rate by itself, and a configured one is only a cap.
+//! Congestion control: how fast a session sends. It finds the rate by itself, and a configured one is only a cap.
 //!
-//! While there is more to send and nothing queues, the rate grows, ever faster. It is cut to what arrives when packets
-//! queue for too long, when one is lost from a queue, or when many more are lost than usual. A stray loss on an empty
-//! link is ignored, since satellite links have those at any rate.
+//! While there is more to send and nothing queues, the rate grows, ever faster. It is reduced to what arrives when
+//! packets queue for too long, when one is lost from a queue, or when many more are lost than usual. A stray loss on an
+//! empty link is ignored, since satellite links have those however slowly one sends.
 //!
-//! Every cut is a **trial**. The session pauses until its own packets have left the queue, and the next one shows what
-//! delay remains. That is the route's, or another sender's, and becomes the [`Path`]'s floor. If the cut did not help, it
-//! is undone. The session may then queue as much as the others do, which gives it about an equal share.
+//! Every reduction is a **trial**. The session pauses until its own packets have left the queue, and the next one shows
+//! what delay remains. That is the route's, or another sender's, and becomes the [`Path`]'s floor: the delay from which
+//! our own queue is measured. If the reduction did not help, it is undone. The session may then queue as much as the
+//! others do, which gives it about an equal share.
 
 use super::growth::Growth;
-use super::outbox::Progress;
+use super::outbox::Feedback;
 use super::pace::{Pacer, TurnLength};
 use super::path::{Path, Sample};
 use super::terms::Terms;
 use crate::identity::ASSUMED_KBIT;
-use crate::network::wire::{CARRIER_BYTES, MAX_PACKET_BYTES, Receipt};
+use crate::network::wire::{Arrival, MAX_PACKET_BYTES, OVERHEAD_BYTES};
 use crate::time::Time;
 use std::time::Duration;
 
-const FULL_PACKET_BYTES: u64 = (MAX_PACKET_BYTES + CARRIER_BYTES) as u64;
+const FULL_PACKET_BYTES: u64 = (MAX_PACKET_BYTES + OVERHEAD_BYTES) as u64;
 /// What a link of unknown rate gets before anything has arrived. A slower one may take a minute over it.
 const FIRST_WINDOW_BYTES: u64 = 10 * FULL_PACKET_BYTES;
 /// No more than this much of the trusted rate is in flight before any of it has arrived.
@@ -31,7 +32,7 @@ const SHORTEST_ROUND: Duration = Duration::from_millis(100);
 const CLOCK_NOISE: Duration = Duration::from_millis(20);
 /// The share of lost packets is taken over this many at least.
 const PACKETS_PER_TALLY: u32 = 24;
-/// In thousandths: how much more than usual must be lost, in two tallies running, to cut the rate.
+/// In thousandths: how much more than usual must be lost, in two tallies in a row, to reduce the rate.
 const HEAVY_LOSS: u32 = 125;
 
 /// What happens during about one round trip.
@@ -55,7 +56,7 @@ struct LastRound {
 
 /// The latest stretch of time in which there was more to send than the rate or the window allowed.
 #[derive(Default)]
-struct Backlog {
+struct BacklogPeriod {
     from: Time,
     /// [`Time::NEVER`] while it lasts.
     until: Time,
@@ -63,29 +64,31 @@ struct Backlog {
 
 /// The share of packets that is lost, in thousandths.
 #[derive(Default)]
-struct Loss {
+struct LossTally {
     judged: u32,
     lost: u32,
     usual: u32,
-    /// The first of the tallies that were heavy, running.
+    /// When the current run of heavy tallies began.
     heavy_since: Option<Sample>,
 }
 
+/// A sign of congestion.
 #[derive(Clone, Copy)]
-enum Cause {
+enum Signal {
     /// Packets waited this long.
     Queue(Duration),
-    /// One was lost from a queue. TCP gives way then, so this cut is never undone.
+    /// One was lost from a queue. TCP gives way then, so this reduction is never undone.
     Overflow,
-    /// This share was lost, as at a policer, which has no queue.
+    /// This share was lost, as where a provider drops what exceeds a rate, and queues nothing.
     Loss(u32),
 }
 
+/// A reduction of the rate that has yet to show whether it helped.
 struct Trial {
-    cause: Cause,
-    /// The rate and the capacity before the cut.
+    signal: Signal,
+    /// The rate and the capacity before the reduction.
     before: (u64, u64),
-    /// None if there is no pause.
+    /// The rate at which the queue empties. None if the session does not pause for that.
     delivery_rate: Option<u64>,
     /// The rate to grow back to before trying for more.
     peak: u64,
@@ -98,7 +101,7 @@ pub struct Congestion {
     pub pacer: Pacer,
     pub turn: TurnLength,
     cap: u64,
-    /// What the link was last seen to carry. A cut that had no backlog to measure by leaves it alone.
+    /// What the link was last seen to carry. A reduction that had no backlog to measure by leaves it alone.
     capacity: u64,
     /// What may be sent with no sign that the link still carries it.
     trusted_rate: u64,
@@ -108,10 +111,10 @@ pub struct Congestion {
     round: Round,
     last_round: LastRound,
     growth: Growth,
-    backlog: Backlog,
-    /// The first of the samples that waited too long, running.
+    backlog: BacklogPeriod,
+    /// When the current run of samples that waited too long began.
     queued_since: Option<Sample>,
-    loss: Loss,
+    loss: LossTally,
     overflows: u32,
     trial: Option<Trial>,
     /// How many of this peer's sessions wait in a queue, which may well be the same. Together they take one share.
@@ -137,9 +140,9 @@ impl Congestion {
             round: Round { began: now, ..Round::default() },
             last_round: LastRound { sent_from: now, ..LastRound::default() },
             growth: Growth::SLOW_START,
-            backlog: Backlog::default(),
+            backlog: BacklogPeriod::default(),
             queued_since: None,
-            loss: Loss::default(),
+            loss: LossTally::default(),
             overflows: 0,
             trial: None,
             queueing_sessions: 1,
@@ -224,9 +227,9 @@ impl Congestion {
 
     /// What an outage swallowed, or a narrow path, says nothing about the rate.
     pub fn forget_losses(&mut self, now: Time) {
-        (self.round, self.backlog) = (Round { began: now, ..Round::default() }, Backlog::default());
-        self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
-        if let Some(trial) = self.trial.take_if(|trial| matches!(trial.cause, Cause::Loss(_))) {
+        (self.round, self.backlog) = (Round { began: now, ..Round::default() }, BacklogPeriod::default());
+        self.loss = LossTally { usual: self.loss.usual, ..LossTally::default() };
+        if let Some(trial) = self.trial.take_if(|trial| matches!(trial.signal, Signal::Loss(_))) {
             self.undo(&trial);
         }
     }
@@ -235,21 +238,21 @@ impl Congestion {
     pub fn observe(
         &mut self,
         now: Time,
-        progress: &Progress,
-        receipt: Receipt,
+        feedback: &Feedback,
+        arrival: Arrival,
         rtt: Option<Duration>,
         flight_bytes: u64,
     ) {
-        let Some(sent_at) = progress.sent_at else { return };
-        let sample = self.path.observe(sent_at, receipt, rtt);
-        self.first_window_bytes = self.first_window_bytes.saturating_add(progress.delivered_bytes);
-        self.round.delivered_bytes += progress.delivered_bytes;
-        self.round.delivered_packets += progress.delivered_packets;
-        self.round.lost_packets += progress.lost_packets;
+        let Some(sent_at) = feedback.sent_at else { return };
+        let sample = self.path.observe(sent_at, arrival, rtt);
+        self.first_window_bytes = self.first_window_bytes.saturating_add(feedback.delivered_bytes);
+        self.round.delivered_bytes += feedback.delivered_bytes;
+        self.round.delivered_packets += feedback.delivered_packets;
+        self.round.lost_packets += feedback.lost_packets;
         if self.trial.is_some() {
-            self.judge_trial(now, &sample, progress);
-        } else if let Some((cause, since, delivery_rate)) = self.find_cause(&sample, progress) {
-            self.cut(now, cause, since, delivery_rate);
+            self.judge_trial(now, &sample, feedback);
+        } else if let Some((signal, since, delivery_rate)) = self.find_signal(&sample, feedback) {
+            self.reduce(now, signal, since, delivery_rate);
         }
         self.drain(now, flight_bytes);
         let first = *self.round.first.get_or_insert(sample);
@@ -267,36 +270,36 @@ impl Congestion {
         }
     }
 
-    /// A reason to cut the rate, and the rate at which packets have arrived that were sent from some time on.
-    fn find_cause(&mut self, sample: &Sample, progress: &Progress) -> Option<(Cause, Time, u64)> {
+    /// A reason to reduce the rate. With it go a time, and the rate at which the packets sent since then have arrived.
+    fn find_signal(&mut self, sample: &Sample, feedback: &Feedback) -> Option<(Signal, Time, u64)> {
         let queue = self.path.queue();
         self.queued_since = (queue > self.tolerated_queue()).then(|| self.queued_since.unwrap_or(*sample));
         let is_lasting = |first: &Sample| sample.time_since(first) >= SHORTEST_ROUND + self.path.jitter();
         if let Some(first) = self.queued_since.filter(is_lasting) {
-            return Some((Cause::Queue(queue), first.sent_at, sample.rate_since(&first)));
+            return Some((Signal::Queue(queue), first.sent_at, sample.rate_since(&first)));
         }
         let is_full = queue > self.noise() && queue + self.path.others_queue() > self.slight_queue();
-        let is_overflow = progress.lost_packets > 0 && is_full && self.queued_since.is_none();
+        let is_overflow = feedback.lost_packets > 0 && is_full && self.queued_since.is_none();
         if is_overflow && self.was_backlogged_at(self.last_round.sent_from) {
-            return Some((Cause::Overflow, self.last_round.sent_from, self.last_round.delivery_rate));
+            return Some((Signal::Overflow, self.last_round.sent_from, self.last_round.delivery_rate));
         }
-        let share = self.loss.tally(progress)?;
+        let share = self.loss.tally(feedback)?;
         if share <= self.loss.usual * 3 / 2 + HEAVY_LOSS {
             (self.loss.usual, self.loss.heavy_since) = ((7 * self.loss.usual + share) / 8, None);
             return None;
         }
         let first = *self.loss.heavy_since.get_or_insert(*sample);
-        is_lasting(&first).then(|| (Cause::Loss(share), first.sent_at, sample.rate_since(&first)))
+        is_lasting(&first).then(|| (Signal::Loss(share), first.sent_at, sample.rate_since(&first)))
     }
 
-    fn cut(&mut self, now: Time, cause: Cause, since: Time, delivery_rate: u64) {
+    fn reduce(&mut self, now: Time, signal: Signal, since: Time, delivery_rate: u64) {
         // A configured rate may be far out, and one that was found may be from before a failover.
         let rate = self.pacer.bytes_per_second().min(self.trusted_rate.max(delivery_rate * 9 / 8));
         let is_measured = self.was_backlogged_at(since);
         let before = (if is_measured { rate.min(2 * delivery_rate) } else { rate }, self.capacity);
-        self.set_rate(match cause {
-            Cause::Overflow if self.last_round.was_mostly_lost => (rate * 7 / 10).min(2 * delivery_rate),
-            Cause::Overflow => rate * 7 / 10,
+        self.set_rate(match signal {
+            Signal::Overflow if self.last_round.was_mostly_lost => (rate * 7 / 10).min(2 * delivery_rate),
+            Signal::Overflow => rate * 7 / 10,
             _ if is_measured => delivery_rate.min(rate) * 9 / 10,
             _ => (delivery_rate.min(rate) * 9 / 10).max(rate / 2),
         });
@@ -305,11 +308,11 @@ impl Congestion {
         }
         // If the queue empties whenever we pause, it was we who filled it, by sending more than arrived.
         let peak = if self.is_shared() { before.0 } else { delivery_rate.min(rate) };
-        self.overflows = if matches!(cause, Cause::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
+        self.overflows = if matches!(signal, Signal::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
-        self.trial = Some(Trial { cause, before, delivery_rate, peak, resumes_at: now, has_resumed: false });
+        self.trial = Some(Trial { signal, before, delivery_rate, peak, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
-        self.loss = Loss { usual: self.loss.usual, ..Loss::default() };
+        self.loss = LossTally { usual: self.loss.usual, ..LossTally::default() };
     }
 
     /// Pauses until a little less is in flight than an empty link holds.
@@ -323,15 +326,15 @@ impl Congestion {
         }
     }
 
-    fn judge_trial(&mut self, now: Time, sample: &Sample, progress: &Progress) {
+    fn judge_trial(&mut self, now: Time, sample: &Sample, feedback: &Feedback) {
         let Some(trial) = self.trial.as_ref().filter(|trial| sample.sent_at >= trial.resumes_at) else { return };
         // On a thin link, a full packet takes seconds longer than a ping with no queue at all.
         let residue = self.path.queue().saturating_sub(self.pacer.time_for(FULL_PACKET_BYTES));
-        let has_helped = match trial.cause {
-            Cause::Queue(queue) => residue < queue / 2,
-            Cause::Overflow => true,
-            Cause::Loss(share) => {
-                let Some(share_now) = self.loss.tally(progress) else { return };
+        let has_helped = match trial.signal {
+            Signal::Queue(queue) => residue < queue / 2,
+            Signal::Overflow => true,
+            Signal::Loss(share) => {
+                let Some(share_now) = self.loss.tally(feedback) else { return };
                 self.loss.usual = share_now;
                 share_now < share / 2
             }
@@ -343,9 +346,9 @@ impl Congestion {
         if !has_helped {
             self.undo(&trial);
         }
-        if matches!(trial.cause, Cause::Overflow) || self.is_shared() {
-            let (cut_at, to) = (trial.resumes_at.min(now), self.pacer.bytes_per_second());
-            self.growth = Growth::Shared { cut_at, from: trial.peak.max(to), to };
+        if matches!(trial.signal, Signal::Overflow) || self.is_shared() {
+            let (reduced_at, to) = (trial.resumes_at.min(now), self.pacer.bytes_per_second());
+            self.growth = Growth::Shared { reduced_at, from: trial.peak.max(to), to };
         }
     }
 
@@ -381,11 +384,11 @@ impl Congestion {
     }
 }
 
-impl Loss {
+impl LossTally {
     /// Returns the share that was lost, whenever enough packets have been counted.
-    fn tally(&mut self, progress: &Progress) -> Option<u32> {
-        self.judged += progress.delivered_packets + progress.lost_packets;
-        self.lost += progress.lost_packets;
+    fn tally(&mut self, feedback: &Feedback) -> Option<u32> {
+        self.judged += feedback.delivered_packets + feedback.lost_packets;
+        self.lost += feedback.lost_packets;
         let is_complete = self.judged >= PACKETS_PER_TALLY;
         is_complete.then(|| std::mem::take(&mut self.lost) * 1000 / std::mem::take(&mut self.judged))
     }

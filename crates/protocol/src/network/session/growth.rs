@@ -1,9 +1,9 @@
-//! How a session's rate grows after a cut: as fast as is safe on a link of its own, and like TCP's on a shared one.
+//! How a session's rate grows after a reduction: as fast as is safe on a link of its own, and like TCP's on a shared one.
 
 use crate::time::Time;
 use std::time::Duration;
 
-/// Alone, the rate grows by one part in so many, in each round on end that leaves the queue empty.
+/// Alone, the rate grows by one part in so many, in each successive round trip that leaves the queue empty.
 const DIVISORS: [u64; 8] = [16, 16, 16, 16, 8, 4, 2, 1];
 /// TCP's segment, and CUBIC's constants C and α (RFC 9438).
 const SEGMENT_BYTES: f64 = 1500.0;
@@ -13,8 +13,10 @@ const RENO_SEGMENTS_PER_ROUND: f64 = 0.53;
 /// Rates are bytes a second.
 #[derive(Clone, Copy)]
 pub enum Growth {
+    /// Nobody else fills the queue, and so many rounds in a row have found it empty.
     Alone { clear_rounds: usize },
-    Shared { cut_at: Time, from: u64, to: u64 },
+    /// Others do, and the rate was reduced `from` one `to` another.
+    Shared { reduced_at: Time, from: u64, to: u64 },
 }
 
 impl Growth {
@@ -36,8 +38,8 @@ impl Growth {
                 *self = Growth::Alone { clear_rounds: DIVISORS.len().min(clear_rounds + 1) };
                 rate + rate / DIVISORS[clear_rounds.min(DIVISORS.len() - 1)]
             }
-            Growth::Shared { cut_at, from, to } => {
-                let (seconds, rtt) = ((now - cut_at).as_secs_f64(), rtt.as_secs_f64().max(0.001));
+            Growth::Shared { reduced_at, from, to } => {
+                let (seconds, rtt) = ((now - reduced_at).as_secs_f64(), rtt.as_secs_f64().max(0.001));
                 let segment = SEGMENT_BYTES / rtt / f64::from(sessions);
                 let past_peak = seconds - (from.saturating_sub(to) as f64 / segment / CUBIC).cbrt();
                 let cubic = from as f64 + CUBIC * past_peak * past_peak * past_peak * segment;

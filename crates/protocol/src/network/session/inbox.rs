@@ -2,7 +2,7 @@
 
 use super::lane::Lane;
 use super::parity::Recent;
-use crate::network::wire::{Ack, Data, MAX_ISLANDS, Parity, Receipt, Urgency};
+use crate::network::wire::{Ack, Arrival, Data, MAX_ISLANDS, Parity, Urgency};
 use crate::time::Time;
 use std::mem;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub struct Garbled;
 
 /// How much of the other end's stream is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Trust {
+pub enum ReadAccess {
     Full,
     /// The rest is acknowledged and thrown away. To refuse it would end the link, and an honest peer that has yet to
     /// hear that it is not trusted would never hear it.
@@ -34,7 +34,7 @@ pub enum Trust {
 
 /// Whoever takes the messages.
 pub struct Reader<'a> {
-    pub trust: Trust,
+    pub access: ReadAccess,
     pub deliver: &'a mut dyn FnMut(Lane, Vec<u8>),
 }
 
@@ -48,7 +48,7 @@ pub struct Inbox {
     framer: Option<Framer>,
     newest: u64,
     newest_at: Time,
-    receipt: Receipt,
+    arrival: Arrival,
     /// Of all the session's packets, headers included.
     pub received_bytes: u64,
     reordered_until: u64,
@@ -66,7 +66,7 @@ impl Inbox {
             framer: Some(Framer::default()),
             newest: 0,
             newest_at: now,
-            receipt: Receipt::default(),
+            arrival: Arrival::default(),
             received_bytes: 0,
             reordered_until: 0,
             ack_delay,
@@ -78,7 +78,7 @@ impl Inbox {
     pub fn receive(&mut self, now: Time, data: &Data<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let skipped = data.number > self.newest + 1;
         if data.number > self.newest {
-            (self.newest, self.newest_at, self.receipt) = (data.number, now, Receipt::new(now, self.received_bytes));
+            (self.newest, self.newest_at, self.arrival) = (data.number, now, Arrival::new(now, self.received_bytes));
         } else if data.number < self.newest {
             self.reordered_until = self.newest + REORDER_MEMORY;
         }
@@ -86,8 +86,8 @@ impl Inbox {
         if end > self.through + MAX_AHEAD_BYTES {
             return Err(Garbled);
         } else if data.offset > self.through {
-            if reader.trust == Trust::Full || end <= self.through + UNTRUSTED_AHEAD_BYTES {
-                self.strand(data.offset, data.bytes);
+            if reader.access == ReadAccess::Full || end <= self.through + UNTRUSTED_AHEAD_BYTES {
+                self.keep_island(data.offset, data.bytes);
             }
         } else {
             self.accept(now, data.offset, data.bytes, reader)?;
@@ -120,9 +120,9 @@ impl Inbox {
 
     fn accept(&mut self, now: Time, offset: u64, bytes: &[u8], reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let fresh = bytes.get((self.through - offset) as usize..).unwrap_or_default();
-        let readable = match reader.trust {
-            Trust::Full => fresh.len(),
-            Trust::FirstBytes(most) => fresh.len().min(most.saturating_sub(self.through) as usize),
+        let readable = match reader.access {
+            ReadAccess::Full => fresh.len(),
+            ReadAccess::FirstBytes(most) => fresh.len().min(most.saturating_sub(self.through) as usize),
         };
         self.through += fresh.len() as u64;
         if let Some(recent) = &mut self.recent {
@@ -143,7 +143,7 @@ impl Inbox {
     }
 
     /// Keeps bytes that lie beyond a gap. If there are too many gaps they are dropped, and will be sent again.
-    fn strand(&mut self, offset: u64, bytes: &[u8]) {
+    fn keep_island(&mut self, offset: u64, bytes: &[u8]) {
         let mut at = self.islands.partition_point(|&(start, _)| start <= offset);
         if at > 0 && extend(&mut self.islands[at - 1], offset, bytes) {
             at -= 1;
@@ -169,7 +169,7 @@ impl Inbox {
         Ack {
             number: self.newest,
             delay_micros: now.micros.saturating_sub(self.newest_at.micros),
-            receipt: self.receipt,
+            arrival: self.arrival,
             through: self.through,
             islands: self.islands.iter().map(|(start, bytes)| *start..start + bytes.len() as u64).collect(),
             reordered: self.newest < self.reordered_until,

@@ -60,7 +60,7 @@ pub struct Liveness {
     lag: Duration,
     heard_at: Time,
     mean_gap_micros: u64,
-    /// A steady stream of packets has stopped. That is known a round trip before any acknowledgement is late.
+    /// A steady flow of packets has stopped. That is known a round trip before any acknowledgement is late.
     is_hushed: bool,
     overdue_at: Time,
     probe_at: Time,

@@ -16,20 +16,20 @@ mod path;
 mod rtt;
 mod terms;
 
-pub use inbox::{Garbled, Reader, Trust};
+pub use inbox::{Garbled, ReadAccess, Reader};
 pub use lane::Lane;
 pub use pace::{Pacer, TurnLength};
 pub use terms::Terms;
 
 use super::event::Traffic;
-use super::wire::{CARRIER_BYTES, Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, Parity, Segment, SessionId, Urgency};
+use super::wire::{Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, OVERHEAD_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;
 use congestion::Congestion;
 use inbox::{ACK_EVERY_BYTES, Inbox};
 use liveness::{Lapse, Liveness};
 use mtu::Mtu;
-use outbox::{Outbox, Progress};
+use outbox::{Feedback, Outbox};
 use parity::Guard;
 use rtt::Rtt;
 use std::time::Duration;
@@ -173,7 +173,7 @@ impl Session {
 
     /// Call it for each of the session's packets, before it is read.
     pub fn count_received(&mut self, packet_bytes: usize) {
-        self.inbox.received_bytes += (packet_bytes + CARRIER_BYTES) as u64;
+        self.inbox.received_bytes += (packet_bytes + OVERHEAD_BYTES) as u64;
     }
 
     /// In bytes a second.
@@ -190,14 +190,14 @@ impl Session {
         self.liveness.patience(now, &self.rtt)
     }
 
-    /// Somebody else has missed the other end.
+    /// There is reason to think that the link has failed. Probes it, unless it has just been heard.
     pub fn doubt(&mut self, now: Time) {
         if now - self.liveness.heard_at() > self.rtt.longest() + self.lag() {
             self.liveness.doubt(now);
         }
     }
 
-    /// Those beyond this silent link are back by another way, so nobody is waiting for it.
+    /// Probes this silent link less often: the peers beyond it are back by another way, so nobody is waiting for it.
     pub fn expect_little(&mut self) {
         self.liveness.expect_little();
     }
@@ -276,18 +276,18 @@ impl Session {
     pub fn receive(&mut self, now: Time, segment: &Segment<'_>, reader: &mut Reader<'_>) -> Result<(), Garbled> {
         let was_stalled = self.liveness.is_stalled();
         let resumes = self.liveness.hear(now);
-        if let Some(progress) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
+        if let Some(feedback) = self.outbox.acknowledge(&segment.ack, self.rtt.usual()) {
             // An acknowledgement that sat out an outage says nothing about the round trip.
-            let sent_at = progress.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
+            let sent_at = feedback.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
             let rtt = sent_at.map(|at| (now - at).saturating_sub(Duration::from_micros(segment.ack.delay_micros)));
             rtt.into_iter().for_each(|rtt| self.rtt.sample(rtt));
             // Nor does what the outage swallowed say anything about the link's rate.
-            let measured = if was_stalled { Progress { lost_packets: 0, ..progress } } else { progress };
-            self.congestion.observe(now, &measured, segment.ack.receipt, rtt, self.outbox.flight_bytes());
-            if self.mtu.observe(now, &progress) {
+            let measured = if was_stalled { Feedback { lost_packets: 0, ..feedback } } else { feedback };
+            self.congestion.observe(now, &measured, segment.ack.arrival, rtt, self.outbox.flight_bytes());
+            if self.mtu.observe(now, &feedback) {
                 self.congestion.forget_losses(now);
             }
-            self.guard.observe(progress.delivered_packets, progress.lost_packets);
+            self.guard.observe(feedback.delivered_packets, feedback.lost_packets);
             self.size_window();
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
             self.liveness.confirm(overdue_at.max(now) + ack_delay(self.local));
@@ -349,7 +349,7 @@ impl Session {
         let unmetered = &mut Traffic::default();
         let traffic = if self.local { unmetered } else { traffic };
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
-        let cost = packet.len() + CARRIER_BYTES;
+        let cost = packet.len() + OVERHEAD_BYTES;
         self.sent_bytes += cost as u64;
         self.congestion.pacer.charge(now, cost, self.congestion.turn);
         if !self.local {
@@ -366,7 +366,7 @@ impl Session {
     fn next_parity(&mut self, now: Time, traffic: &mut Traffic) -> Option<Vec<u8>> {
         let (bytes, columns) = self.outbox.parity(&self.guard.close(now)?)?;
         let packet = Parity { session: self.id, bytes, columns: &columns }.encode();
-        traffic.redundant += (packet.len() + CARRIER_BYTES) as u64;
+        traffic.redundant += (packet.len() + OVERHEAD_BYTES) as u64;
         Some(packet)
     }
 
@@ -379,7 +379,7 @@ impl Session {
         if !is_numbered && now < self.inbox.ack_at() {
             return None;
         }
-        // A long transfer is better off with the whole link than with a shorter tail.
+        // Parities spare a lost packet its round trip, but a long transfer is better off with their share of the link.
         let is_hurried = self.guard.is_hurried(now);
         let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
         let is_guarded = has_data && !self.local && is_worth_it;
@@ -390,7 +390,7 @@ impl Session {
         let waiting = if has_data { self.outbox.queued_bytes() + repeated } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
         Segment { session: self.id, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
-        *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + CARRIER_BYTES) as u64;
+        *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + OVERHEAD_BYTES) as u64;
 
         if has_data {
             // Whether the other end is there must not hang on how wide the path is.
@@ -413,7 +413,7 @@ impl Session {
         }
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
-            let crossing = self.congestion.pacer.time_for((packet.len() + CARRIER_BYTES) as u64);
+            let crossing = self.congestion.pacer.time_for((packet.len() + OVERHEAD_BYTES) as u64);
             self.liveness.expect(now + (self.rtt.longest() + held_for + crossing));
         }
         Some(packet)

@@ -3,7 +3,7 @@
 //! A full packet fits every path that QUIC can open a connection on. But a path can narrow later, and a tunnel need not
 //! say so. The only sign is that large packets are lost again and again, while smaller ones arrive.
 
-use super::outbox::Progress;
+use super::outbox::Feedback;
 use crate::network::wire::{MAX_PACKET_BYTES, NARROW_PACKET_BYTES};
 use crate::time::Time;
 use std::time::Duration;
@@ -32,14 +32,14 @@ impl Mtu {
     }
 
     /// Returns whether packets are small from now on.
-    pub fn observe(&mut self, now: Time, progress: &Progress) -> bool {
-        if self.strikes > 0 && progress.largest_delivered >= self.lost.0 {
+    pub fn observe(&mut self, now: Time, feedback: &Feedback) -> bool {
+        if self.strikes > 0 && feedback.largest_delivered >= self.lost.0 {
             (self.strikes, self.narrow_until) = (0, Time::default());
         }
         let is_suspect = |&(bytes, sent_at): &(usize, Time)| {
-            bytes > NARROW_PACKET_BYTES.max(progress.largest_delivered) && sent_at >= self.lost.1
+            bytes > NARROW_PACKET_BYTES.max(feedback.largest_delivered) && sent_at >= self.lost.1
         };
-        let Some((bytes, _)) = progress.largest_lost.filter(is_suspect) else { return false };
+        let Some((bytes, _)) = feedback.largest_lost.filter(is_suspect) else { return false };
         (self.lost, self.strikes) = ((bytes, now), STRIKES.min(self.strikes + 1));
         if self.strikes == STRIKES {
             self.narrow_until = now + TRIES_AGAIN_AFTER;

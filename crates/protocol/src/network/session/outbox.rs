@@ -6,7 +6,7 @@
 use super::inbox::MAX_AHEAD_BYTES;
 use super::lane::Lane;
 use super::parity::{Group, REPEATED_BYTES, fold};
-use crate::network::wire::{Ack, CARRIER_BYTES, MAX_PACKET_BYTES};
+use crate::network::wire::{Ack, MAX_PACKET_BYTES, OVERHEAD_BYTES};
 use crate::time::Time;
 use driftline_text::coding::put_varint;
 use smallvec::SmallVec;
@@ -30,7 +30,7 @@ struct Sent {
 
 /// What one acknowledgement taught us.
 #[derive(Clone, Copy, Default)]
-pub struct Progress {
+pub struct Feedback {
     /// When the newest packet that it names was sent, if we remember.
     pub sent_at: Option<Time>,
     /// As the link counts them, with headers.
@@ -190,7 +190,7 @@ impl Outbox {
     }
 
     /// `None` if it names no newer packet than those before it.
-    pub fn acknowledge(&mut self, ack: &Ack, rtt: Duration) -> Option<Progress> {
+    pub fn acknowledge(&mut self, ack: &Ack, rtt: Duration) -> Option<Feedback> {
         let is_sound = ack.number <= self.last_number && ack.through <= self.fresh;
         if !is_sound || ack.number < self.acknowledged_number || ack.through < self.through {
             return None;
@@ -209,36 +209,36 @@ impl Outbox {
         }
         let is_news = std::mem::replace(&mut self.acknowledged_number, ack.number) < ack.number;
 
-        let mut progress = Progress::default();
+        let mut feedback = Feedback::default();
         while let Some((number, at)) = self.pings.pop_front_if(|(number, _)| *number <= ack.number) {
-            progress.sent_at = Some(at).filter(|_| number == ack.number);
+            feedback.sent_at = Some(at).filter(|_| number == ack.number);
         }
         if self.pings.is_empty() {
             self.pings.shrink_to(8);
         }
         if let Ok(at) = self.flight.binary_search_by_key(&ack.number, |sent| sent.number) {
-            progress.sent_at = Some(self.flight[at].at);
+            feedback.sent_at = Some(self.flight[at].at);
         }
         let presumed = self.presumed.take_if(|sent| sent.number <= ack.number);
-        progress.largest_lost =
+        feedback.largest_lost =
             presumed.filter(|sent| self.missing(&sent.bytes).is_some()).map(|sent| (sent.packet_bytes, sent.at));
         // While packets overtake each other, one that left only just before the newest may yet turn up.
-        let may_be_late = |sent: &Sent| ack.reordered && progress.sent_at.is_none_or(|at| at - sent.at < rtt / 4);
+        let may_be_late = |sent: &Sent| ack.reordered && feedback.sent_at.is_none_or(|at| at - sent.at < rtt / 4);
         let judged = self.flight.iter().take_while(|sent| {
             sent.number <= ack.number && !(may_be_late(sent) && self.missing(&sent.bytes).is_some())
         });
         for _ in 0..judged.count() {
             let sent = self.flight.pop_front().expect("it was just counted");
             if self.land(&sent) {
-                progress.delivered_packets += 1;
-                progress.delivered_bytes += (sent.packet_bytes + CARRIER_BYTES) as u64;
-                progress.largest_delivered = progress.largest_delivered.max(sent.packet_bytes);
+                feedback.delivered_packets += 1;
+                feedback.delivered_bytes += (sent.packet_bytes + OVERHEAD_BYTES) as u64;
+                feedback.largest_delivered = feedback.largest_delivered.max(sent.packet_bytes);
             } else {
-                progress.lost_packets += 1;
-                progress.largest_lost = progress.largest_lost.max(Some((sent.packet_bytes, sent.at)));
+                feedback.lost_packets += 1;
+                feedback.largest_lost = feedback.largest_lost.max(Some((sent.packet_bytes, sent.at)));
             }
         }
-        is_news.then_some(progress)
+        is_news.then_some(feedback)
     }
 
     /// Gives up on the oldest packets in flight, until about this many bytes wait to be sent again.

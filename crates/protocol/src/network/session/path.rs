@@ -3,7 +3,7 @@
 //! Delays are one-way, so a queue in the other direction does not count. The two clocks need not agree, since only
 //! differences between delays are used.
 
-use crate::network::wire::Receipt;
+use crate::network::wire::Arrival;
 use crate::time::Time;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ pub struct Sample {
     /// By the other end's clock, counted from the first sample.
     arrived_micros: i64,
     received_bytes: u64,
-    receipt: Receipt,
+    arrival: Arrival,
 }
 
 impl Sample {
@@ -66,13 +66,13 @@ impl Path {
         }
     }
 
-    pub fn observe(&mut self, sent_at: Time, receipt: Receipt, rtt: Option<Duration>) -> Sample {
-        let first = Sample { sent_at, arrived_micros: 0, received_bytes: 0, receipt };
+    pub fn observe(&mut self, sent_at: Time, arrival: Arrival, rtt: Option<Duration>) -> Sample {
+        let first = Sample { sent_at, arrived_micros: 0, received_bytes: 0, arrival };
         let last = self.last.unwrap_or(first);
-        let step_micros = receipt.micros_later_than(last.receipt, sent_at - last.sent_at);
+        let step_micros = arrival.micros_later_than(last.arrival, sent_at - last.sent_at);
         let sample = Sample {
             arrived_micros: last.delay_micros() + step_micros + sent_at.micros as i64,
-            received_bytes: last.received_bytes + receipt.bytes_since(last.receipt),
+            received_bytes: last.received_bytes + arrival.bytes_since(last.arrival),
             ..first
         };
         // A queue fills or empties for many samples on end. Jitter is what turns back at once.

@@ -84,3 +84,34 @@ those records make sense only together, so 0094db5 has the peer forget them all,
 - We had put compacting wholly in `documents`. A fix of the same morning showed that a compaction must first save what a report will need, so it
   begins in `cleanup`, above `reports`.
 - We expected reports to be part of recovery. But clients need receipts, and repair needs losses, without any stranded change. They lie beneath it.
+
+## An independent reading
+
+Afterwards an independent reader, who had only this repository and not its history, began at the README. The task was to say where three changes
+would go, and how a removed peer's edit comes home. The code answered all four. The architecture's pointers alone would have misled in two.
+
+| Asked | The answer | The architecture had said |
+|---|---|---|
+| "This document is frozen" | A `Motion`, allowed in `check`, kept in `Settings` by `enact`, and heeded in `Peer::writable`. | A new `Record`. But no operator can propose one, and only voters see it. |
+| Pinned documents go first | The receiver calls `Demand::want`. To pass open documents too, the sender's `Feed::next_doc` must know of the pin. | The right files, but not that they act at opposite ends of a link. |
+| A word count | `clients/read.rs`, `Inspector`, a handler and a route, then `make api-types`. | A new `Request`. But most questions go by `Inspector`, which it never named. Nor did it name the page's types. |
+| An edit comes home | `Link::admit`, `sponsor`, `readmit`; `Doomed::find`, `withdraw`, `strand`; `Installing::finish`; `Claims::make`; `reanchor`, `reissue`; `report_restored`. | All true, but it left out the admission, and the report of an edit that never died. |
+
+| Stumbled on | Mended |
+|---|---|
+| The architecture spoke of the council, the ledger and cuts without explaining them, or pointing to the glossary. | It does both. |
+| The README used fleet, site, member and removed unexplained. | It explains them. Ticket is plain from its example. |
+| The README's "under four bytes" holds only in a busy fleet: [at 250 edits a second](../docs/yjs.md) it was 6.3. "Always read and write" is untrue while joining, "every test" left out the long ones, and promise 6 left out the laptop that has nobody in reach. | Each is qualified. |
+| The README's table had the peak simulated, and left out the slower real run on one machine. | It has both. |
+| The glossary lacked hold, fresh, owed, wanted, confirmed, guest, shed and slot. Its council had at most five voters, where an operator may name seven. An *edit* is one character there, and a whole request in the API. | It has them, and says so. The API keeps its word. |
+| "Give up" meant both emptying a document and withdrawing a live change. In the network, "cut", "strand", "carrier", "receipt" and "uplink" each had a second meaning. | Withdrawn alive, reduction, `keep_island`, `OVERHEAD_BYTES`, `Arrival`, candidates. One count's name still says "given up". |
+| Types of one name: `Parent`, `Stage`, `Loss`, `Place`, `Trust`, `Progress`, `Cause`, `Backlog`. A slot's `Kind::Entry` had nothing to do with the ledger. | The lesser is now `ParentLocation`, `ClaimStage`, `StoreLoss` and `LossTally`, `Region`, `ReadAccess`, `Feedback`, `Signal`, `BacklogPeriod`, and `Kind::Metadata`. |
+| `(profile, true)` founded an operator, and `expel(9, true)` revoked. | `Founder`, `remove` and `revoke`. |
+| Comments such as "Stable was last heeded at" and "better off with the whole link than with a shorter tail". | Written out. |
+
+`Link` and `Outcome` stay, since each pair is one thing at two layers, and their comments now say so. So do `Message`, which its module's path explains,
+and a few types that are private to one file. The other functions that take a bool are all given a named value or a condition.
+The reader followed these four paths and read the network's comments, and did not read the council, the store, the codec or the text engine.
+
+The three commits that changed code, together against fcb2790: `fuzz --seeds 200 --threads 6 --first 3923271285` (simulated) prints the same,
+but for the time that it took. They were rebased afterwards.

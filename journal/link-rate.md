@@ -31,7 +31,7 @@ Dropped packets are those that met a full queue.
 
 ## The choice
 
-Adaptive. It is the same when the configuration is right, and costs at most 5% of goodput when it is not, for a delay that
+Adaptive, until it was [replaced](#finding-the-rate). It is the same when the configuration is right, and costs at most 5% of goodput when it is not, for a delay that
 is about 2 to 26 times lower. The scenarios' links always deliver what they are configured for, so `peak.toml` cannot tell the two
 apart, and we did not run both there.
 
@@ -44,3 +44,48 @@ apart, and we did not run both there.
 - On 600 real processes, a slow disk passed for a slow link, and hub links fell to their lowest rate. The daemon now takes
   arrival times from the kernel (56086ec), and a session with no backlog slows down only if packets are lost as well. The
   simulator could not have shown this, since its peers are never busy.
+
+## Finding the rate
+
+All of the above took the configured rate for nearly right, and the link for our own. On a ship neither holds, and
+[the measurements](streams-or-sessions.md) showed it. The controller in `session/congestion.rs` replaced it.
+
+The hard part is that a delay can be our own queue, TCP's, or a longer route, and one sample cannot tell which. We considered
+modes, with a test for each. Instead every cut is a trial: pause until our own packets are out, and take what delay remains
+as the floor. A route and a stranger's queue then need no telling apart.
+
+What it took to share with TCP, simulated behind a download on 352 kbit/s with a queue of 2 s:
+
+| Each on top of the last | We get |
+|---|--:|
+| Trials, and growth by a sixteenth | 13 |
+| Heed a loss also when the queue is the other's; grow by a packet each round | 25 |
+| CUBIC's curve while the link is shared | 87 |
+| Pause at only one overflow in eight | 119 |
+
+**The model flattered us.** With a queue of 0.25 s it gave TCP half of the link, and a real kernel's TCP got 62 to 125 kbit/s in six
+runs, where 88 is the least that we call fair. A trace showed why: we grew back to the rate that we had *sent* at, where a window
+grows back to what *arrived*. With that changed, TCP got 94 to 167 in five runs.
+
+**Sessions that share an uplink** took each other for TCP, and filled its queue. With six children on 176 kbit/s, pausing them together
+(2bd02b3) left a median delay of 2.7 to 5.3 s over five seeds. Counting them as one transfer gave 2.0 to 3.0 s, and both together no
+less, so the first went. The old controller had 2.0 s there.
+
+**A narrow path** first shrank its packets after three losses. On 2 kbit/s that took 22 s, and a guest leaves its host after 20, so
+the fuzzer found removed peers that never came home. Now what was lost goes again in small packets at once.
+
+## A hub that is no hub
+
+The plan makes hubs of the sites that claim the highest rates, so ten thin sites that are told 20 Mbit/s take over `peak-short`'s
+whole tree. No controller helps with that, and a session cannot tell which of its ends is slow: a true hub beneath a false one sees
+352 kbit/s as well. So such a site gauges its own uplink (`network/gauge.rs`), and the roster records a slow one. That happens in the
+fleet's first minute, which a scenario does not measure. A hub that fails over later is found out within ten minutes.
+
+| `peak-short`, simulated, one run each | `delay_p99` | `bytes_per_edit` |
+|---|--:|--:|
+| Before (28d556f) | 2.19 s | 3.45 |
+| As written | 2.12 s | 3.54 |
+| The thin sites told nothing | 2.31 s | 3.54 |
+| Ten stations told 20 Mbit/s | 2.30 s | 3.56 |
+
+Two runs of nearly the same code gave 2.1 and 2.4 s as written, so differences of that size are noise.

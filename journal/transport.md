@@ -35,5 +35,6 @@ That was too dear on a real link, and [echoes](finding-a-path.md) have since tak
 **Restarts.** The key for stateless resets is derived from the peer's own, so a restarted peer can end a connection that it
 has never seen. The other end knows one round trip after its next packet.
 
-**Given up.** A post-quantum key exchange, which would add about 2 kB to each dial. Resumption, since dials are rare. Paths
-that cannot carry 1,400 bytes of UDP payload rely on IP fragmentation.
+**Given up.** A post-quantum key exchange, which would add about 2 kB to each dial. Resumption, since dials are rare.
+
+We later measured all this against [QUIC's own streams](streams-or-sessions.md).

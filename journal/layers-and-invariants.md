@@ -28,8 +28,6 @@ taken. Steps that only renamed things, or made them private, were left to the co
 3. **A test that parses the sources**: `crates/protocol/tests/architecture`. It follows re-exports, and calls on `self`, and takes under a
    second. It found two circles that we had missed by reading, one in the store and one in the delta coder.
 
-It does not see into macros, or know the type of any receiver but `self`. One circle is excused: see the test.
-
 ## Invariants
 
 The fuzzer calls `Peer::check_invariants` after every 17th poll. In a profile of 60 seeds that was about 4.5% of its time, of which the

@@ -94,6 +94,9 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | The last member says that the cut may be with removed peers that are already connected to it. | Its disk was a copy, so it could not admit them. | It names only those whose contact would help. |
 | Three of four voters are in contact and elect nobody. | Two were below their floors, and each gave its floor up every other minute, during which it could not vote. The third needed both. | A voter keeps its floor while it hears from a candidate that reaches it. |
 
+Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
+copies of a folder for a change to the roster in which another peer recorded its rate.
+
 For the first row we weighed doubling the timeouts after each fruitless term, which needs no knowledge of rates. By our reckoning it
 takes five terms to reach the 320 s needed, each of which sends the checkpoint again, so we did not build it. The rate comes from the
 roster; one that is too high brings the old behaviour back for that checkpoint.

@@ -116,7 +116,9 @@ impl Fleet {
             let motions = self.machines[*peer].host.undecided_motions().filter(|_| is_member);
             undone.extend(motions.map(|request| (*peer, Undone::Motion(request))));
             undone.extend(works.iter().filter(|work| work.1).map(|work| (*peer, Undone::Other(work.0))));
-            let lacks = |theirs: &Version| is_member && !have.includes(theirs);
+            let mut has = self.shown_whole(*peer);
+            has.merge(have);
+            let lacks = |theirs: &Version| is_member && !has.includes(theirs);
             for (from, ..) in awake.iter().filter(|(_, theirs, held)| theirs.state == State::Member && lacks(held)) {
                 if self.standing(*peer, *from) == Some(Standing::Member) {
                     undone.push((*peer, Undone::Delivery { from: *from }));
@@ -124,6 +126,16 @@ impl Fleet {
             }
         }
         undone
+    }
+
+    /// A base that came ahead of the other documents has been delivered, though the peer's version does not name its edits.
+    fn shown_whole(&mut self, peer: usize) -> Version {
+        let shown = self.machines[peer].host.inspect(|inspector| {
+            let whole = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
+            let changes = whole.flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));
+            Version::from_iter(changes.filter(|&(doc, ids)| inspector.shows(doc, ids)).map(|(_, ids)| ids))
+        });
+        shown.unwrap_or_default()
     }
 
     fn is_true(&mut self, wait: &Stated, all: &[Stated]) -> bool {

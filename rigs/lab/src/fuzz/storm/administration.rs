@@ -4,6 +4,7 @@ use super::Storm;
 use crate::fleet::{Fleet, LONG_WAIT};
 use crate::host::Order;
 use driftline_protocol::change::Index;
+use driftline_protocol::identity::Profile;
 use driftline_protocol::ledger::{Ledger, Policy};
 use driftline_protocol::wait::Cause;
 use rand::Rng;
@@ -64,7 +65,7 @@ impl Storm {
             return false;
         }
         let copy = self.fleet.backup(peer);
-        let mut roster = RosterWatch::new(&mut self.fleet, via);
+        let mut roster = RosterWatch::new(&mut self.fleet, via, peer);
         self.fleet.start_twin(peer, &copy);
         let deadline = self.fleet.elapsed() + LONG_WAIT;
         roster.watch_until(&mut self.fleet, deadline);
@@ -109,26 +110,34 @@ impl Storm {
 /// When one peer's roster has changed.
 struct RosterWatch {
     via: usize,
-    index: Option<Index>,
+    cloned: usize,
+    seen: Option<(Index, Vec<Profile>)>,
     changes: Vec<Duration>,
 }
 
 impl RosterWatch {
-    fn new(fleet: &mut Fleet, via: usize) -> RosterWatch {
-        RosterWatch { via, index: roster_index(fleet, via), changes: Vec::new() }
+    fn new(fleet: &mut Fleet, via: usize, cloned: usize) -> RosterWatch {
+        RosterWatch { via, cloned, seen: roster(fleet, via), changes: Vec::new() }
     }
 
     fn watch_until(&mut self, fleet: &mut Fleet, until: Duration) {
+        let key = fleet.profile(self.cloned).key;
         while fleet.elapsed() < until {
             fleet.run_for(Duration::from_secs(5));
-            let index = roster_index(fleet, self.via);
-            if std::mem::replace(&mut self.index, index) != index {
+            let before = std::mem::replace(&mut self.seen, roster(fleet, self.via));
+            // Another peer may record the rate that it has found. Any other change is put down to the two copies.
+            let is_anothers = before.as_ref().zip(self.seen.as_ref()).is_some_and(|((_, old), (_, new))| {
+                old != new && new.iter().all(|profile| profile.key != key || old.contains(profile))
+            });
+            if before != self.seen && !is_anothers {
                 self.changes.push(fleet.elapsed());
             }
         }
     }
 }
 
-fn roster_index(fleet: &mut Fleet, via: usize) -> Option<Index> {
-    fleet.inspect(via, |inspector| inspector.ledger().map(Ledger::roster_index)).flatten()
+/// Where it last changed, and everyone's profile.
+fn roster(fleet: &mut Fleet, via: usize) -> Option<(Index, Vec<Profile>)> {
+    let read = |ledger: &Ledger| (ledger.roster_index(), ledger.roster().iter().map(|it| it.profile.clone()).collect());
+    fleet.inspect(via, |inspector| inspector.ledger().map(read)).flatten()
 }

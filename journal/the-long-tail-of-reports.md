@@ -13,7 +13,7 @@ At that rate 200,000 in a row cannot pass, and each kind shows too seldom to be 
 | Rebuild reports around one durable record of findings | It would remove the special cases for stranded changes. But a finding would then be final before the edit is issued, and `already-gone` would outlive a rival that is revoked. Not built. |
 | **Also run a fuzzer that only does returns** | Chosen, as a throwaway. It has a steady council and one or two documents. It waits until a returning peer's state has changed one to six times, and then crashes, damages, removes, retires or revokes that very peer. |
 
-That one found five failures of five kinds in its first 27,500 seeds. One of them the ordinary fuzzer found too.
+That one found five failures of five kinds in its first 27,500 seeds, and a sixth with more damage. One of them the ordinary fuzzer found too.
 
 ## Faults of the peers
 
@@ -31,6 +31,7 @@ Each has a scripted test that fails without its fix.
 | A delete was never finished. | Its note went by the document's number, and was dropped when more damage took the name. | It goes by the name, and nothing drops it. |
 | A revoked laptop showed its old text for good. | It read of its revocation in the turn that mended it, and such a peer never let go of an old copy. | It does, if nothing of its own is in it. |
 | Deleted text came back (1131574825, 1901212986). | After damage, changes from several lists were sorted within each stream alone. That could put a delete before its target, which it then dropped. | Loose changes are put in causal order. |
+| A saved edit was called lost, and its retry was turned down. | The peer had lost its ledger, and got an older one from a shipmate. The edit was in a newer base. | Such a receipt waits until the ledger has reached that base. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
 
 ## Faults of the checks

@@ -110,16 +110,20 @@ impl Losses {
             return;
         }
         let unheld = receipts.ids().without(documents.have()).without(&self.edits);
+        let mut is_complete = true;
         for receipt in receipts.of(&mut env.store, &unheld) {
             let doc = Some(receipt.doc).filter(|&doc| documents.catalog.is_listed(doc));
-            if !is_anywhere(documents, doc, receipt.ids) {
+            if doc.is_some_and(|doc| documents.catalog[doc].base.at > documents.progress.newest().index) {
+                // The edit may be in that base. The ledger is a neighbour's older one, and has yet to show its cut.
+                is_complete = false;
+            } else if !is_anywhere(documents, doc, receipt.ids) {
                 env.counts.bump("saved edit lost");
                 self.edits.insert(receipt.ids);
                 let name = doc.map(|doc| &**documents.name(doc));
                 self.report(env, name, Lost::Edit { id: receipt.id, ids: receipt.ids });
             }
         }
-        self.is_unaudited = false;
+        self.is_unaudited = !is_complete;
         self.save(&mut env.store);
     }
 

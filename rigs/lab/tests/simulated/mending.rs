@@ -248,3 +248,18 @@ fn a_peer_whose_checkpoint_has_vanished_purges_by_no_older_record() {
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHIP), "Day 1.");
 }
+
+#[test]
+fn an_edit_in_a_base_is_not_called_lost_by_a_ledger_that_is_older_than_that_base() {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    fleet.agree(SHORE[0], Order::Remove(vec![MATE]));
+    fleet.heal();
+    let ids = fleet.append_as(SHIP, "reading-1", "-41 C").unwrap();
+    fleet.settle();
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.isolate(&[SHIP, MATE]);
+    [SHIP, MATE].into_iter().for_each(|peer| fleet.start(peer));
+    fleet.settle();
+    assert_eq!((fleet.append_as(SHIP, "reading-1", "-41 C"), lost_edits(&mut fleet, SHIP)), (Some(ids), 0));
+}

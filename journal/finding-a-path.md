@@ -40,7 +40,8 @@ forgets the most crowded host's strangers first then works unchanged.
 The roster has no TCP port. Callers try the peer's own and 443, which costs a few SYNs, and lets a router forward 443 with no setting at all.
 A peer does not take port 443 unless told to, since a web server may want it.
 
-**Wrong guess.** We took TCP to be safe on a narrow path. Without ICMP it stalled on its first full segment, just as UDP did. The listener now asks for segments of 1,200 bytes.
+**Wrong guess.** We took TCP to be safe on a narrow path. Without ICMP it stalled on its first full segment, just as UDP did. The listener then asked for segments of 1,200 bytes.
+[An audit](audits.md#real-networks) found that this left no way at all under 1,228, so now it asks for 536. Headers then take 9% of a tunnel, and not 4%.
 
 ## Multicast DNS
 

@@ -27,6 +27,15 @@ pub fn a_paste_crosses_a_path_that_has_narrowed(world: &World) -> Result<String>
     Ok(format!("{:.1} s", ship.reaches(&shore, 60)?))
 }
 
+/// No QUIC handshake fits, so it takes a tunnel.
+pub fn a_ship_joins_over_the_narrowest_path(world: &World) -> Result<String> {
+    let (shore, site) = (world.shore(FAST)?, world.site(Terms { mtu: 576, ..VSAT })?);
+    let ship = world.laptop("ship", &site)?.apply(&shore, "")?;
+    let joined = ship.is_admitted_within(60)?;
+    ship.write(&noise(4000))?;
+    Ok(format!("joined in {joined:.1} s, a paste in {:.1} s", ship.reaches(&shore, 30)?))
+}
+
 /// Mail keeps half a minute in the queue. A start takes five round trips, and has eight.
 pub fn a_start_gets_through_a_full_modem(world: &World) -> Result<String> {
     let (mut ship, shore, site) = world.voyage(DEEP, TOLD_BACKUP)?;

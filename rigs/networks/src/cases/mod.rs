@@ -24,6 +24,7 @@ pub const CASES: &[(&str, Case)] = named![
     rates::a_download_gets_its_share_in_a_short_queue,
     rates::a_longer_route_is_not_taken_for_a_queue,
     dialling::a_ship_joins_over_a_narrow_path,
+    dialling::a_ship_joins_over_the_narrowest_path,
     dialling::a_paste_crosses_a_path_that_has_narrowed,
     dialling::a_start_gets_through_a_full_modem,
     dialling::dials_do_not_fill_a_modem_that_holds_them,

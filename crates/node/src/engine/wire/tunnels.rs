@@ -22,8 +22,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Long enough for a full modem. Any longer, and the kernel's SYNs would be too far apart to notice a link's return.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(34);
-/// Fits a path of 1,280 bytes that sends no ICMP. What the listener asks for binds both ends.
-const MAX_SEGMENT_BYTES: u32 = 1200;
+/// Fits a path of 576 bytes that sends no ICMP, where no QUIC handshake would. What the listener asks for binds both ends.
+const MAX_SEGMENT_BYTES: u32 = 536;
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_WAITING_REPORTS: usize = 256;
 /// What waits here or in the kernel can no longer be overtaken by something newer, so little may.

@@ -57,7 +57,7 @@ async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
     let [hub] = fleet(["hub"], "one").await;
     let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:7701", ""));
     ship.start_with(with_proxy(format!("http://ada:guess@{proxy}"))).await;
-    says_of_a_try(&ship, &format!("the proxy {proxy} wants another user name or password")).await;
+    says_of_a_try(&ship, "the environment's proxy wants another user name or password").await;
     says_of_a_try(&ship, "the name cannot be looked up").await;
     assert!(!ship.says("status").contains("guess") && !ship.log().contains("guess"));
 
@@ -69,6 +69,19 @@ async fn a_ship_joins_and_syncs_through_the_proxy_that_its_environment_names() {
     hub.shows(&format!("one{long}")).await;
     let is_tunnel = |it: &driftline::http::attempts::Attempt| it.carrier == Carrier::Tcp && it.outcome == "connected";
     ship.reaches("it says which way it takes", |status| status.attempts.iter().any(is_tunnel)).await;
+}
+
+/// Unless they are percent-encoded, such characters make part of a password look like the proxy's name.
+#[tokio::test]
+async fn no_part_of_a_password_is_shown_whatever_characters_it_has() {
+    let [hub] = fleet(["hub"], "one").await;
+    let (proxy, mut ship) = (proxy(hub.settings.listen).await, ship(&hub, "hub.invalid:7701", ""));
+    for password in ["open@sesame", "sesame#1", "sesame/2"] {
+        ship.start_with(with_proxy(format!("http://localhost:{password}@{proxy}"))).await;
+        says_of_a_try(&ship, "proxy").await;
+        assert!(!ship.says("status").contains("sesame") && !ship.log().contains("sesame"), "{password}");
+        ship.stop();
+    }
 }
 
 #[tokio::test]

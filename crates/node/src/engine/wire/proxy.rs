@@ -38,10 +38,11 @@ impl Proxy {
             let connected = connector.call(target).await;
             return connected.map(|it| it.into_inner()).map_err(|error| Outcome::Failed(cause(&error)));
         };
-        // The matcher has taken the credentials out of this.
-        let name = proxy.uri().authority().map_or("", |authority| authority.as_str());
+        // Never by its address: if a password has an `@`, a `/` or a `#`, part of it is taken for that.
+        let name =
+            if matches!(self, Proxy::Configured(_)) { "the configured proxy" } else { "the environment's proxy" };
         if proxy.uri().scheme_str() != Some("http") {
-            return Err(Outcome::Failed(format!("the proxy {name} is not an http:// one")));
+            return Err(Outcome::Failed(format!("{name} is not an http:// one")));
         }
         let mut tunnel = Tunnel::new(proxy.uri().clone(), connector);
         if let Some(credentials) = proxy.basic_auth() {
@@ -52,9 +53,9 @@ impl Proxy {
             let why = match cause(&error) {
                 why if error.source().is_some() => format!("cannot be reached: {why}"),
                 why if why.contains("authorization") => "wants another user name or password".into(),
-                _ => "will not connect there, or cannot".into(),
+                _ => "will not connect there for this user, or cannot".into(),
             };
-            Outcome::Failed(format!("the proxy {name} {why}"))
+            Outcome::Failed(format!("{name} {why}"))
         })
     }
 

@@ -49,14 +49,17 @@ impl Directory {
 
     /// Each key with what it advertises, and then where it was reached before. Of two entries for a key, the later counts.
     pub fn addresses(&self) -> impl Iterator<Item = (Key, Listing)> {
-        self.roster.iter().chain(&self.contacts.peers).map(|it| {
+        let everyone = self.roster.iter().chain(&self.contacts.peers);
+        let is_one_network = everyone.clone().all(|it| it.address.is_none());
+        everyone.map(move |it| {
             let is_mate = self.mates.contains(&it.key);
             let reached = self.contacts.reached.iter().filter(|earlier| earlier.key == it.key);
             let advertised = if is_mate { [&it.local_address, &it.address] } else { [&it.address, &it.local_address] };
             let known = advertised.into_iter().chain(reached.map(|earlier| &earlier.address)).flatten().cloned();
             let overridden = self.overrides.get(&it.name);
             let addresses = overridden.map_or_else(|| known.collect(), |address| vec![address.clone()]);
-            let fallback = overridden.or(it.address.as_ref()).filter(|_| !is_mate).cloned();
+            let for_other_sites = if is_one_network { &it.local_address } else { &it.address };
+            let fallback = overridden.or(for_other_sites.as_ref()).filter(|_| !is_mate).cloned();
             (it.key, Listing { is_mate, addresses, fallback })
         })
     }
@@ -101,5 +104,26 @@ impl Directory {
         self.is_unsaved |= contacts.fleet.replace(ledger.fleet()) != contacts.fleet;
         self.save(folder);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tunnel_goes_to_a_local_address_only_in_a_fleet_that_has_no_public_one() {
+        let fallbacks = |public: Option<&str>| {
+            let contact = |number, address: Option<&str>| Contact {
+                key: Key([number; 32]),
+                name: number.to_string(),
+                address: address.map(String::from),
+                local_address: Some(format!("10.0.0.{number}:7701")),
+            };
+            let contacts = Contacts { peers: vec![contact(1, public), contact(2, None)], ..Contacts::default() };
+            Vec::from_iter(Directory::new(contacts, BTreeMap::new()).addresses().filter_map(|(_, it)| it.fallback))
+        };
+        assert_eq!(fallbacks(None), ["10.0.0.1:7701", "10.0.0.2:7701"]);
+        assert_eq!(fallbacks(Some("hub:7701")), ["hub:7701"]);
     }
 }

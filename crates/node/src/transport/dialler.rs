@@ -185,7 +185,7 @@ impl Dialler {
             let longest = if is_proven(address) { patience.proven_tunnel } else { patience.slowest_redial };
             last_try(address).is_none_or(|last| {
                 let gap = ((last.tried_at - dial.since) / 4).min(longest).max(2 * patience.redial);
-                !last.is_opening && now - last.tried_at >= gap
+                now - last.tried_at >= if last.is_opening { gap.max(patience.opening) } else { gap }
             })
         };
         let due = [own, https].into_iter().filter(is_due);

@@ -257,7 +257,7 @@ impl Transport {
 
     /// Forgets a tunnel and the connections in it. That says nothing about the process at its other end.
     pub fn close_tunnel(&mut self, id: TunnelId, outcome: Outcome) {
-        if let Some((key, address)) = self.tunnels.dialled(id) {
+        if let Some((key, address)) = self.tunnels.dialled(id).filter(|_| self.tunnels.is_latest_try(id)) {
             tracing::debug!(?key, address, %outcome, "a tunnel has ended");
             self.dialler.note_tunnel_outcome(*key, address, outcome);
         }

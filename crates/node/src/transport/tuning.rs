@@ -26,6 +26,8 @@ pub struct Patience {
     pub fallback: Duration,
     /// The most between tries of a tunnel that has worked before.
     pub proven_tunnel: Duration,
+    /// For a tunnel to open, before another is tried beside it. It may only be slow, or a proxy may have swallowed it.
+    pub opening: Duration,
     /// For a handshake to finish. It takes two round trips, and a modem's queue may hold each for half a minute.
     pub handshake: Duration,
     /// For a packet that waits on a dial. Later, the protocol has a better one.
@@ -52,6 +54,7 @@ impl Patience {
             slowest_redial: scaled(1200.0, 1.0),
             fallback: scaled(8.0, 2.0),
             proven_tunnel: scaled(30.0, 1.0),
+            opening: scaled(40.0, 5.0),
             handshake: scaled(150.0, 5.0),
             staleness: scaled(8.0, 1.0),
             doubt: scaled(15.0, 1.0),

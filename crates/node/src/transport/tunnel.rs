@@ -45,6 +45,11 @@ impl TunnelId {
     fn host(self) -> u128 {
         self.0.to_bits() >> 64
     }
+
+    /// A newer tunnel has a higher one.
+    fn number(self) -> u64 {
+        self.0.to_bits() as u64
+    }
 }
 
 pub fn carrier_of(address: SocketAddr) -> Carrier {
@@ -92,6 +97,11 @@ impl Tunnels {
         self.open.get(&id)?.dialled.as_ref()
     }
 
+    /// Whether no newer tunnel has been dialled to the same place.
+    pub fn is_latest_try(&self, id: TunnelId) -> bool {
+        !self.open.keys().any(|other| other.number() > id.number() && self.dialled(*other) == self.dialled(id))
+    }
+
     pub fn dial(&mut self, now: Instant, key: Key, address: String) {
         let id = self.add(Ipv4Addr::UNSPECIFIED.into(), Tunnel { since: now, dialled: Some((key, address.clone())) });
         self.orders.push_back(TunnelOrder::Open(id, key, address));
@@ -119,7 +129,7 @@ impl Tunnels {
         let unproven: Vec<_> = unproven.map(|(id, _)| *id).collect();
         let mut crowds = HashMap::<_, usize>::new();
         unproven.iter().for_each(|id| *crowds.entry(id.host()).or_default() += 1);
-        let oldest = unproven.iter().max_by_key(|id| (crowds[&id.host()], Reverse(id.0)));
+        let oldest = unproven.iter().max_by_key(|id| (crowds[&id.host()], Reverse(id.number())));
         oldest.copied().filter(|_| unproven.len() > MAX_UNPROVEN_TUNNELS)
     }
 
@@ -127,7 +137,9 @@ impl Tunnels {
     pub fn needless(&self, now: Instant, patience: Duration, ways: &[Way]) -> Vec<TunnelId> {
         let in_use = in_use(ways);
         let is_needless = |id: &TunnelId, tunnel: &Tunnel| {
-            let is_better = |other: TunnelId| self.dialled(other).is_some() && (other.0 > id.0 || !in_use.contains(id));
+            let is_better = |other: TunnelId| {
+                self.dialled(other).is_some() && (other.number() > id.number() || !in_use.contains(id))
+            };
             let replaces = |way: &Way| way.is_settled && way.heard > tunnel.since && way.tunnel.is_none_or(is_better);
             let is_replaced = |(key, _): &(Key, String)| ways.iter().any(|way| way.key == *key && replaces(way));
             tunnel.dialled.as_ref().is_some_and(is_replaced) || (!in_use.contains(id) && now - tunnel.since > patience)

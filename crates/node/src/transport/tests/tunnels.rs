@@ -95,3 +95,28 @@ fn tunnels_that_prove_no_key_are_few_do_not_last_and_push_out_only_their_own_hos
     sky.run(310.0);
     assert!(sky.ends[0].tunnels.is_empty());
 }
+
+#[test]
+fn idle_tunnels_from_many_hosts_make_room_for_a_caller_at_any_address() {
+    for caller in ["192.0.2.1", "2001:db8::1", "223.0.0.1"] {
+        let mut sky = Sky::new(2);
+        let idle =
+            (0..MAX_UNPROVEN_TUNNELS as u8).map(|at| sky.ends[0].accept_tunnel(sky.now, [203, 0, 113, at].into()));
+        let idle: Vec<_> = idle.collect();
+        sky.ends[0].accept_tunnel(sky.now, caller.parse().unwrap());
+        assert_eq!(sky.ends[0].next_tunnel_order(), Some(TunnelOrder::Close(idle[0])), "{caller}");
+    }
+}
+
+#[test]
+fn a_tunnel_that_hangs_while_it_opens_does_not_hold_up_the_next() {
+    let mut sky = Sky::new(2);
+    sky.ends[1].set_addresses([(key(0), Listing::default())]);
+    sky.loss = 1.0;
+    talk(&mut sky, 15);
+    assert_eq!(sky.opening.drain(..).count(), 2);
+    sky.open_port = Some(443);
+    assert!(sky.seconds_to_deliver(0, 1) <= 45.0);
+    talk(&mut sky, 400);
+    assert!(sky.outcomes(0).contains(&"TCP 127.0.0.1:443: connected".into()));
+}

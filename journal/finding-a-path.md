@@ -14,7 +14,7 @@ because they had told the fleet their `192.168.1.10`. And `status` said only tha
 | A handshake, backing off to the limit | 5 MB | 21 s for one address, and minutes for a dozen |
 | The session's own probe, each second | 8 MB | 1 s, but only on a connection that exists |
 | ICMP | 2 MB | It is often blocked, and says nothing of the port or the key. |
-| **An echo of eight bytes, and a handshake when it is answered** | 3.2 MB (simulated) | 2 to 6 s |
+| **An echo of eight bytes, and a handshake when it is answered** | 1.8 to 1.9 MB (real) | 1.2 to 4.2 s |
 
 The limit is kept in the transport alone, by allowances over all addresses, and not in the protocol's half-dozen rhythms. Those stay free to
 ask often, and how often they ask is how the transport knows which key matters most. The price is that the simulator does not see it, so the

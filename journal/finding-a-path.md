@@ -42,6 +42,7 @@ A peer does not take port 443 unless told to, since a web server may want it.
 
 **Wrong guess.** We took TCP to be safe on a narrow path. Without ICMP it stalled on its first full segment, just as UDP did. The listener then asked for segments of 1,200 bytes.
 [An audit](audits.md#real-networks) found that this left no way at all under 1,228, so now it asks for 536. Headers then take 9% of a tunnel, and not 4%.
+Port 443 keeps 1,200: with 536 a paste of 100 kB through tinyproxy took 7 to 12 s, against 3.5 (real, four runs and three).
 
 ## Multicast DNS
 

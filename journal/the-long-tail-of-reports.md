@@ -32,6 +32,7 @@ Each has a scripted test that fails without its fix.
 | A revoked laptop showed its old text for good. | It read of its revocation in the turn that mended it, and such a peer never let go of an old copy. | It does, if nothing of its own is in it. |
 | Deleted text came back (1131574825, 1901212986). | After damage, changes from several lists were sorted within each stream alone. That could put a delete before its target, which it then dropped. | Loose changes are put in causal order. |
 | A saved edit was called lost, and its retry was turned down. | The peer had lost its ledger, and got an older one from a shipmate. The edit was in a newer base. | Such a receipt waits until the ledger has reached that base. |
+| Saved edits were handed back as text, with no damage at all (3235265203). | A stranded change came back, was hidden by a preview, and died again. The list then had both versions, and neither could be issued. | The newer replaces the older, and every merged list has each change once. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
 
 ## Faults of the checks

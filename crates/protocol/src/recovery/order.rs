@@ -1,4 +1,4 @@
-//! Putting changes in order that damage has left in several lists.
+//! Putting changes in order that damage, or a second withdrawal, has left in several lists.
 //!
 //! They are issued again in the order of the stranded list. A delete that came before the insert of its target would find
 //! nothing to delete, and an insert that came before its anchor would lose its place.

@@ -1,6 +1,7 @@
 //! Putting dead changes on a document's stranded list, with an old copy that has them all.
 
 use super::claims::Claims;
+use super::order::in_causal_order;
 use super::reanchor::{Reanchored, carrying, reanchor};
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId};
@@ -8,7 +9,7 @@ use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, Provenance};
 use crate::env::Env;
 use crate::reports::{Reports, Restored};
-use driftline_text::{Carrying, Document, Outcome, Span, Splice};
+use driftline_text::{Carrying, Document, Outcome, Span, Splice, Version};
 
 /// Changes on their way to the stranded list.
 #[derive(Default)]
@@ -38,7 +39,9 @@ pub(super) fn strand(
         if earlier.fidelity != Fidelity::Exact {
             provenance.fidelity = Fidelity::Reconstructed;
         }
-        let is_back = |span| documents.holds(doc, span) && !documents.previews.hides(doc, span);
+        // One that has died again is in `copy` even if a preview hid it, and its newer version is the one to keep.
+        let dead: Version = changes.iter().map(Change::span).collect();
+        let is_back = |span| dead.touches(span) || documents.holds(doc, span) && !documents.previews.hides(doc, span);
         let (back, waiting): (_, Vec<_>) =
             stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
         let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
@@ -49,6 +52,7 @@ pub(super) fn strand(
         provenance.moved.extend(moved.map(|(change, _)| change.span()));
         // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
         changes.extend(waiting);
+        changes = in_causal_order(changes);
         let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
         reports.report_restored(env, documents, doc, restored);
     }

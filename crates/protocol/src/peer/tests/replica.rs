@@ -7,7 +7,7 @@ use crate::cleanup::compact;
 use crate::clients::edit::{self, Draft};
 use crate::clients::{Transcript, read};
 use crate::config::Config;
-use crate::documents::{Arrival, Fetch, Progress, journal};
+use crate::documents::{Arrival, Fetch, Progress, journal, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
@@ -250,6 +250,18 @@ fn a_change_that_dies_while_a_preview_hides_it_is_kept() {
     assert_eq!(shelf.peek(), "snow");
     shelf.kill(hidden);
     assert!(shelf.replica.documents.stranded.touches(hidden));
+}
+
+/// Two versions under the same ids could not both be issued, and then neither would be.
+#[test]
+fn a_stranded_change_that_comes_back_hidden_and_dies_again_is_kept_once() {
+    let (mut shelf, id) = (Shelf::new(), Id { stream: OTHER.stream(1 << 20), counter: 0 });
+    let ids = shelf.receive(id, Some(2), " floe");
+    shelf.kill(ids);
+    shelf.preview_of_snow().unwrap();
+    shelf.receive(id, Some(1), " floe");
+    shelf.kill(ids);
+    assert_eq!(Vec::from_iter(stranded::changes(&mut shelf.env.store, LOG).iter().map(Change::span)), [ids]);
 }
 
 #[test]

@@ -184,3 +184,46 @@ exchanges nothing with the rest of its crew until they are too.
 Two others are settled in [the long tail](the-long-tail-of-reports.md#suspicions-from-the-audits).
 
 **What held,** by reading: the dropping of a thief's text, the deferral of a removed crew, and the order of its links.
+
+## Real networks
+
+An independent reader listed what [the network](../docs/network.md) and [paths](../docs/paths.md) promise, and tried some forty cases that `rigs/networks` lacked. They were real peers
+in network namespaces, behind the kernel's NAT, on 352 kbit/s and 700 ms unless it says otherwise, on a busy machine. Nearly all recorded each edit that a peer confirmed, and compared
+every text with that record at the end. None was lost, doubled or changed: all 8 faults cost time, but for one that showed a secret.
+
+| | Seen | Cause | Fix |
+|--:|---|---|---|
+| 1 | With the ship's UDP blocked and the shore's passing, nothing arrived in six minutes, no tunnel was tried, and `status` listed no address. | The shore's probes passed for answers. | The session tells the transport that it is stalled. 38 s. |
+| 2 | After an outage on TCP, the ship's edits stood for two minutes. Once by chance, and then by design. | The same, in a tunnel whose two ends back off separately. | The same. 30 s. |
+| 3 | Under 1,228 bytes with no ICMP, a peer that restarted or moved never connected again. | Neither a QUIC handshake fitted, nor a tunnel's segments. | Segments of 536 bytes. 13 s. |
+| 4 | 140 idle TCP connections from as many addresses kept a member out for as long as they were held. | The "oldest" tunnel went by its id, which begins with the host. So the lowest address always gave way, and IPv6 before IPv4. | It goes by its number. |
+| 5 | `status` showed part of a proxy's password, if that had an `@`, a `/` or a `#`. | That part was taken for the proxy's name. | It says where the proxy is set, and not what it is. |
+| 6 | A proxy that agreed and then passed nothing cost 265 s after it was well again. | A tunnel that was opening barred the next, for five minutes. | For 40 s. |
+| 7 | A fleet on one private network had no fallback to TCP. | Tunnels went only to public addresses. | They follow the plan's rule. 24 s. |
+| 8 | After a fall from 352 to 2.4 kbit/s in a catch-up, the sender kept its rate for two minutes, and an edit to an open document took over 200 s. | Not traced to the end. A packet takes seconds, so the session stalls, and each stall sends the whole window again. | Open, and [a stated limit](../docs/network.md#limits). |
+
+Faults 1 and 3 have cases in `rigs/networks`, and 4 to 7 have tests in `make test`. Each was seen to fail without its fix. The fuzzer draws none of the first seven, since it has no transport.
+
+**Left open,** as [stated limits](../docs/paths.md#limits). A stranger who sent 58 kbit/s of echoes to a station on 22/88 stopped its edits. A ration of replies would let any stranger
+use up the members' share at a hub, and 88 kbit/s of anything fills that link anyway. A laptop whose proxy is on another network tries no tunnel without it, and
+peers of one site try none at all. A path of 300 bytes passes short edits until the first long one, and `status` still shows contact. A taken TCP port is only in the log.
+
+**Suspicions left,** from reading alone. A machine whose interfaces keep changing, as with containers, starts afresh each time, and so may never dial cheaply. A reply
+to an echo can be forged from the local network, and buys a handshake there each time. UDP that is rationed to a trickle put the tunnel off for 47 and 67 s, and a little more might put it off for good.
+
+**What held.**
+
+| | Real; one run each |
+|---|---|
+| TCP, with UDP blocked and opened again in mid-transfer, or one of the two blocked at random | 27 s at most to the next edit |
+| TCP after outages of 5 to 153 s; after a kill of either end; after 40 s of sleep | 3 to 12 s, but for fault 2; 6 to 14 s; 0.7 s |
+| TCP with 3% loss; in a queue of 30 s on 22/88; behind mail that fills it | an edit in 3 s, 18 s and 50 s at most; a start behind the mail takes five minutes |
+| TCP through a fall from 5,000 to 88 kbit/s in mid-transfer | the first edit in 39 s, and then 3 s |
+| A proxy with an idle limit of 10 s; one that is stopped for a minute | 0.4 s; 1.2 s once it runs |
+| 2.4 kbit/s; 100 Mbit/s | an edit in 1.7 s, and 10 kB in 43 s; 18 MB in 4.7 s |
+| Caps of 50 and 100 kbit/s on a link of 5,000 | 48 and 97 |
+| Three laptops with nobody to reach; one whose only way was TCP. Clocks at ten times their speed | 2.7 MB a day for all three; 2.0 |
+| An IPv6-only peer and an IPv4-only one, through two hubs, with each restarted | 4.4 s at most |
+| Two fleets with the same names on one network, which swap addresses; a stranger who forges announcements | no text crossed; 1.2 s |
+| Two laptops that move six times between their ship and a network with no UDP | 27 s at most |
+| 8,000 half-finished TLS greetings from one host; echoes, noise and unknown versions | 5 MB more memory and 128 sockets, and a member got in; no reply longer than its cause |

@@ -11,6 +11,7 @@ lint: toolchain page
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/promises/planted/bugs.patch
+	patch --dry-run --force --quiet --fuzz=0 --strip=1 --input=rigs/promises/planted/liar.patch
 
 # The quick part of `make test`.
 check: lint

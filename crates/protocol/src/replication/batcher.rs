@@ -211,8 +211,18 @@ impl Batcher {
         }
     }
 
+    /// Whether the neighbour has been warned of this link's own queue.
+    pub fn is_warning(&self) -> bool {
+        self.warning.queued > 0
+    }
+
     /// Fills it up from the low-priority queue first.
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
+        self.send_changes(now, network);
+        self.end_warning(network);
+    }
+
+    fn send_changes(&mut self, now: Time, network: &mut Network) {
         let (documents, bytes) =
             self.low_priority.as_ref().map_or((1, 0), |low_priority| (low_priority.documents(), low_priority.bytes()));
         let waiting_bytes = self.batch_bytes() + bytes / LOW_PRIORITY_BYTES_PER_BYTE_SENT;
@@ -232,6 +242,9 @@ impl Batcher {
             self.end_batch(network);
             (self.last_batch, self.is_hurried) = (now, false);
         }
+    }
+
+    fn end_warning(&mut self, network: &mut Network) {
         if self.low_priority.is_none() {
             self.warning.queued = 0;
             self.warn(network);
@@ -253,11 +266,14 @@ impl Batcher {
 
     /// Sends it after the changes that came before it. Returns its size.
     pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
-        self.drain_low_priority(now, network);
-        self.send_batch(now, network);
+        while self.low_priority.is_some() || !self.changes.is_empty() {
+            self.send_changes(now, network);
+        }
         let bytes = store::encode(message);
         let len = bytes.len();
         self.transmit(bytes, network);
+        // Only now, since the message may say that there is more to come.
+        self.end_warning(network);
         len
     }
 

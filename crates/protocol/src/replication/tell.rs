@@ -40,7 +40,9 @@ impl Feed {
         // A peer that has not joined yet is nobody to be caught up with.
         let joining = !turn.cx.docs.progress.has_caught_up();
         let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
-        if count > 0 && turn.cx.now < self.told.progress_at {
+        // Paying the debt ends the warning, so this word must take its place at once.
+        let is_urgent = !self.owed.is_empty() && turn.batcher.is_warning();
+        if count > 0 && turn.cx.now < self.told.progress_at && !is_urgent {
             return;
         }
         // While nothing is owed this is put off again and again, so the neighbour hears only of a debt that lasts a

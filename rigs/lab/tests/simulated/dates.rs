@@ -88,3 +88,24 @@ fn a_laptop_that_wakes_calls_nothing_fresh_until_it_has_asked() {
     fleet.heal();
     assert!(fleet.run_until(is_fresh));
 }
+
+#[test]
+fn a_ship_knows_that_it_is_behind_at_every_moment_of_an_import() {
+    let (mut fleet, [base, _, _, ship]) = Fleet::with_text([0, 1, 2, 3], "ice");
+    let mut rng = SmallRng::seed_from_u64(1);
+    fleet.settle();
+    for number in 0..300 {
+        let (doc, text) = (number.to_string(), (0..4000).map(|_| rng.random_range('!'..='~')).collect::<String>());
+        fleet.create(base, &doc);
+        let empty = fleet.read(base, &doc).unwrap();
+        fleet.append_to(base, &empty, &text);
+        fleet.run_for(Duration::from_millis(2));
+    }
+    fleet.run_for(Duration::from_secs(2));
+    let health = |fleet: &mut Fleet| fleet.inspect(ship, |inspector| inspector.health()).unwrap();
+    while health(&mut fleet).documents < 300 {
+        let health = health(&mut fleet);
+        assert!(health.behind > 0, "it seems up to date with {} documents", health.documents);
+        fleet.run_for(Duration::from_millis(20));
+    }
+}

@@ -98,5 +98,7 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | A repaired base's markers are looked for every millisecond (fcb2790) | Yes: they now go within a second. | Nothing: with the fix taken out, it fails. | Kept. |
 | An edit has had time to leave only at the slowest rate that its link ever has | It knew no changes of rate. | In a scenario with a `link` event and a lost disk, an edit that a faster hour could have saved. | Kept. No scenario has both. |
 | Dialling through an outage is held to 20 kB, and no longer to 250 datagrams (3c61ede) | It counted small echoes as whole handshakes. | More datagrams, all small. | Kept. |
+| An edit that a whole document shows has been delivered, though the peer's version does not name it (5dcad22) | Yes: the promise is that it shows. | A version that lags without a reason. It must still catch up for the fleet to rest. | Kept, by reading alone. |
+| Another peer's new profile is not put down to a clone (5dcad22) | Yes: peers now record the rates that they find. | A change of the clone's, undone within the same 5 s as the other's. | Kept, by reading alone. |
 
 The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.

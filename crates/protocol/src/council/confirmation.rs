@@ -133,7 +133,8 @@ impl Confirmation {
         let (ledger, roster) = (&turn.ledger, turn.ledger.roster());
         let is_hopeless = match log.storage_id {
             Some(storage_id) => storage_id != turn.storage_id,
-            None => respondents.iter().any(|&respondent| !roster.is_member(respondent)),
+            // No neighbour's copy can mend a document that is ahead, until there is a later checkpoint.
+            None => turn.cx.is_ahead_of_ledger || respondents.iter().any(|&respondent| !roster.is_member(respondent)),
         };
         let is_restored = ledger.voters_index() == ledger.restored() && log.storage_id.is_some();
         let silent: Vec<_> = respondents.iter().filter(|respondent| !self.answers.contains_key(respondent)).collect();

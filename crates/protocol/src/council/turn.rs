@@ -33,6 +33,8 @@ pub struct Context<'a> {
     pub held: Index,
     /// `held` is not the newest checkpoint, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
+    /// It holds no checkpoint, and a document on its disk is from a later one than the ledger has.
+    pub is_ahead_of_ledger: bool,
     /// The next hop up the tree. None at its root.
     pub parent: Option<PeerId>,
     /// Who is in this tree.

@@ -130,6 +130,7 @@ impl Peer {
             });
 
             let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
+            let is_ahead_of_ledger = lacks_in_vain && held == Index(0) && self.is_ahead_of_ledger();
             let read_in_full = self.replica.documents.read_in_full();
             let (store, have) = (&mut self.env.store, self.replica.documents.have());
             let thinnest_kbit = self.network.thinnest_kbit();
@@ -143,6 +144,7 @@ impl Peer {
                     read: read_in_full,
                     held,
                     lacks_in_vain,
+                    is_ahead_of_ledger,
                     parent,
                     contact,
                     lag,
@@ -178,6 +180,11 @@ impl Peer {
             && self.me().is_some_and(Member::is_member)
             && !self.replica.net_changes.encoder.is_busy()
             && self.links.iter().all(|link| link.freshness(&self.network).is_none() || link.is_idle())
+    }
+
+    fn is_ahead_of_ledger(&self) -> bool {
+        let newest = self.council.ledger().map_or(Index(0), |ledger| ledger.newest().index);
+        self.replica.documents.catalog.iter().any(|(_, meta)| meta.least_base() > newest)
     }
 
     fn confirm(&mut self) {

@@ -5,7 +5,9 @@ use crate::lost_cut::fleet_whose_cut_is_at_sea;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
+use driftline_protocol::wait::{Cause, Work};
 
 fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
     fleet.losses(peer).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(had) if had.starts_with(text)))
@@ -188,6 +190,28 @@ fn a_lone_voter_whose_ledger_is_damaged_while_a_ship_is_removed_asks_for_a_resto
     assert!(fleet.run_until(|fleet| fleet.needs_restoring(ada)));
     fleet.agree(ada, Order::RestoreCouncil);
     assert!(fleet.run_until(Fleet::is_at_rest));
+}
+
+#[test]
+fn a_lone_voter_whose_documents_are_ahead_of_every_ledger_that_is_left_asks_for_a_restore() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let [ada, bo, camp] = [0, 1, 2];
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.settle();
+    fleet.append(bo, ", ice");
+    fleet.run_for(MOMENT);
+    fleet.isolate(&[ada]);
+    fleet.agree(ada, Order::Remove(vec![bo, camp]));
+    fleet.settle();
+    fleet.stop(ada);
+    assert!(fleet.damage(ada, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.start(ada);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.waits(ada, Work::Council), [(Cause::CopiedDisk, vec![])]);
+    fleet.agree(ada, Order::RestoreCouncil);
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert_eq!(fleet.text(ada), "wind 40 kn, ice");
 }
 
 #[test]

@@ -126,13 +126,13 @@ impl Timeline {
         self.troubles[peer].iter().all(|trouble| trouble.name == STALL)
     }
 
-    /// Each link that this site ever has.
-    pub fn links(&self, site: usize) -> impl Iterator<Item = LinkSpec> + '_ {
+    /// Each link that this site ever has, and from when.
+    pub fn links(&self, site: usize) -> impl Iterator<Item = (Time, LinkSpec)> + '_ {
         let later = self.cues.iter().filter_map(move |cue| match cue.action {
-            Action::SetLink { site: changed, link } if changed == site => Some(link),
+            Action::SetLink { site: changed, link } if changed == site => Some((cue.at, link)),
             _ => None,
         });
-        [self.layout.sites[site].group.link()].into_iter().chain(later)
+        [(START, self.layout.sites[site].group.link())].into_iter().chain(later)
     }
 
     fn build(scenario: &Scenario, with_stalls: bool) -> Timeline {

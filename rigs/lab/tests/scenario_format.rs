@@ -96,7 +96,7 @@ fn of_overlapping_link_events_the_latest_wins_and_the_peers_are_told_something_e
     let events = "events = [{ at = '10s', do = 'link', who = ['ship.0'], up_kbit = 22, down_kbit = 88, for = '30s' },
                             { at = '20s', do = 'link', who = ['ship.0'], up_kbit = 5, rtt = '1s', for = '10s' }]";
     let timeline = Timeline::new(&scenario(events, "told_kbit = 0\nqueue = '30s'"));
-    let links = Vec::from_iter(timeline.links(0).map(|link| (link.up_kbit, link.down_kbit, link.rtt.as_millis())));
+    let links = Vec::from_iter(timeline.links(0).map(|(_, link)| (link.up_kbit, link.down_kbit, link.rtt.as_millis())));
     assert_eq!(links, [(352, 352, 700), (22, 88, 700), (5, 88, 1000), (22, 88, 700), (352, 352, 700)]);
     assert_eq!(timeline.layout.group_of(0).configured_kbit(), [0, 0]);
 }

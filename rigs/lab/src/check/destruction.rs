@@ -7,15 +7,15 @@ use super::history::{Entry, Origin};
 use super::{Course, Evidence, Record, seconds, show};
 use crate::scenario::START;
 use crate::timeline::{Action, Timeline};
-use driftline_links::LinkSpec;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Span, Version};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 pub const GRACE: Duration = Duration::from_secs(10);
 
-/// What a backlog needs: its text and this much for each edit, at this share of the link's rate.
+/// What a backlog needs: its text and this much for each edit, at this share of the link's rate at the time.
 const BYTES_PER_EDIT: usize = 16;
 const SHARE_OF_LINK: f64 = 0.5;
 const LOCAL_KBIT: f64 = 100_000.0;
@@ -53,22 +53,27 @@ fn saved_by(record: &Record) -> impl Iterator<Item = Saved> {
 /// One failure for each lost disk that took an edit which should have been safe by then.
 pub fn failures(evidence: &Evidence, destroyed: &Version, Course { timeline, paths, grace }: Course) -> Vec<String> {
     let losses = losses(timeline);
+    let links = Vec::from_iter((0..timeline.layout.sites.len()).map(|site| Vec::from_iter(timeline.links(site))));
+    let link_changes = BTreeSet::from_iter(links.iter().flatten().map(|&(since, _)| since));
+    let link_at = |site: usize, at| links[site][links[site].partition_point(|&(since, _)| since <= at) - 1].1;
     let failure = |Loss { peer, during }: &Loss| {
         let (record, layout) = (&evidence.records[*peer], &timeline.layout);
         let lost = Some(record.saved.intersection(destroyed)).filter(|lost| !lost.is_empty())?;
         let site = &layout.sites[layout.peers[*peer].site];
-        let slowest = |site, way: fn(LinkSpec) -> u32| f64::from(timeline.links(site).map(way).min().unwrap_or(0));
-        let kbit_to = |other: usize| match (layout.peers[*peer].site, layout.peers[other].site) {
+        let kbit_to = |other: usize, at| match (layout.peers[*peer].site, layout.peers[other].site) {
             (here, there) if here == there => LOCAL_KBIT,
-            (here, there) => slowest(here, |link| link.up_kbit).min(slowest(there, |link| link.down_kbit)),
+            (here, there) => f64::from(link_at(here, at).up_kbit.min(link_at(there, at).down_kbit)),
         };
-        let outlets = paths.companions(*peer, START..during.end).filter_map(|(open, others)| {
+        let outlets = paths.companions(*peer, START..during.end).flat_map(|(open, others)| {
             let is_erased = |loss: &Loss| loss.during.start < open.end && open.start < loss.during.end;
             let survives = |other: &usize| {
                 evidence.looks[*other].is_some() && !losses.iter().any(|loss| loss.peer == *other && is_erased(loss))
             };
-            let kbit = others.filter(survives).map(kbit_to).reduce(f64::max)?;
-            Some((open, kbit * 125.0 * SHARE_OF_LINK))
+            let survivors = Vec::from_iter(others.filter(survives));
+            split_at(open, &link_changes).filter_map(move |part| {
+                let kbit = survivors.iter().map(|&other| kbit_to(other, part.start)).reduce(f64::max)?;
+                Some((part, kbit * 125.0 * SHARE_OF_LINK))
+            })
         });
         let mut edits = Vec::from_iter(site.peers.iter().flat_map(|&mate| saved_by(&evidence.records[mate])));
         edits.sort_by_key(|edit| edit.at);
@@ -83,6 +88,11 @@ pub fn failures(evidence: &Evidence, destroyed: &Version, Course { timeline, pat
         ))
     };
     losses.iter().filter_map(failure).collect()
+}
+
+fn split_at(whole: Range<Time>, cuts: &BTreeSet<Time>) -> impl Iterator<Item = Range<Time>> {
+    let ends = cuts.iter().copied().filter(move |&cut| whole.start < cut && cut < whole.end).chain([whole.end]);
+    ends.scan(whole.start, |start, end| Some(std::mem::replace(start, end)..end))
 }
 
 /// How many of the `edits` had time to leave through the `outlets`: times with a path, and their bytes per second.

@@ -89,7 +89,7 @@ impl World {
             |_| load.runs.choose(&mut rng).map(|run| (run.at, rng.random_range(0..layout.peers.len()), run.doc));
         let looks = (SPANS_FOR_REACH / layout.peers.len().pow(2)).clamp(*LOOKS_AT_REACH.start(), *LOOKS_AT_REACH.end());
         let shortest_latency =
-            |site| timeline.links(site).map(|link| link.rtt.as_micros() as u64 / 2).min().unwrap_or(0);
+            |site| timeline.links(site).map(|(_, link)| link.rtt.as_micros() as u64 / 2).min().unwrap_or(0);
         World {
             ask_reach_every: (scenario.ends() - START) / looks as u32 + Duration::from_micros(1),
             audits: (0..count).filter_map(audit).collect(),

@@ -48,6 +48,15 @@ fn a_lost_disk_excuses_only_what_had_no_time_to_leave() {
     assert!(!blames_a_lost_disk(&with_ship(&outage("46s"), "loss = 1")));
     assert!(!blames_a_lost_disk(&with_ship(&outage("40s"), "loss = 1\nup_kbit = 2")));
 
+    // A thin link is an excuse only while it lasts.
+    let thin = |from: &str, lasts: &str| {
+        let link = format!("{{ at = '{from}', do = 'link', who = ['ship'], up_kbit = 2, for = '{lasts}' }}");
+        events(&format!("{{ do = 'outage', who = ['ship'], for = '40s' }}, {link}"))
+    };
+    assert!(blames_a_lost_disk(&with_ship(&thin("10s", "31s"), "loss = 1")));
+    assert!(blames_a_lost_disk(&with_ship(&thin("50s", "5s"), "loss = 1")));
+    assert!(!blames_a_lost_disk(&with_ship(&thin("10s", "45s"), "loss = 1")));
+
     let cut_off = with_ship(&outage("55s"), "");
     assert!(cut_off.passed && cut_off.figures.destroyed >= 100, "{cut_off}");
 }

@@ -55,6 +55,7 @@ pub struct Outcome {
     /// From queueing a message until it arrives.
     pub median_delay: Duration,
     pub p99_delay: Duration,
+    pub longest_delay: Duration,
 }
 
 const BULK: Change = Change::Load(Load::Bulk);
@@ -96,8 +97,9 @@ impl Case {
         let [kbit, offered_kbit, returned_kbit, tcp_kbit] =
             [0, 1, 2, 3].map(|at| after[at].saturating_sub(before.0[at]) as f64 / 125.0 / (until - from) as f64);
         let delays = Some(&fleet.node(1).delays[before.1..]).filter(|delays| !delays.is_empty());
-        let [median_delay, p99_delay] = [0.5, 0.99].map(|share| delays.map_or(secs(9999), |all| quantile(all, share)));
-        Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay }
+        let [median_delay, p99_delay, longest_delay] =
+            [0.5, 0.99, 1.0].map(|share| delays.map_or(secs(9999), |all| quantile(all, share)));
+        Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay, longest_delay }
     }
 
     fn apply(&self, change: Change, fleet: &mut Fleet) {
@@ -143,6 +145,10 @@ pub fn all() -> Vec<(&'static str, Case)> {
         ("88, told 20,000, queue of 30 s", bulk(BACKUP, 20_000).queue(secs(30)).with(&[(0, BULK)], 30, 90)),
         ("from 20,000 to 88", bulk(STARLINK, 0).with(&[(0, BULK), (10, Link(BACKUP))], 40, 220)),
         ("from 352 to 2", bulk(CERTUS, 0).with(&[(0, BULK), (10, Link(PAGER))], 300, 900)),
+        ("from 352 to 2, queue of 10 s", bulk(CERTUS, 0).queue(secs(10)).with(&[(0, BULK), (10, Link(PAGER))], 30, 1230)),
+        ("from 352 to 2, queue of 10 s, at first", bulk(CERTUS, 0).queue(secs(10)).with(&[(0, BULK), (10, Link(PAGER))], 40, 160)),
+        ("from 352 to 2, queue of 60 s, at first", bulk(CERTUS, 0).queue(secs(60)).with(&[(0, BULK), (10, Link(PAGER))], 60, 180)),
+        ("from 352 to 88", bulk(CERTUS, 0).with(&[(0, BULK), (10, Link(BACKUP))], 40, 220)),
         ("from 88 to 20,000", bulk(BACKUP, 0).with(&[(0, BULK), (60, Link(STARLINK))], 70, 90)),
         ("from 50 to 700 ms, told", bulk(LEO, 352).with(&[(0, BULK), (10, Link(CERTUS))], 25, 60)),
         ("from 50 to 700 ms, 1% loss", bulk(LEO, 0).with(&[(0, BULK), (10, Link(const { lossy(0.01) }))], 25, 60)),
@@ -176,7 +182,7 @@ fn awkward_links() {
     for (name, case) in all().into_iter().filter(|(name, _)| wanted.is_empty() || *name == wanted) {
         let mut runs = [1, 2, 3].map(|seed| case.run(seed));
         runs.sort_by(|one, other| one.kbit.total_cmp(&other.kbit));
-        let Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay } = runs[1];
+        let Outcome { kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay, p99_delay, .. } = runs[1];
         let figures =
             [kbit, offered_kbit, returned_kbit, tcp_kbit, median_delay.as_secs_f64(), p99_delay.as_secs_f64()];
         println!("{name:48}{}", figures.map(|figure| format!("{figure:9.2}")).concat());

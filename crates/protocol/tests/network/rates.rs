@@ -50,6 +50,29 @@ fn a_failover_is_followed_either_way() {
     check("stream, from 352 to 10", |outcome| outcome.kbit > 7.0 && outcome.p99_delay < secs(12));
 }
 
+/// Answers take so long that the session stalls again and again.
+#[test]
+fn a_fall_to_a_trickle_is_not_taken_for_a_run_of_outages() {
+    for name in ["from 352 to 2, queue of 10 s, at first", "from 352 to 2, queue of 60 s, at first"] {
+        check(name, |outcome| outcome.offered_kbit < 3.0);
+    }
+}
+
+#[test]
+fn a_backup_with_a_long_route_is_not_overfilled_again_and_again() {
+    for name in ["from 352 to 88", "from 20,000 to 88"] {
+        check(name, |outcome| outcome.kbit > 78.0 && outcome.median_delay < secs(2));
+    }
+}
+
+/// The stream is in order, so what had set out when the link failed over has to cross the slow one first.
+#[test]
+fn late_answers_do_not_put_ever_more_ahead_of_an_edit() {
+    check("from 20,000 to 88", |outcome| outcome.longest_delay < secs(110));
+    check("from 352 to 2", |outcome| outcome.longest_delay < secs(660));
+    check("from 352 to 2, queue of 10 s", |outcome| outcome.longest_delay < secs(480));
+}
+
 #[test]
 fn a_longer_route_is_not_taken_for_a_queue() {
     check("from 50 to 700 ms, told", fills(352.0));

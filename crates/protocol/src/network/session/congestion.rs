@@ -7,8 +7,9 @@
 //! Every reduction is a **trial**. The session pauses until its own packets have left the queue, and the next one shows
 //! what delay remains. That is the route's, or another sender's, and becomes the [`Path`]'s floor: the delay from which
 //! our own queue is measured. If the reduction did not help, it is undone. The session may then queue as much as the
-//! others do, which gives it about an equal share.
+//! others do, which gives it about an equal share. Only a [`Collapse`] needs no trial.
 
+use super::collapse::Collapse;
 use super::growth::Growth;
 use super::outbox::Feedback;
 use super::pace::{Pacer, TurnLength};
@@ -115,6 +116,7 @@ pub struct Congestion {
     /// When the current run of samples that waited too long began.
     queued_since: Option<Sample>,
     loss: LossTally,
+    collapse: Collapse,
     overflows: u32,
     trial: Option<Trial>,
     /// How many of this peer's sessions wait in a queue, which may well be the same. Together they take one share.
@@ -143,6 +145,7 @@ impl Congestion {
             backlog: BacklogPeriod::default(),
             queued_since: None,
             loss: LossTally::default(),
+            collapse: Collapse::default(),
             overflows: 0,
             trial: None,
             queueing_sessions: 1,
@@ -249,7 +252,9 @@ impl Congestion {
         self.round.delivered_bytes += feedback.delivered_bytes;
         self.round.delivered_packets += feedback.delivered_packets;
         self.round.lost_packets += feedback.lost_packets;
-        if self.trial.is_some() {
+        if let Some(delivery_rate) = self.collapse.observe(&sample, &self.pacer, self.path.others_queue()) {
+            self.start_over(delivery_rate);
+        } else if self.trial.is_some() {
             self.judge_trial(now, &sample, feedback);
         } else if let Some((signal, since, delivery_rate)) = self.find_signal(&sample, feedback) {
             self.reduce(now, signal, since, delivery_rate);
@@ -306,13 +311,25 @@ impl Congestion {
         if is_measured {
             self.capacity = self.pacer.bytes_per_second();
         }
-        // If the queue empties whenever we pause, it was we who filled it, by sending more than arrived.
-        let peak = if self.is_shared() { before.0 } else { delivery_rate.min(rate) };
+        let peak = match signal {
+            // If the queue empties whenever we pause, it was we who filled it, by sending more than arrived.
+            _ if !self.is_shared() => delivery_rate.min(rate),
+            // The others may be only a long route, and then the old rate would just fill the queue again.
+            Signal::Queue(_) => before.0.min(delivery_rate * 5 / 4),
+            _ => before.0,
+        };
         self.overflows = if matches!(signal, Signal::Overflow) && self.is_shared() { self.overflows + 1 } else { 0 };
         let delivery_rate = self.overflows.is_multiple_of(OVERFLOWS_PER_PAUSE).then_some(delivery_rate.max(1));
         self.trial = Some(Trial { signal, before, delivery_rate, peak, resumes_at: now, has_resumed: false });
         (self.growth, self.queued_since) = (Growth::CAUTIOUS, None);
         self.loss = LossTally { usual: self.loss.usual, ..LossTally::default() };
+    }
+
+    /// It is another link now, so there is no rate to go back to, and nothing left to try.
+    fn start_over(&mut self, delivery_rate: u64) {
+        self.set_rate(delivery_rate * 9 / 10);
+        self.capacity = self.pacer.bytes_per_second();
+        (self.trial, self.growth, self.queued_since) = (None, Growth::CAUTIOUS, None);
     }
 
     /// Pauses until a little less is in flight than an empty link holds.

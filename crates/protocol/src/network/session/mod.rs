@@ -3,6 +3,7 @@
 //! It survives any outage: nothing times out, and since [`Session::room`] closes when acknowledgements stop, little is
 //! held meanwhile. It ends only when one end says so, or restarts.
 
+mod collapse;
 mod congestion;
 mod growth;
 mod inbox;
@@ -91,14 +92,19 @@ impl Session {
             transfer_since: None,
             sent_bytes: 0,
         };
-        session.size_window();
+        session.size_window(0);
         session
     }
 
-    fn size_window(&mut self) {
+    fn size_window(&mut self, delivered_bytes: u64) {
         self.liveness.suit_probes_to(self.bytes_per_second().div_ceil(125) as u32, self.rtt.usual());
-        let window_bytes =
+        let mut window_bytes =
             self.congestion.window_bytes(ack_delay(self.local), ACK_EVERY_BYTES as u64, self.lag().min(WINDOW_LAG));
+        // Late answers widen the window. But they may mean a failover, after which all that was sent holds up what follows.
+        // So a window that is in use widens only as fast as bytes arrive.
+        if self.outbox.unacknowledged_bytes() > self.window_bytes / 2 {
+            window_bytes = window_bytes.min(self.window_bytes + delivered_bytes);
+        }
         self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
     }
 
@@ -288,7 +294,7 @@ impl Session {
                 self.congestion.forget_losses(now);
             }
             self.guard.observe(feedback.delivered_packets, feedback.lost_packets);
-            self.size_window();
+            self.size_window(feedback.delivered_bytes);
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
             self.liveness.confirm(overdue_at.max(now) + ack_delay(self.local));
         }

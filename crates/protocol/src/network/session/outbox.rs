@@ -90,6 +90,11 @@ impl Outbox {
         self.end() - self.fresh + self.lost.iter().map(|bytes| bytes.end - bytes.start).sum::<u64>()
     }
 
+    /// What has set out, and is in flight or has to go again.
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.fresh - self.through
+    }
+
     pub fn flight_bytes(&self) -> u64 {
         self.flight_bytes
     }

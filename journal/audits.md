@@ -200,7 +200,7 @@ every text with that record at the end. None was lost, doubled or changed: all 8
 | 5 | `status` showed part of a proxy's password, if that had an `@`, a `/` or a `#`. | That part was taken for the proxy's name. | It says where the proxy is set, and not what it is. |
 | 6 | A proxy that agreed and then passed nothing cost 265 s after it was well again. | A tunnel that was opening barred the next, for five minutes. | For 40 s. |
 | 7 | A fleet on one private network had no fallback to TCP. | Tunnels went only to public addresses. | They follow the plan's rule. 24 s. |
-| 8 | After a fall from 352 to 2.4 kbit/s in a catch-up, the sender kept its rate for two minutes, and an edit to an open document took over 200 s. | Not traced to the end. A packet takes seconds, so the session stalls, and each stall sends the whole window again. | Open, and [a stated limit](../docs/network.md#limits). |
+| 8 | After a fall from 352 to 2.4 kbit/s in a catch-up, the sender kept its rate for two minutes, and an edit to an open document took over 200 s. | A packet takes seconds, so the session stalls, and it took its own queue for another's. | [The rate follows](link-rate.md#a-fall-to-a-trickle) within 20 s. The edit's wait is [a stated limit](../docs/network.md#limits). |
 
 Faults 1 and 3 have cases in `rigs/networks`, and 4 to 7 have tests in `make test`. Each was seen to fail without its fix. The fuzzer draws none of the first seven, since it has no transport.
 

@@ -74,6 +74,33 @@ less, so the first went. The old controller had 2.0 s there.
 **A narrow path** first shrank its packets after three losses. On 2 kbit/s that took 22 s, and a guest leaves its host after 20, so
 the fuzzer found removed peers that never came home. Now what was lost goes again in small packets at once.
 
+## A fall to a trickle
+
+On real kernels, [an audit](audits.md#real-networks) saw a session keep its rate for two minutes after a fall from 352 to 2.4 kbit/s. Our guess was that each stall
+wiped the evidence of loss. A trace showed more. While a trial waits for its answer, no other sign is read. The answer then came through our own
+queue, so the cut was undone, that queue became the floor, and the window tripled. Three changes followed:
+
+- **A collapse** (`session/collapse.rs`) is read from the spacing of arrivals, whether or not the session has stalled or a trial is pending. Stalls are handled as before.
+  At first it also fired behind TCP's bursts in a queue of 30 s, and our share of 88 kbit/s fell from 25 to 19. So it must last a quarter of the others' queue.
+- **The peak** after a cut for delay is five fourths of what arrived. It was up to twice that if the link seemed shared, as any route of over 800 ms does.
+- **A window in use** passes its widest so far only by the bytes that arrive.
+
+| Simulated; kbit/s, or the longest delay | Before | Now | If a window never widens faster than bytes arrive |
+|---|--:|--:|--:|
+| Sent in the two minutes from 50 s after a fall from 352 to 2, with a queue of 60 s | 41.8 | 2.3 | 2.0 |
+| From 352 to 88, we get | 75 | 80 | 81 |
+| From 20,000 to 88 | 146 s | 100 s | 60 s |
+| From 352 to 2 | 845 s | 617 s | 522 s |
+| The same, with a queue of 10 s | 1,168 s | 425 s | 425 s |
+| On 88 beside TCP, with a queue of 30 s, we get | 25 | 25 | 15 |
+
+The last column is the commit "Notice a link that has become many times slower, and widen a window only as bytes arrive". It lost for its last row: beside TCP
+the window has to follow the floor at once. No rule for the window can remove the wait, since the stream is in order and a round trip's worth has set out before
+anything is known. That would take a second stream for open documents.
+
+On real kernels the rate now falls to 2 kbit/s within 20 s, in two runs. After a fall to 88 it swings between about 70 and 110, where the audit saw 55 and 140. But if the fall
+comes at a bad moment, the first minute is no better than it was, and in two runs of four it was worse.
+
 ## A hub that is no hub
 
 The plan makes hubs of the sites that claim the highest rates, so ten thin sites that are told 20 Mbit/s take over `peak-short`'s

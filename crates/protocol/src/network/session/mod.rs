@@ -66,6 +66,7 @@ pub struct Session {
     rtt: Rtt,
     liveness: Liveness,
     window_bytes: u64,
+    widest_window_bytes: u64,
     our_lag: Duration,
     their_lag: Duration,
     /// When the sender began on something that takes many messages.
@@ -87,6 +88,7 @@ impl Session {
             rtt: Rtt::new(terms.rtt),
             liveness: Liveness::new(now, terms.dials, terms.local),
             window_bytes: 0,
+            widest_window_bytes: 0,
             our_lag: Duration::ZERO,
             their_lag: Duration::ZERO,
             transfer_since: None,
@@ -101,11 +103,12 @@ impl Session {
         let mut window_bytes =
             self.congestion.window_bytes(ack_delay(self.local), ACK_EVERY_BYTES as u64, self.lag().min(WINDOW_LAG));
         // Late answers widen the window. But they may mean a failover, after which all that was sent holds up what follows.
-        // So a window that is in use widens only as fast as bytes arrive.
+        // So a window that is in use breaks new ground only as fast as bytes arrive.
         if self.outbox.unacknowledged_bytes() > self.window_bytes / 2 {
-            window_bytes = window_bytes.min(self.window_bytes + delivered_bytes);
+            window_bytes = window_bytes.min(self.widest_window_bytes + delivered_bytes);
         }
         self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
+        self.widest_window_bytes = self.widest_window_bytes.max(self.window_bytes);
     }
 
     pub fn allow_for_our_lag(&mut self, lag: Duration) {

@@ -94,7 +94,7 @@ queue, so the cut was undone, that queue became the floor, and the window triple
 | The same, with a queue of 10 s | 1,168 s | 425 s | 425 s |
 | On 88 beside TCP, with a queue of 30 s, we get | 25 | 25 | 15 |
 
-The last column is the commit "Notice a link that has become many times slower, and widen a window only as bytes arrive". It lost for its last row: beside TCP
+The last column is commit 79b1dfa. It lost for its last row: beside TCP
 the window has to follow the floor at once. No rule for the window can remove the wait, since the stream is in order and a round trip's worth has set out before
 anything is known. That would take a second stream for open documents.
 

@@ -56,7 +56,9 @@ impl SavedLedger {
     }
 
     pub fn save(&mut self, store: &mut Store, ledger: &Ledger) {
-        if self.room_bytes == 0 {
+        // What a lone voter decides is on no other disk, so it must not rest on lines that may have been damaged unnoticed.
+        let has_new_lone_voter = ledger.voters().len() == 1 && ledger.voters_index() > self.index;
+        if self.room_bytes == 0 || has_new_lone_voter {
             let whole = SavedLedger::default().line(ledger);
             self.room_bytes = whole.len() * GROWTH;
             store.put(SLOT, &whole);

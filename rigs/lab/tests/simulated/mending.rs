@@ -6,8 +6,10 @@ use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::config::Thresholds;
+use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
+use std::time::Duration;
 
 fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
     fleet.losses(peer).iter().any(|loss| matches!(&loss.what, Lost::GivenUp(had) if had.starts_with(text)))
@@ -212,6 +214,27 @@ fn a_lone_voter_whose_documents_are_ahead_of_every_ledger_that_is_left_asks_for_
     fleet.agree(ada, Order::RestoreCouncil);
     assert!(fleet.run_until(Fleet::is_at_rest));
     assert_eq!(fleet.text(ada), "wind 40 kn, ice");
+}
+
+#[test]
+fn unnoticed_damage_to_a_ledger_takes_nothing_that_its_peer_later_decides_alone() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2], "wind 40 kn") });
+    let [ada, bo, camp] = [0, 1, 2];
+    fleet.agree(ada, Order::SetVoters(vec![ada, bo]));
+    fleet.settle();
+    // The ledger is written afresh after a start, and the edits push it out of the log.
+    restart(&mut fleet, ada);
+    fleet.run_for(Duration::from_secs(20));
+    (0..20).for_each(|_| fleet.append(ada, ", ice"));
+    assert!(fleet.damage(ada, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.agree(ada, Order::SetVoters(vec![ada]));
+    fleet.run_to_the_moment(|fleet| fleet.voters(ada) == Some(vec![ada]));
+    fleet.isolate(&[ada]);
+    fleet.agree(ada, Order::Remove(vec![bo, camp]));
+    fleet.crash(ada, Crash::Kill);
+    fleet.start(ada);
+    assert_eq!(fleet.standing(ada, bo), Some(Standing::Removed));
+    fleet.assert_promises_kept();
 }
 
 #[test]

@@ -227,3 +227,6 @@ to an echo can be forged from the local network, and buys a handshake there each
 | Two fleets with the same names on one network, which swap addresses; a stranger who forges announcements | no text crossed; 1.2 s |
 | Two laptops that move six times between their ship and a network with no UDP | 27 s at most |
 | 8,000 half-finished TLS greetings from one host; echoes, noise and unknown versions | 5 MB more memory and 128 sockets, and a member got in; no reply longer than its cause |
+
+**Again,** after the last of these fixes, at c1d3027: thirty of the cases, and the 24 of `rigs/networks`. In the 23 that ran to a comparison, all 2,820 confirmed edits were on every peer, once.
+Faults 1 to 7 stayed mended. After the fall to 2.4 kbit/s the rate followed, and an edit still took over 200 s. The first edit after the fall on TCP took 82 s, and one after a move 30 s.

@@ -25,6 +25,9 @@ got any edit. Copies with equal settings would not have changed the roster anywa
 each start, and a parent that sees a replaced start come back says so in its welcome. Only a link that has carried a packet
 counts, since a join may be a straggler. Copies with equal settings under different parents are still not noticed.
 
+A copy of the tree's root has no parent, and the fuzzer found one that went unnoticed while its children changed between the two every few
+seconds. So a welcome carries that number too, and a child that has seen one start replace another says so in its next join.
+
 ## A taken name
 
 The denial was dropped, and took the new site and address with it. We did not need the denial: the roster shows who has the

@@ -51,7 +51,9 @@ pub struct Handshake {
     up_kbit: Option<u32>,
     start: StartId,
     joining: Option<Joining>,
+    /// Of its children, and of its parents.
     pub starts: Starts,
+    pub parent_starts: Starts,
     pub guests: Guests,
 }
 
@@ -65,8 +67,13 @@ impl Handshake {
             start: StartId(rng.random()),
             joining: None,
             starts: Starts::default(),
+            parent_starts: Starts::default(),
             guests: Guests::default(),
         }
+    }
+
+    pub fn start(&self) -> StartId {
+        self.start
     }
 
     pub fn joining(&self) -> Option<&Joining> {
@@ -78,7 +85,8 @@ impl Handshake {
         let (nonce, end) = (joiner.nonce, self.end);
         let answer = match self.accept(now, neighbours, joiner, rng) {
             Some(session) => {
-                Control::Welcome { nonce, session, end, has_twin: self.starts.was_replaced(&joiner.key, joiner.start) }
+                let has_twin = self.starts.replaced(&joiner.key) == Some(joiner.start);
+                Control::Welcome { nonce, start: self.start, session, end, has_twin }
             }
             None => Control::Refuse { nonce },
         };
@@ -141,6 +149,7 @@ impl Handshake {
             rtt_micros: rtt.as_micros() as u32,
             insists: offer.is_full,
             invitation: neighbours.topology.invitation(),
+            replaced: self.parent_starts.replaced(&key),
         };
         self.joining = Some(Joining {
             key,

@@ -1,7 +1,7 @@
 //! Noticing two processes with one key, as when a peer's folder has been copied.
 //!
-//! A key has one link, so each one's join ends the other's, and neither gets anything done. Their parent can tell: a
-//! start that has been replaced by another never comes back.
+//! A key has one link, so each one's join ends the other's, and neither gets anything done. Their parent can tell, and
+//! so can a child that goes back and forth between them: a start that has been replaced by another never comes back.
 
 use crate::identity::Key;
 use rustc_hash::FxHashMap;
@@ -14,7 +14,7 @@ pub struct StartId(pub u32);
 /// No network delivers this many joins of a start after its end.
 const MANY_JOINS: u8 = 16;
 
-/// For each member that has been a child.
+/// For each member that has been a neighbour.
 #[derive(Default)]
 pub struct Starts(FxHashMap<Key, Succession>);
 
@@ -45,8 +45,9 @@ impl Starts {
         }
     }
 
-    pub fn was_replaced(&self, key: &Key, start: StartId) -> bool {
-        self.0.get(key).is_some_and(|known| known.before == Some(start))
+    /// The start that was in use before the present one.
+    pub fn replaced(&self, key: &Key) -> Option<StartId> {
+        self.0.get(key)?.before
     }
 }
 
@@ -61,7 +62,7 @@ mod tests {
             let (mut starts, key, [original, copy]) = (Starts::default(), profile(1).key, [1, 2].map(StartId));
             let mut is_told = false;
             for _ in 0..joins {
-                is_told |= starts.was_replaced(&key, original);
+                is_told |= starts.replaced(&key) == Some(original);
                 starts.note_join(key, original);
                 starts.note_in_use(key, original);
                 starts.note_join(key, copy);

@@ -55,7 +55,7 @@ pub struct Upkeep {
     crew: Crew,
     pub gauge: Gauge,
     pub catch_up: CatchUp,
-    /// A parent has seen another process with this peer's key.
+    /// A neighbour has seen another process with this peer's key.
     pub has_twin: bool,
     rng: SmallRng,
 }
@@ -119,13 +119,18 @@ impl Upkeep {
                     neighbours.upkeep_at = now;
                 }
             }
-            Control::Join { nonce, start, end, rtt_micros, insists, invitation } => {
+            Control::Join { nonce, start, end, rtt_micros, insists, invitation, replaced } => {
+                self.has_twin |=
+                    replaced == Some(self.handshake.start()) && neighbours.topology.member(&from).is_some();
                 let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
                 let joiner = Joiner { key: from, nonce, start, end, rtt, insists, invitation };
                 self.handshake.answer(now, neighbours, &joiner, &mut self.rng);
             }
-            Control::Welcome { nonce, session, end, has_twin } => {
-                self.has_twin |= has_twin && self.handshake.is_awaited(from, nonce);
+            Control::Welcome { nonce, start, session, end, has_twin } => {
+                if self.handshake.is_awaited(from, nonce) {
+                    self.has_twin |= has_twin;
+                    self.handshake.parent_starts.note_in_use(from, start);
+                }
                 self.handle_welcome(now, neighbours, from, nonce, session, end)
             }
             Control::Refuse { nonce } => {

@@ -149,9 +149,12 @@ pub enum Control {
         insists: bool,
         /// From a peer that its own roster lacks.
         invitation: Option<Invitation>,
+        /// A start of the receiver's that once welcomed the sender, before another did.
+        replaced: Option<StartId>,
     },
     Welcome {
         nonce: u32,
+        start: StartId,
         session: SessionId,
         end: End,
         /// Another process with the joiner's key has had the link since it last did.

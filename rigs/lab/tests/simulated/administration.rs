@@ -241,3 +241,19 @@ fn a_member_that_is_taken_for_removed_is_found_by_any_peer_of_a_group_that_is_cu
     fleet.settle();
     assert_eq!(fleet.standing(mate, camp), Some(Standing::Member));
 }
+
+#[test]
+fn a_copy_of_the_root_is_noticed_though_neither_ever_has_a_parent() {
+    for wait_ms in [0, 370, 1900, 5300] {
+        let (mut fleet, [root, ..]) = with_voters([0, 0, 1, 2], &[2, 3]);
+        fleet.run_for(Duration::from_millis(wait_ms));
+        // With no council, the roster cannot show it either.
+        fleet.isolate(&[3]);
+        let copy = fleet.backup(root);
+        fleet.start_twin(root, &copy);
+        fleet.run_for(Duration::from_secs(120));
+        let is_noticed = fleet.stated_by(root).iter().any(|wait| wait.cause == Cause::Cloned)
+            || fleet.waits_of_twin().iter().any(|wait| wait.reason.cause == Cause::Cloned);
+        assert!(is_noticed, "after {wait_ms} ms");
+    }
+}

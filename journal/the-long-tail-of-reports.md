@@ -25,6 +25,7 @@ Each has a scripted test that fails without its fix.
 | `moved`, of an insert that need not have moved (2022844870, 1257982015). | An insert that the fleet had seen passed what others had typed in its gap. One that followed it, and was issued first, did not. | An insert passes that text if anything seen stands on its left in the gap. |
 | No report (682096131). | A removed peer compacted its journal, in order to send a shipmate a base. Only the background compactor knew not to. | Every compaction keeps what is owed a report. |
 | `exact`, after a second removal (682090373). | What the first return had found counted only if the fleet lacked the edit at the *last* removal. | It always counts. |
+| `exact`, after a second removal (4081114598). | The look itself passed over edits that the fleet had by the last removal, if the peer had read of that first. | It goes by the removal that its return ended. |
 | `exact`, of an edit that did nothing (2022859525). | Its outcome depended on the way that it came home, and damage had taken the receipt that a second report needs. | It is always `already-gone`. |
 | A thief's empty document on some peers only (3606344464). | Damage had it fetched as an empty base, which looks like that of any empty document. | The peer creates it for all, as it did when the creation was lost. |
 | A peer held a checkpoint whose documents it lacked (3831949588). | It had one base of a lost cut. The leader had never heard of the others, and so owed nothing. | Nobody is told that it holds a checkpoint which a write-off has passed. |

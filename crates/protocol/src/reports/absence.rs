@@ -13,6 +13,8 @@ pub(super) struct Absence {
     /// This peer's first removal since the last admission that it has heeded. The fleet had least of its edits then.
     pub(super) first_removal: Option<Epoch>,
     pub(super) last_removal: Option<Epoch>,
+    /// The removal that its newest return ended. It may have been removed again since.
+    pub(super) returned_from: Option<Epoch>,
     /// Those who have been out of the fleet at some time since its last removal.
     absent: BTreeSet<PeerId>,
 }
@@ -21,6 +23,8 @@ impl Absence {
     pub(super) fn read(&mut self, ledger: &Ledger, me: PeerId, admitted: Index) {
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me));
         self.last_removal = ours.clone().find(|epoch| epoch.event == EpochKind::Removed).cloned();
+        let mut before_return = ours.clone().skip_while(|epoch| epoch.event != EpochKind::Returned);
+        self.returned_from = before_return.find(|epoch| epoch.event == EpochKind::Removed).cloned();
         if let Some(removal) = &self.last_removal {
             let later = ledger.history().iter().rev().take_while(|epoch| epoch.index >= removal.index);
             let returned = later.filter(|epoch| epoch.event == EpochKind::Returned).flat_map(|epoch| &epoch.peers);

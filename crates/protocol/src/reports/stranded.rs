@@ -27,14 +27,15 @@ impl Reports {
     /// Notes what this peer's stranded changes have run into, once after each admission. Another peer may issue them,
     /// and by the time that they are reported the markers may have gone.
     pub fn judge_stranded(&mut self, env: &mut Env, documents: &mut Documents) {
+        let Some(removal) = &self.absence.returned_from else { return };
         let (held, admitted) = (documents.progress.held().index, documents.progress.admitted());
         if held < admitted || std::mem::replace(&mut self.done.judged_after, admitted) == admitted {
             return;
         }
         for doc in Vec::from_iter(documents.stranded.docs().filter(|&doc| documents.has_stranded_own(doc))) {
             let mut changes = stranded::changes(&mut env.store, doc);
-            let own_side = self.absence.own_side(documents, &changes, self.absence.last_removal.as_ref());
-            changes.retain(|change| documents.is_ours(change.span()) && self.absence.fleet_lacked(change.span()));
+            let own_side = self.absence.own_side(documents, &changes, Some(removal));
+            changes.retain(|change| documents.is_ours(change.span()) && !removal.held.covers(change.span()));
             let is_due = !changes.is_empty() && documents.is_whole(doc);
             let Some(copy) = is_due.then(|| documents.fleet_copy(env, doc)).flatten() else { continue };
             let mut conflicts = documents.stranded[doc].provenance.conflicts.clone();

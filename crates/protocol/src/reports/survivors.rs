@@ -25,6 +25,7 @@ impl Reports {
     pub fn read_return(&mut self, env: &mut Env, documents: &mut Documents, ledger: &Ledger, me: &Member) {
         // What is due from its last return must not wait for another, by when the markers may have gone.
         self.report_survivors(env, documents, me);
+        self.judge_stranded(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
         if me.standing.is_final() {

@@ -526,3 +526,42 @@ fn an_edit_whose_stranded_entry_is_damaged_stays_in_the_text_and_the_damage_is_r
     assert!(fleet.text(ship).contains(" Ice.") && !fleet.losses(ship).is_empty());
     fleet.assert_promises_kept();
 }
+
+/// The mate's claim says `exact`, and the markers have gone by the ship's second return.
+#[test]
+fn a_stranded_edit_is_looked_at_though_the_fleet_had_it_by_the_time_of_a_second_removal() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.settle();
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.connect(&[0, 1, 2, mate]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+
+    fleet.connect(&[0, 1, 2, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.crash(ship, Crash::PowerLoss);
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.keep_away(None);
+    fleet.settle();
+
+    fleet.isolate(&[1]);
+    fleet.connect(&[1, mate]);
+    assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Removed)));
+    fleet.start(ship);
+    fleet.connect(&[1, ship, mate]);
+    // Too short for a refresh, which would look too.
+    fleet.run_for(Duration::from_secs(20));
+    fleet.heal();
+    fleet.settle();
+    assert!(outcomes(&mut fleet, ship).contains(&("".into(), AlreadyGone)));
+    fleet.assert_promises_kept();
+}

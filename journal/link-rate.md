@@ -101,6 +101,22 @@ anything is known. That would take a second stream for open documents.
 On real kernels the rate now falls to 2 kbit/s within 20 s, in two runs, though in the one that ran long enough an edit still took 410 s. After a fall to 88 it swings between about 70 and 110, where the audit saw 55 and 140. But if the fall
 comes at a bad moment, the first minute is no better than it was, and in two runs of four it was worse. Simulated `peak-short` went from 2.21 s and 3.53 bytes to 2.20 s and 3.52.
 
+## A share that hung on five bytes
+
+Five more bytes in a welcome took our share beside a joining download from over 88 kbit/s to 60. The test's three seeds had hidden how much
+depends on the moment at which the download joins, since they hardly move it. So we tried twenty moments (**simulated**, on 352 kbit/s).
+
+| Our share in kbit/s | Least | Median | TCP's least |
+|---|--:|--:|--:|
+| As it was | 42 | 105 | 163 |
+| A queue on a shared link reduces the rate to no less than 1.2 times what arrives | 67 | 105 | 163 |
+| **On a shared link the rate grows until the whole tolerated queue is used, and not half** | 99 | 134 | 149 |
+| Both | 90 | 140 | 172 |
+
+We first blamed two deep reductions during TCP's slow start, but softening those changed little. The cause was that we stood still for half of
+each of TCP's cycles. A short queue does not count as shared, so TCP keeps its part there. Behind a queue of 30 s on 88 kbit/s, either side can still fall just
+under a quarter, in about one start of ten.
+
 ## A hub that is no hub
 
 The plan makes hubs of the sites that claim the highest rates, so ten thin sites that are told 20 Mbit/s take over `peak-short`'s

@@ -58,7 +58,7 @@ pub struct Outcome {
     pub longest_delay: Duration,
 }
 
-const BULK: Change = Change::Load(Load::Bulk);
+pub const BULK: Change = Change::Load(Load::Bulk);
 
 impl Case {
     /// A minute of bulk, after ten seconds for the rate to be found.

@@ -1,6 +1,6 @@
 //! A link finds its rate, follows it, shares it, and gets through on any path. `cases.rs` has the links.
 
-use crate::cases::{BACKUP, CERTUS, Outcome, SHORE, all};
+use crate::cases::{BACKUP, BULK, CERTUS, Case, Change, Outcome, SHORE, all};
 use crate::fleet::{Fleet, SHIP, Site, ms, secs};
 use crate::node::Load;
 
@@ -98,6 +98,15 @@ fn beside_tcp_each_gets_at_least_half_of_an_equal_share() {
         ("20,000 behind a download, queue of 0.1 s", 20_000.0),
     ];
     cases.into_iter().for_each(|(name, kbit)| check(name, |outcome| outcome.kbit.min(outcome.tcp_kbit) > kbit / 4.0));
+}
+
+#[test]
+fn the_share_does_not_hang_on_the_moment_at_which_a_download_joins() {
+    for at in 30..40 {
+        let changes = vec![(0, BULK), (at, Change::Download)].leak();
+        let outcome = Case::bulk(CERTUS, 0).with(changes, at + 30, at + 150).run(at);
+        assert!(outcome.kbit.min(outcome.tcp_kbit) > 352.0 / 4.0, "at {at} s: {outcome:?}");
+    }
 }
 
 #[test]

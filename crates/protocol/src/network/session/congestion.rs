@@ -380,7 +380,9 @@ impl Congestion {
         if queue > self.slight_queue() {
             self.growth.slow_down();
         }
-        if queue > (self.tolerated_queue() + self.noise()) / 2 || self.loss.heavy_since.is_some() {
+        // TCP grows until the queue overflows, and would get most of the link if we stopped halfway.
+        let most = self.tolerated_queue() + self.noise();
+        if queue > if self.is_shared() { most } else { most / 2 } || self.loss.heavy_since.is_some() {
             return;
         }
         if self.backlog.until >= self.last_round.sent_from {

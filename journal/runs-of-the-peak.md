@@ -39,3 +39,32 @@ Four earlier comparisons on the same kind of machine, also in turns:
 | 45 s of outages and a minute's surge, against 877df00 | 3.92, 3.22, 3.94 s | 2.08, 2.37, 2.17 s |
 
 We never found out why 56086ec was worse. The last was stopped too soon for cleanup, and failed that gate on both sides.
+
+## Since 9923177
+
+The log's copy, parity and the scrub came after that commit. `peak-short` in the same way, three runs of each, before the presumed cut:
+
+| | `delay_p99` | `save_p99` | `bytes_per_edit` |
+|---|--:|--:|--:|
+| 9923177 | 2.38, 2.40, 2.38 s | 32, 54, 14 ms | 3.59, 3.59, 3.56 |
+| With those | **5.61** (on a busy host), **2.62, 2.51 s** | 474, 105, 85 ms | 4.12, 3.68, 3.66 |
+
+So it was slower, and it wrote 23% more and took 10% more processor time. Four shortened runs did not repeat that: 9923177 gave 2.54 s, and
+the newer code 2.47, 2.77 and 2.43 s, the worse the busier the host was. [The journal](was-it-slower.md) has what we looked for.
+
+Again in turns, after links had learned to find their rate. All six passed every gate. The host had other tenants, and its waits differ widely.
+
+| | `delay_p99` | `steady_p99` | `save_p99` | `bytes_per_edit` | Processor | Waited for the host's cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 9923177 | 3.34 s | 3.30 s | 355 ms | 3.68 | 3,364 s | 431 s |
+| fcb2790 | 2.75 s | 2.56 s | 19 ms | 3.83 | 3,302 s | 25 s |
+| 9923177 | 2.36 s | 2.24 s | 7 ms | 3.56 | 3,087 s | 131 s |
+| fcb2790 | 2.60 s | 2.48 s | 106 ms | 3.92 | 3,607 s | 288 s |
+| 9923177 | 2.39 s | 2.18 s | 7 ms | 3.54 | 2,995 s | 27 s |
+| fcb2790 | 2.37 s | 2.27 s | 24 ms | 3.87 | 3,494 s | 189 s |
+
+The new code's worst run had the quietest host, so the host does not explain it. Pairs whose receiver lost power were slower in every new run: 1.4 to 1.5 s
+at the median, against 1.1 to 1.3.
+
+Simulated at 2f6fe85, one run each, all passing: `peak` 2.46 s, `dark-hubs` 8.9 s, `twenty-minutes-away` 7.8 s, `two-lost-disks` 6.4 min and `worn` 6.8 min.
+`idle` takes 1.58 MB a day.

@@ -94,6 +94,7 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | The last member says that the cut may be with removed peers that are already connected to it. | Its disk was a copy, so it could not admit them. | It names only those whose contact would help. |
 | Three of four voters are in contact and elect nobody. | Two were below their floors, and each gave its floor up every other minute, during which it could not vote. The third needed both. | A voter keeps its floor while it hears from a candidate that reaches it. |
 | A lone voter waits for ever to hold the cut. | Damage took entries that only it had read. Its documents were from a later checkpoint, so nobody's copy could mend them. | That proves its ledger old, and it asks for a restore. The damage was from before it became the only voter, so the ledger is now also written afresh at that moment. |
+| A removed peer is never let in again, though its sponsor has the council. | It heard from a crewmate that it had returned and been removed again. Its second request came while the first was still open at the sponsor, which took it for a repeat. | The request is kept until the first is decided. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

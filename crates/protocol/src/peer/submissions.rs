@@ -69,8 +69,10 @@ impl Submissions {
         let work = |purpose: &Purpose| match purpose {
             Purpose::Client(_) => Some(Work::Motion),
             Purpose::Profile => Some(Work::Profile),
-            // Only those who ask to join are kept as applicants once their request has been passed on.
-            Purpose::Guest(link) if self.applicants.contains_key(link) => Some(Work::Join),
+            // Whoever asks to join is kept as an applicant until it is in the roster.
+            Purpose::Guest(link) if self.applicants.get(link).is_some_and(|it| it.motion != Motion::Return) => {
+                Some(Work::Join)
+            }
             Purpose::Guest(_) => Some(Work::Return),
             Purpose::Claim => None,
         };

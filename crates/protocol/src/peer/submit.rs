@@ -40,8 +40,9 @@ impl Peer {
         if let Some((me, ledger)) = me.zip(self.council.ledger()) {
             let tickets = Some(ledger.tickets_index());
             match (&applicant.motion, ledger.roster().by_key(&applicant.key)) {
+                // It may have heard before this peer that it was let in, and removed again. So this request waits its turn.
+                (Motion::Return, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => {}
                 // The guest's ledger comes just after its request, so this peer may not have read of the removal yet.
-                (Motion::Return, Some(_)) if self.submissions.is_pending(Purpose::Guest(link)) => return,
                 (Motion::Return, Some(&Member { id: guest, .. })) => {
                     return self.submissions.submit(
                         self.env.now,
@@ -115,6 +116,7 @@ impl Peer {
                     self.deny(id, denial);
                     self.review_applicants();
                 }
+                (Some(Purpose::Guest(_)), Ok(())) => self.review_applicants(),
                 _ => {}
             }
         }

@@ -257,3 +257,25 @@ fn a_copy_of_the_root_is_noticed_though_neither_ever_has_a_parent() {
         assert!(is_noticed, "after {wait_ms} ms");
     }
 }
+
+#[test]
+fn a_peer_that_hears_before_its_sponsor_that_it_was_let_in_and_removed_again_still_returns() {
+    let (mut fleet, [base, camp, ship, mate]) = with_voters([0, 1, 2, 2], &[0]);
+    fleet.isolate(&[ship, mate]);
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.connect(&[camp, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.cut(base, camp);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    // The base now waits for the camp, so the mate only fetches the ledger, which the ship passes on to its sponsor.
+    fleet.stop(base);
+    fleet.start(base);
+    fleet.connect(&[base, mate]);
+    let epoch = |fleet: &mut Fleet, peer| fleet.inspect(peer, |inspector| inspector.ledger().map(Ledger::epoch));
+    fleet.run_to_the_moment(|fleet| epoch(fleet, ship) == epoch(fleet, base));
+    fleet.stop(mate);
+    fleet.settle();
+    fleet.connect(&[base, camp]);
+    fleet.settle();
+    assert_eq!(fleet.standing(base, ship), Some(Standing::Member));
+}

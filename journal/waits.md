@@ -95,6 +95,8 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | Three of four voters are in contact and elect nobody. | Two were below their floors, and each gave its floor up every other minute, during which it could not vote. The third needed both. | A voter keeps its floor while it hears from a candidate that reaches it. |
 | A lone voter waits for ever to hold the cut. | Damage took entries that only it had read. Its documents were from a later checkpoint, so nobody's copy could mend them. | That proves its ledger old, and it asks for a restore. The damage was from before it became the only voter, so the ledger is now also written afresh at that moment. |
 | A removed peer is never let in again, though its sponsor has the council. | It heard from a crewmate that it had returned and been removed again. Its second request came while the first was still open at the sponsor, which took it for a repeat. | The request is kept until the first is decided. |
+| A ship does not leave a dead parent, though others answer. | A storm had left that link's round trip at 56 s, so an offer had to stand for 86 s. Four equal offers took turns at being asked after, and each lapsed. | The oldest of equals is asked after, and need stand for 90 s at most. |
+| Cleanup gives no reason while members come and go at 2 kbit/s. | The council's messages waited behind transfers of minutes, and status did not say so. | It does, if they are coming to this peer. They are no faster. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

@@ -158,7 +158,8 @@ impl Inspector<'_> {
     fn why_undecided(&self, ledger: &Ledger, progress: u64) -> Reason {
         let voters = ledger.voters().iter().copied().filter(|&voter| self.0.network.contact().contains(voter));
         let under_way = || Cause::UnderWay { progress }.about_peers(ledger.roster(), voters);
-        self.0.council.obstacle().unwrap_or_else(under_way)
+        // The council's messages share each link with the documents, and wait behind a long transfer.
+        self.0.council.obstacle().or_else(|| self.catching_up()).unwrap_or_else(under_way)
     }
 
     /// Those who may hold the newest cut, if bringing them into contact would help. One that has a link here already, or

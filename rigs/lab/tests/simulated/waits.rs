@@ -197,3 +197,40 @@ fn a_last_member_that_cannot_admit_those_who_hold_the_cut_does_not_ask_for_them(
         assert_eq!(wait.cause, Cause::CopiedDisk, "{wait:?}");
     }
 }
+
+#[test]
+fn a_motion_that_is_behind_a_long_transfer_says_so() {
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 2], ..Plan::new(&[0, 1], "wind 40 kn") });
+    let [base, ship] = [0, 1];
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.stop(ship);
+    let noise = (0..8000u32).filter_map(|at| char::from_u32(0x4e00 + at * at % 19_997));
+    fleet.append(base, &String::from_iter(noise));
+    fleet.start(ship);
+    fleet.run_for(LONG_WAIT / 30);
+    fleet.order(ship, Order::Invite(ship));
+    fleet.run_for(LONG_WAIT / 30);
+    assert_eq!(fleet.waits(ship, Work::Motion), [(Cause::CatchingUp { documents: 1 }, vec![base])]);
+}
+
+#[test]
+fn a_silent_parent_is_left_within_minutes_however_slow_it_once_was_and_however_many_others_answer() {
+    let (mut fleet, [base, camp, .., ship]) = Fleet::with_text([0, 1, 1, 1, 1, 1, 1, 2], "wind 40 kn");
+    let crew = Vec::from_iter(camp..ship);
+    fleet.agree(base, Order::SetVoters(vec![camp]));
+    fleet.settle();
+    fleet.isolate(&crew);
+    fleet.agree(camp, Order::Remove(vec![base, ship]));
+    for _ in 0..200 {
+        fleet.weather.latency += LONG_WAIT / 600;
+        fleet.append(ship, ".");
+        fleet.run_for(LONG_WAIT / 20);
+    }
+    fleet.isolate(&[base]);
+    fleet.run_for(4 * LONG_WAIT);
+    fleet.weather.latency = LONG_WAIT / 12_000;
+    fleet.connect(&Vec::from_iter(camp..=ship));
+    fleet.run_for(LONG_WAIT / 3);
+    assert_eq!(fleet.standing(camp, ship), Some(Standing::Member));
+}

@@ -40,7 +40,8 @@ const FULL: Duration = Duration::from_secs(4);
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
 /// For a doubtful parent, a peer waits this fraction of the time that transfers have taken it since one last got through.
 const TRANSFER_PATIENCE_DIVISOR: u32 = 4;
-/// If the parent is silent while others answer, no transfer is worth a longer wait than this, which covers a stall.
+/// If the parent is silent while others answer, neither a transfer nor its old round trip is worth a longer wait than this,
+/// which covers a stall.
 const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]
@@ -159,14 +160,18 @@ impl Offers {
                 && place.parent.is_none_or(|parent| parent.key != heard.key)
                 && self.ignored.iter().all(|&(key, _)| key != heard.key)
         });
-        let (heard, wait) = open
-            .filter_map(|heard| Some((heard, self.wait(now, place, heard)?)))
-            .min_by_key(|&(heard, wait)| (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len()))?;
+        // Of equals the oldest is best. Only the best is asked after, so if they took turns, each would lapse.
+        let (heard, wait) =
+            open.filter_map(|heard| Some((heard, self.wait(now, place, heard)?))).min_by_key(|&(heard, wait)| {
+                (wait, heard.offer.lineage.tree, heard.offer.lineage.path.len(), heard.first_at)
+            })?;
         // A site cannot tell whose link has failed. The answer shows that its own worked when it solicited, so the parent
         // gets as long as its probes from then on would take. The join's own round trip counts towards that, because a
         // welcome is turned down if the parent has answered by then.
         let grace = match (self.orphaned_since, place.parent) {
-            (Some(_), Some(parent)) => parent.session.patience(now).saturating_sub(2 * heard.rtt),
+            (Some(_), Some(parent)) => {
+                parent.session.patience(now).saturating_sub(2 * heard.rtt).min(LONGEST_WAIT_FOR_SILENT)
+            }
             _ => Duration::ZERO,
         };
         let wait = wait.max(grace) + place.parent.map_or(Duration::ZERO, |parent| self.patience_for_transfer(parent));

@@ -96,9 +96,14 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | The paste on a narrow path became another test, and then a shorter paste with less time (86684f1, 1c6d626) | No: both first cases pass. | A link that does not come up on a narrow path, or a paste of 1,100 bytes at 2 kbit/s. | Both are back, beside the new one. |
 | Two lost disks must lose a cut at 12 kbit/s, and no longer at 24 (572f525) | Yes: the catch-up now ends in time, so nothing is lost. | Nothing: the run at 24 must still pass. | Kept. This did change a workload. |
 | A repaired base's markers are looked for every millisecond (fcb2790) | Yes: they now go within a second. | Nothing: with the fix taken out, it fails. | Kept. |
-| An edit has had time to leave only at the slowest rate that its link ever has | It knew no changes of rate. | In a scenario with a `link` event and a lost disk, an edit that a faster hour could have saved. | Kept. No scenario has both. |
+| An edit has had time to leave only at the slowest rate that its link ever has | It knew no changes of rate. | In a scenario with a `link` event and a lost disk, an edit that a faster hour could have saved. | Since replaced (e3baa4e). No scenario had both. |
 | Dialling through an outage is held to 20 kB, and no longer to 250 datagrams (3c61ede) | It counted small echoes as whole handshakes. | More datagrams, all small. | Kept. |
 | An edit that a whole document shows has been delivered, though the peer's version does not name it (5dcad22) | Yes: the promise is that it shows. | A version that lags without a reason. It must still catch up for the fleet to rest. | Kept, by reading alone. |
 | Another peer's new profile is not put down to a clone (5dcad22) | Yes: peers now record the rates that they find. | A change of the clone's, undone within the same 5 s as the other's. | Kept, by reading alone. |
+| An edit has had time to leave at the rate that its link had at the time (e3baa4e) | It was too lax, as said above. | Nothing new: no rate is below the slowest, so whatever was due still is. | Kept, by a third reader, as are the rows below. All by reading alone. |
+| Only a proxy will do: nothing else is passed on, where nothing but TCP was to be offered (742789f) | By its author's account: it counted the router's own packets. That version was never committed. | A ship that wastes its own network on UDP. None of that can reach the link. | Kept. |
+| A real link has its rate before its first packet (1dd20f0) | Yes: the rig began at one byte a second. | Nothing: no bound or workload changed. | Kept. |
+| A proxy that refuses a password is named by where it is set (c8ef6eb) | Yes: it demanded an address that could hold part of the password. | Nothing: the diagnosis is still demanded, and a new test looks for the password. | Kept. |
+| After a failover an edit may wait 110 s, or up to 660 s at 2 kbit/s (79b1dfa) | There was none. | The bounds are what was measured and a margin, so they only keep [a stated limit](../docs/limits.md#links-and-load) from growing. | Kept. |
 
 The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.

@@ -122,6 +122,24 @@ build, on a machine with two to four times as much work as cores. Those marked s
 
 Each of the eight planted bugs was caught by name, at `2569fb1` or `2a1793e`, with the seeds of `catch` and the development build.
 
+## With the links that find their rate
+
+Someone who wrote neither the program nor the check repeated it on the release build, from random first seeds, with
+`run --seeds 29 --jobs 10`. The machine had three to four times as much work as cores. No seed was run twice.
+
+| Program | Seeds | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| `425439b` | 39127584–39127612 | 29 | 329,220 | 0 |
+| `7820241` | 63894665–63894693 | 29 | 352,221 | **1** |
+
+**Seed 63894679 broke `reaches-all`, and that is not mended.** It told the story of a removed crew twice in a row. In between, the crew was admitted again,
+and each of the three stranded about 570 changes. They were cut off and removed again before any had claimed. So all their later edits were stranded
+from birth: in half an hour on their clocks, none of 10,292 characters showed on a shipmate. The edit that the check had waited for
+showed on both within six real seconds of the link's return. Nothing was lost, and no other promise was broken.
+
+That is [a stated limit](../docs/limits.md#absence), and follows from [not exchanging stranded changes](retiring-and-revoking.md#a-removed-crew).
+But it is also an exception to "delivery waits for nobody", and it lasts as long as the outage. So the story has not been eased, and may fail this way again.
+
 ## A damaged ship
 
 [Trials of one harm each](../docs/promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
@@ -139,6 +157,9 @@ flipped bit, a zeroed sector and an unreadable one.
 | Lost edits outside the damage | 161 · 268 · 986 | 0 | 0 · 5 · 4 |
 | Lost edits with no report | 161 · 706 · 986 | 0 | 0 · 0 · 0 |
 | Did not recover | 0 · 0 · 986 | 0 | 0 · 0 · 0 |
+
+The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, and from 53246754 at `7820241`.
+Each time, **none of the 3 × 1,000 trials lost a keystroke**, reported a loss, left a wrong text or failed to recover.
 
 A keystroke counts as lost if it never reaches the shore, also if it is still on a ship that has stopped working. `9923177` had no reports of
 losses, only a general notice. The last column is two faults at once, which is more than is promised: eight of its nine failures were sectors of

@@ -34,6 +34,7 @@ Each has a scripted test that fails without its fix.
 | Deleted text came back (1131574825, 1901212986). | After damage, changes from several lists were sorted within each stream alone. That could put a delete before its target, which it then dropped. | Loose changes are put in causal order. |
 | A saved edit was called lost, and its retry was turned down. | The peer had lost its ledger, and got an older one from a shipmate. The edit was in a newer base. | Such a receipt waits until the ledger has reached that base. |
 | Saved edits were handed back as text, with no damage at all (3235265203). | A stranded change came back, was hidden by a preview, and died again. The list then had both versions, and neither could be issued. | The newer replaces the older, and every merged list has each change once. |
+| A client's delete on an older `base` did nothing (1139676671). | Another delete of that text was withdrawn while the base was damaged. The text came back with the new base, which was taken only to add edits. | The client is told to read again. By reading, the same goes for a base that passes a write-off, which has no test. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
 
 ## Faults of the checks

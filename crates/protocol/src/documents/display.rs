@@ -103,8 +103,12 @@ impl Documents {
     }
 
     fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
-        // A newer base only adds edits. Any other replacement may have withdrawn, moved or hidden some.
-        let (may_reorder, is_preview) = (newer_base.is_none(), self.previews.get(doc).is_some());
+        // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.
+        // Any other replacement may have withdrawn, moved or hidden some.
+        let was_frozen = self.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);
+        let write_offs = self.progress.write_offs(self.progress.held().index, self.progress.newest().index);
+        let may_reorder = newer_base.is_none() || was_frozen || !write_offs.is_empty();
+        let is_preview = self.previews.get(doc).is_some();
         let (mut splices, from) = (Vec::new(), self.catalog[doc].revision);
         if self.views.get(doc).is_some_and(|view| view.has_shed() && view.is_idle(env.now)) {
             self.views.evict(doc);

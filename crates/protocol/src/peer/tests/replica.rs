@@ -340,6 +340,25 @@ fn a_base_from_before_text_changed_sides_is_too_old() {
 }
 
 #[test]
+fn a_patch_cannot_follow_text_whose_delete_was_withdrawn_while_the_base_was_damaged() {
+    let mut shelf = Shelf::new();
+    let (revision, _) = shelf.view();
+    let target = Span::new(PeerId(0).stream(0), 1..2);
+    let delete = Edit::Delete { id: Id { stream: OTHER.stream(0), counter: 0 }, targets: [target].into() };
+    let delete = Change { basis: shelf.ledger.index(), edits: [delete].into() };
+    shelf.take(&delete);
+    shelf.damage(Kind::Base);
+    shelf.kill(delete.span());
+
+    let (at, bytes) = (shelf.ledger.newest().clone(), text_by(PeerId(0), "ice").snapshot_fast());
+    let (since, purged) = Default::default();
+    shelf.install(NetChange { since, at, purged, form: Form::Image, bytes: bytes.into() }).unwrap();
+    assert_eq!(shelf.peek(), "ice");
+    let patches = vec![Splice { position: 1, deleted: 1, inserted: "".into() }];
+    assert_eq!(shelf.save("late", Draft::Patches(Some(revision), patches)).err(), Some(Rejection::BaseTooOld));
+}
+
+#[test]
 fn an_edit_that_the_fleet_showed_stays_behind_what_was_typed_before_it() {
     let mut shelf = Shelf::new();
     let ours = shelf.append(" floe");

@@ -68,6 +68,38 @@ With a journal, which is what laptops have, either also doubles the time of a sy
 A subscription that rides on the join would bring an orphan its first edits a whole round trip sooner, 0.8 s. But the parent would have
 to take kilobytes from a peer before it has a session with it.
 
+## Where the bytes went
+
+After links had learned to find their rate, 600 real peers sent 3.83 to 3.92 bytes an edit on `peak-short`, against about 3.67 just before. Simulated,
+the same change costs 0.08. So we suspected the transport, which only real peers have, and captured every packet between sites, before (d85c549) and after (7820241).
+Each cell is one run with `peak-short`'s kinds of fault, on a very busy machine, with two peers a site. The captures include set-up, and `bytes_per_edit` does not.
+
+| Before → after | 18 sites, 105 s | The same, all peers on one core | 120 sites, a twentieth of the load, 210 s | 120 sites, full load, 110 s |
+|---|--:|--:|--:|--:|
+| `bytes_per_edit`, simulated | 4.56 → 4.65 | | 16.7 → 17.2 | 3.74 → 3.82 |
+| `bytes_per_edit`, **real** | 4.68 → 4.75 | 4.90 → 4.91 | 17.4 → 17.5 | 4.36 → 4.41 |
+| Handshakes and echoes, MB | 0.66 → 0.56 | 0.84 → 0.65 | 5.39 → 4.39 | 7.53 → 5.16 |
+| All other packets, MB | 8.62 → 8.80 | 9.00 → 9.15 | 29.1 → 30.0 | 98.1 → 99.9 |
+| The same, thousands | 27.2 → 28.0 | 20.6 → 24.2 | 236 → 236 | 184 → 195 |
+
+Only the first column's runs passed. The others ended before cleanup had. In the last, old and new, real and simulated, some sites were also still behind
+at the end, six in the new real run and two in the old. Those four, and the old code on one core, also missed the gate on memory.
+
+**We did not reproduce the loss**: real peers sent 0.1 to 1.5% more, which is less than the simulator says. What these runs do show:
+
+- **Dialling is not the cause here.** Handshakes and echoes together cost 15 to 31% less than handshakes did. The lab's peers send no multicast DNS, and tunnels are not counted.
+- **Two things in the protocol add up to nearly all of the rise**, by arithmetic. Each acknowledgement has 4 more bytes, for the receiver's clock and count: 0.8 MB in the last column.
+  And there are more packets, at 71 bytes each, now that one holds 1,150 bytes and not 1,350: another 0.8 MB.
+- **Real peers exceed the simulator by as much before as after**: by 0.1 bytes an edit in the first column, and 0.6 in the last, where `save_p99` was nearly half a second.
+
+**Only suspected:** that late peers now send more packets. A session whose acknowledgement is overdue, or that resends after one large loss, cuts its packets to 480 bytes,
+and a peer that waits for a core looks like that. On one core there were 17% more packets, against 3% otherwise, though hardly more bytes. Nor do we know
+that 7820241 still has fcb2790's figure with 600 peers: congestion control changed in between.
+
+**Proposed, and not built.** First repeat the 600 on the newest code, with a count of the packets that were cut small. Then send the clock and count only when
+the other end has a backlog, cut small only the probe and not all that follows it, and let a session go back to 1,350 bytes once a packet of that size has arrived.
+The first and last would win back about 0.8% each. That alone does not bring 8.6% under 5%.
+
 ## Wrong guesses
 
 - That the copy dirtied the file system's journal. This one has none. Each sync is three writes to the device, with the copy or without.

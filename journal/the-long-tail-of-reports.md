@@ -53,7 +53,8 @@ Each has a scripted test that fails without its fix.
 | A report of an edit that no member holds (1600679879). | Damage had taken it, and its other holder was retired or revoked. | It was true when it was made. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
-And a report of the first blow did for the second. Both are now judged by the last blow.
+And a report of the first blow did for the second. Both are now judged by the last blow that spoilt the edit. At first a blow that only
+threatened the reports counted too, and failed a running peer that had kept them all (514650237).
 
 ## Suspicions from the audits
 

@@ -307,8 +307,11 @@ impl Record {
 
     /// Damage has taken reports of earlier losses, and with them any text that was handed back.
     pub fn lose_earlier_losses(&mut self, next_loss: u64) {
-        self.damage.spoilt.merge(&std::mem::take(&mut self.damage.nameless));
-        self.damage.blows.push((self.damage.spoilt.clone(), next_loss));
+        // The numbers may begin again lower. An earlier report that turns out to have survived still counts.
+        self.damage.blows.iter_mut().for_each(|(_, least)| *least = next_loss.min(*least));
+        let handed_back = std::mem::take(&mut self.damage.nameless);
+        self.damage.blows.push((handed_back.without(&self.damage.spoilt), next_loss));
+        self.damage.spoilt.merge(&handed_back);
     }
 
     /// Damage may have taken reports, or the peer's place in the ledger.

@@ -97,6 +97,7 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | A removed peer is never let in again, though its sponsor has the council. | It heard from a crewmate that it had returned and been removed again. Its second request came while the first was still open at the sponsor, which took it for a repeat. | The request is kept until the first is decided. |
 | A ship does not leave a dead parent, though others answer. | A storm had left that link's round trip at 56 s, so an offer had to stand for 86 s. Four equal offers took turns at being asked after, and each lapsed. | The oldest of equals is asked after, and need stand for 90 s at most. |
 | Cleanup gives no reason while members come and go at 2 kbit/s. | The council's messages waited behind transfers of minutes, and status did not say so. | It does, if they are coming to this peer. They are no faster. |
+| A leader gives up its seat and gets it back every 22 s, and is never removed. | The motion's sender was four hops away, and the new leader waited only 5 s for it. | For 30 s a new leader neither seats its predecessor nor drops a spare voter. The second half was found by the test of the first. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

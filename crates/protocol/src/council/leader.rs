@@ -50,6 +50,8 @@ pub(super) struct Leader {
     /// The first entry of its term, and when the ledger had read that.
     first: Index,
     established: Option<Time>,
+    /// Who led before, as far as this voter knows.
+    predecessor: Option<PeerId>,
     undecided: Vec<(Index, Subject)>,
     batches: BTreeMap<PeerId, (MotionBatch, Time)>,
     /// While any voter in contact lags.
@@ -58,11 +60,12 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub fn new(turn: &mut Turn, consensus: &mut Consensus) -> Leader {
+    pub fn new(turn: &mut Turn, consensus: &mut Consensus, predecessor: Option<PeerId>) -> Leader {
         let mut leader = Leader {
             checkpoints: Checkpoints::default(),
             first: consensus.log().last().index,
             established: None,
+            predecessor,
             undecided: Vec::new(),
             batches: BTreeMap::new(),
             resend_at: None,
@@ -186,10 +189,13 @@ impl Leader {
                 leaving = with_these;
             }
         }
+        // A leader that gave up its seat to be removed took the motion with it, and its sender may be far away.
+        let may_lack_a_motion = self.predecessor.is_some() && turn.now - established < turn.patience(HOLD);
+        leaving.extend(self.predecessor.filter(|peer| may_lack_a_motion && !turn.ledger.voters().contains(peer)));
         let voters = turn.ledger.voters().iter().copied();
         let able = voters.filter(|&voter| turn.reaches(voter) && consensus.matched(voter) >= self.first).collect();
         let knows_attendance = turn.now - established >= turn.patience(TIME_TO_INTRODUCE);
-        Reconfiguration { turn, presence, leaving, able, is_settled, knows_attendance }.next()
+        Reconfiguration { turn, presence, leaving, able, is_settled, knows_attendance, may_lack_a_motion }.next()
     }
 
     fn propose_batches(&mut self, turn: &mut Turn, consensus: &mut Consensus) {

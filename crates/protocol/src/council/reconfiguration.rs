@@ -28,6 +28,8 @@ pub(super) struct Reconfiguration<'a> {
     pub is_settled: bool,
     /// Members have had time to tell this leader their uptimes. Until then, no voter loses its seat for that.
     pub knows_attendance: bool,
+    /// The last leader may have seated a successor for a removal whose motion has yet to reach this one from far away.
+    pub may_lack_a_motion: bool,
 }
 
 impl Reconfiguration<'_> {
@@ -70,7 +72,7 @@ impl Reconfiguration<'_> {
             // the last laptops to be shut.
             seats > 2 && (successor.is_some() || seats % 2 == 1 || seats > COUNCIL_SIZE || self.is_long_gone(voter))
         } else {
-            self.is_settled && seats > wanted
+            self.is_settled && !self.may_lack_a_motion && seats > wanted
         };
         let has_handed_over = self.is_absent(voter) || self.turn.ledger.can_spare(voter);
         spare && has_handed_over && self.able.iter().filter(|&&other| other != voter).count() >= majority(seats - 1)

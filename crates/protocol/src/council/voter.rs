@@ -276,9 +276,9 @@ impl Voter {
         if !self.consensus.is_leader() {
             self.leader = None;
         } else if self.leader.is_none() {
-            self.election = Election::default();
+            let predecessor = std::mem::take(&mut self.election).leader(0);
             self.election.hear_from(turn.now, turn.me, self.consensus.log().term);
-            self.leader = Some(Leader::new(turn, &mut self.consensus));
+            self.leader = Some(Leader::new(turn, &mut self.consensus, predecessor));
             turn.counts.bump("leader-elected");
         }
     }

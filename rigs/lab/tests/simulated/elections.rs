@@ -100,3 +100,16 @@ fn a_voter_is_removed_though_the_peer_that_asks_has_a_claim_that_takes_minutes_t
     fleet.run_for(10 * MINUTE);
     assert_eq!((fleet.state(base), fleet.state(ship)), (Some(State::Retired), Some(State::Member)));
 }
+
+#[test]
+fn a_leader_is_removed_at_the_request_of_a_peer_that_is_many_hops_away() {
+    let (mut fleet, line @ [base, .., ship]) = Fleet::with_text([0, 1, 2, 3, 4, 5, 6], "wind 40 kn");
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.weather.latency = Duration::from_millis(700);
+    line.iter().for_each(|&peer| fleet.isolate(&[peer]));
+    line.windows(2).for_each(|two| fleet.connect(two));
+    fleet.run_for(10 * MINUTE);
+    fleet.order(ship, Order::Retire(vec![base]));
+    fleet.run_for(2 * MINUTE);
+    assert_eq!(fleet.state(base), Some(State::Retired));
+}

@@ -56,3 +56,29 @@ These counts are from `8f7a75d`.
 | Removal by policy | 4,487 | Council restored | 325 |
 
 The command prints all the counts. `make test` runs the first 600 seeds.
+
+## Since it draws damage, administration and thin links
+
+The fuzzer now asks far more, and **200,000 seeds in a row have not passed**. These are all the long runs since `28d556f`. Each began at a fresh random seed.
+
+| Commits | Seeds | Failed | |
+|---|--:|--:|---|
+| `28d556f`, `d1f9ad1` | 150,000 | 19 | Before any of these fixes. |
+| `981bd5f`, `fa746d7`, `f443842` | 75,000 | 94 | 90 of them broke one new invariant: a peer whose held checkpoint had vanished kept its record of what to purge. |
+| `0094db5` to `12c0a9f`, five commits | 225,000 | 7 | While the library was taken apart. |
+| Two commits with the new links, before they were merged | 100,000 | 6 | |
+| `fcb2790` to `425439b`, nine commits | 350,000 | 7 | |
+| `7820241`, `7becfd6` | 150,000 | 5 | |
+| `dc7f660` | 137,500 | 1 | The first 123,933 from 982828813 passed. |
+
+So the rate fell from 13 in 100,000 to about 3, and has stayed there. Nearly every failure is now of a new kind, which means that many kinds are left.
+At that rate a run of 200,000 passes about once in 400 tries. Some were faults of the checks, but among the last were a delete that was lost after damage, saved edits
+that were handed back for no reason, and a removal that went round for ever. [Reports](the-long-tail-of-reports.md) and [waits](waits.md) have the causes.
+A fuzzer that was biased towards one kind of fault found its siblings far sooner than more seeds did.
+
+**Still open.** Each replays with `fuzz --seeds 1 --first SEED --trace` at its commit, and has no script yet.
+
+| Commit | Seed | Seen |
+|---|--:|---|
+| `7becfd6` | 514663889 | Status says that a peer has a copy, which it has not. A parent had just counted sixteen joins of one start, among packets that were doubled and two seconds out of order. |
+| `dc7f660` | 982952746 | With all in contact, two newcomers stay `joining`, and cleanup stands still. Not yet understood. |

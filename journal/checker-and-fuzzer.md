@@ -106,5 +106,6 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | A proxy that refuses a password is named by where it is set (c8ef6eb) | Yes: it demanded an address that could hold part of the password. | Nothing: the diagnosis is still demanded, and a new test looks for the password. | Kept. |
 | After a failover an edit may wait 110 s, or up to 660 s at 2 kbit/s (79b1dfa) | There was none. | The bounds are what was measured and a margin, so they only keep [a stated limit](../docs/limits.md#links-and-load) from growing. | Kept. |
 | Five more bytes in a handshake failed the test of sharing with TCP (7820241) | No: the pacer was mended. | Nothing: that test is as it was, and a new one tries ten moments. | Unchanged. |
+| Damage to the reports of losses no longer demands a newer report (8f9810c) | Yes: a report that had survived did not count. | A destroyed report that is not made again, if another that may be about that document has survived, and is no older than the blow to the edit. | Kept. It is laxer than 79ff482 in that spot, and as strict as the rule before that. It has no scripted test. |
 
 The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.

@@ -132,6 +132,7 @@ Someone who wrote neither the program nor the check repeated it on the release b
 | `425439b` | 39127584–39127612 | 29 | 329,220 | 0 |
 | `7820241` | 63894665–63894693 | 29 | 352,221 | **1** |
 | `dc7f660` | 45580493–45580521 | 29 | 346,540 | 0 |
+| `32dc844` | 481715148–481715176 | 29 | 348,029 | 0 |
 
 **Seed 63894679 broke `reaches-all`, and that is not mended.** It told the story of a removed crew twice in a row. In between, the crew was admitted again,
 and each of the three stranded about 570 changes. They were cut off and removed again before any had claimed. So all their later edits were stranded
@@ -159,7 +160,7 @@ flipped bit, a zeroed sector and an unreadable one.
 | Lost edits with no report | 161 · 706 · 986 | 0 | 0 · 0 · 0 |
 | Did not recover | 0 · 0 · 986 | 0 | 0 · 0 · 0 |
 
-The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, and 980357709 at `dc7f660`.
+The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, and 579636005 at `32dc844`.
 Each time, **none of the 3 × 1,000 trials lost a keystroke**, reported a loss, left a wrong text or failed to recover.
 
 A keystroke counts as lost if it never reaches the shore, also if it is still on a ship that has stopped working. `9923177` had no reports of

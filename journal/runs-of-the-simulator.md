@@ -70,9 +70,10 @@ The fuzzer now asks far more, and **200,000 seeds in a row have not passed**. Th
 | `fcb2790` to `425439b`, nine commits | 350,000 | 7 | |
 | `7820241`, `7becfd6` | 150,000 | 5 | |
 | `dc7f660` | 137,500 | 1 | The first 123,933 from 982828813 passed. |
+| `1f41f03` | 100,000 | 4 | From 4043187307. |
 
-So the rate fell from 13 in 100,000 to about 3, and has stayed there. Nearly every failure is now of a new kind, which means that many kinds are left.
-At that rate a run of 200,000 passes about once in 400 tries. Some were faults of the checks, but among the last were a delete that was lost after damage, saved edits
+So the rate fell from 13 in 100,000 to 3 or 4, and has stayed there. Nearly every failure is now of a new kind, which means that many kinds are left.
+At that rate a run of 200,000 passes less than once in 400 tries. Some were faults of the checks, but among the last were a delete that was lost after damage, saved edits
 that were handed back for no reason, and a removal that went round for ever. [Reports](the-long-tail-of-reports.md) and [waits](waits.md) have the causes.
 A fuzzer that was biased towards one kind of fault found its siblings far sooner than more seeds did.
 
@@ -82,3 +83,9 @@ A fuzzer that was biased towards one kind of fault found its siblings far sooner
 |---|--:|---|
 | `7becfd6` | 514663889 | Status says that a peer has a copy, which it has not. A parent had just counted sixteen joins of one start, among packets that were doubled and two seconds out of order. |
 | `dc7f660` | 982952746 | With all in contact, two newcomers stay `joining`, and cleanup stands still. Not yet understood. |
+| `1f41f03` | 4043206150, 4043274602 | `reach` says `another-site` of an edit that no disk there has had. Not yet read. |
+| `1f41f03` | 4043233607 | With all in contact, a peer stays `rejoining`. Not yet read. |
+| `1f41f03` | 4043249084 | Two characters changed sides, and neither is reported as moved. Not yet read. |
+
+The fuzzer can also, very seldom, draw a fork that lies within [the council's limits](../docs/council.md#the-limits), and which it means to leave out: both
+voters of a former council lose their disks at once, one to a backup from that time.

@@ -83,7 +83,6 @@ A fuzzer that was biased towards one kind of fault found its siblings far sooner
 |---|--:|---|
 | `7becfd6` | 514663889 | Status says that a peer has a copy, which it has not. A parent had just counted sixteen joins of one start, among packets that were doubled and two seconds out of order. |
 | `dc7f660` | 982952746 | With all in contact, two newcomers stay `joining`, and cleanup stands still. Not yet understood. |
-| `1f41f03` | 4043206150, 4043274602 | `reach` says `another-site` of an edit that no disk there has had. Not yet read. |
 | `1f41f03` | 4043233607 | With all in contact, a peer stays `rejoining`. Not yet read. |
 | `1f41f03` | 4043249084 | Two characters changed sides, and neither is reported as moved. Not yet read. |
 

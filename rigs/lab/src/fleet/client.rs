@@ -126,9 +126,7 @@ impl Fleet {
 
     /// None if the peer is not awake, or does not hold the document.
     pub fn read(&mut self, peer: usize, doc: &str) -> Option<Reading> {
-        if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
-            self.poll(peer);
-        }
+        self.poll_for_input(peer);
         // Callers edit what they have read, so the read's own poll must bring nothing new.
         while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
             self.poll(peer);

@@ -115,6 +115,7 @@ impl Fleet {
 
     /// A clean stop.
     pub fn stop(&mut self, peer: usize) {
+        self.poll_for_input(peer);
         if self.is_awake(peer) {
             self.say(format_args!("{peer} stops"));
             let mut heard = Heard::default();

@@ -277,9 +277,24 @@ impl Fleet {
         self.run_for(Duration::from_secs(300));
     }
 
+    /// Each poll has its own look, or a crash in one would hide from the checker what the one before had done.
     fn poll(&mut self, peer: usize) {
+        if self.machines[peer].host.has_input_ahead_of_an_order(self.now) {
+            self.poll_and_look(peer, Host::poll_peer);
+        }
+        self.poll_and_look(peer, Host::poll);
+    }
+
+    /// Lets an awake peer deal with whatever has come since its last poll.
+    fn poll_for_input(&mut self, peer: usize) {
+        if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
+            self.poll(peer);
+        }
+    }
+
+    fn poll_and_look(&mut self, peer: usize, poll: fn(&mut Host, Time, &mut Heard)) {
         let mut heard = Heard::default();
-        self.machines[peer].host.poll(self.now, &mut heard);
+        poll(&mut self.machines[peer].host, self.now, &mut heard);
         self.polls += 1;
         if self.polls.is_multiple_of(POLLS_BETWEEN_CHECKS) {
             self.machines[peer].host.check_invariants();

@@ -14,9 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 impl Fleet {
     /// None unless the peer is awake.
     pub fn inspect<T: Clone>(&mut self, peer: usize, look: impl FnOnce(&mut Inspector) -> T) -> Option<T> {
-        if self.is_awake(peer) && self.machines[peer].host.has_unpolled_input() {
-            self.poll(peer);
-        }
+        self.poll_for_input(peer);
         let seen = self.is_awake(peer).then(|| self.machines[peer].host.inspect(look));
         self.notice_crash(peer);
         seen?

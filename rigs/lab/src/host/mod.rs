@@ -229,17 +229,22 @@ impl Host {
 
     /// Lets the peer commit and speak. If its disk fails, it stops.
     pub fn poll(&mut self, now: Time, listener: &mut impl Listener) {
-        // An order looks at the peer, and a crash in that look would take the observations of a request with it.
-        if self.has_unpolled_input
-            && self.pending_orders.iter().any(|pending| pending.request.is_none() && pending.due <= now)
-        {
+        if self.has_input_ahead_of_an_order(now) {
             self.poll_peer(now, listener);
         }
         self.submit_orders(now);
         self.poll_peer(now, listener);
     }
 
-    fn poll_peer(&mut self, now: Time, listener: &mut impl Listener) {
+    /// Such input takes a poll of its own. An order looks at the peer, and a crash in that look would take the
+    /// observations of a request with it.
+    pub fn has_input_ahead_of_an_order(&self, now: Time) -> bool {
+        self.has_unpolled_input
+            && self.pending_orders.iter().any(|pending| pending.request.is_none() && pending.due <= now)
+    }
+
+    /// [`Host::poll`], leaving the orders for later.
+    pub fn poll_peer(&mut self, now: Time, listener: &mut impl Listener) {
         let (local, wall) = (self.local(now), self.wall(now));
         let Some(peer) = &mut self.peer else { return };
         if let Some((_, job)) = self.job.take_if(|(done, _)| *done <= local) {

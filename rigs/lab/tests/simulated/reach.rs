@@ -3,6 +3,7 @@
 use driftline_lab::fleet::{Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Reach;
+use driftline_protocol::ledger::Policy;
 use std::time::Duration;
 
 fn reach(fleet: &mut Fleet, peer: usize) -> Reach {
@@ -40,4 +41,44 @@ fn an_edit_is_known_to_be_at_another_site_without_a_council() {
         assert_eq!(reach(&mut fleet, peer), Reach::AnotherSite);
     }
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_has_reached_a_neighbour_that_says_so_and_crashes_over_its_next_motion() {
+    for writes in 0..10 {
+        let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind");
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.pause(base);
+        fleet.append(ship, " 40 kn");
+        fleet.run_for(Duration::from_secs(1));
+        fleet.order(base, Order::SetPolicy(Policy::default()));
+        fleet.crash_after(base, writes);
+        fleet.start(base);
+        fleet.run_for(Duration::from_secs(5));
+        fleet.mend_disk(base);
+        fleet.start(base);
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn an_edit_has_reached_a_neighbour_that_says_so_as_it_stops() {
+    // The edit comes while the base's disk is busy, so it waits for the last poll, whose packets may overtake each other.
+    for seed in 0..20 {
+        let (base, ship) = (0, 1);
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1], "wind") });
+        fleet.settle();
+        fleet.append(ship, " 40 kn");
+        fleet.run_for(fleet.weather.latency + Duration::from_millis(1));
+        fleet.append(base, "!");
+        fleet.run_for(Duration::from_micros(1500));
+        fleet.weather.jitter = Duration::from_secs(1);
+        fleet.stop(base);
+        fleet.run_for(Duration::from_secs(5));
+        fleet.start(base);
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
 }

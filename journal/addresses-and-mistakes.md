@@ -28,6 +28,12 @@ counts, since a join may be a straggler. Copies with equal settings under differ
 A copy of the tree's root has no parent, and the fuzzer found one that went unnoticed while its children changed between the two every few
 seconds. So a welcome carries that number too, and a child that has seen one start replace another says so in its next join.
 
+A copy could lose each link before it had carried a packet, so we let sixteen joins count as use. That gave a false alarm: a queue of 30 s
+delivered more than that of a start which had ended, after its successor had come by a faster route. No count is safe from that. We had thought that a proof
+needs the parent's clock, but the starts can be each other's clocks. A neighbour tells each process of the last start of its key, and each says in its
+join which other start it has been told of. One that is told of a start which had heard of *it* has overlapped with that start. That is one table for parents and
+children alike, needs no link to be used, and adds one byte to most answers.
+
 ## A taken name
 
 The denial was dropped, and took the new site and address with it. We did not need the denial: the roster shows who has the

@@ -53,8 +53,7 @@ Longer runs then failed about one seed in 2,000, in these ways.
 | A peer says for ever that one document is on its way from its parent. | The parent's own parent had not read of it, so never said what it owed, and that was passed down as a debt. We had mended this twice, each time in one caller. | Such a neighbour has no word on freshness at all, for any caller. |
 | A member never hears that its only neighbour was removed. | Each took the other for its parent in turn, every few seconds, and on 2 kbit/s the ledger took longer. | An offer from a child with another roster waits until the ledger has crossed. |
 
-Sixteen and eight are counts, not proofs. A proof would need the parent's clock in every answer and join, and a false alarm costs
-only a notice and a restart.
+Sixteen and eight are counts, not proofs. Sixteen later gave a false alarm, and [a proof](addresses-and-mistakes.md#copies-of-a-folder) has taken its place.
 
 Four were the check's own. It called a wait silent whose true cause had ended two seconds before its last look; it now looks
 on for as long as status takes to call a stall. And it asked whether a member had read of a newcomer before it had started that member.
@@ -98,6 +97,7 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | A ship does not leave a dead parent, though others answer. | A storm had left that link's round trip at 56 s, so an offer had to stand for 86 s. Four equal offers took turns at being asked after, and each lapsed. | The oldest of equals is asked after, and need stand for 90 s at most. |
 | Cleanup gives no reason while members come and go at 2 kbit/s. | The council's messages waited behind transfers of minutes, and status did not say so. | It does, if they are coming to this peer. They are no faster. |
 | A leader gives up its seat and gets it back every 22 s, and is never removed. | The motion's sender was four hops away, and the new leader waited only 5 s for it. | For 30 s a new leader neither seats its predecessor nor drops a spare voter. The second half was found by the test of the first. |
+| Peers with empty disks change hosts every 20 s, and never get the ledger (two). | A host offered a guest the council's quorum, but then took it for a member, and told it that most members were away. So every other host looked better. At 2 kbit/s the ledger had hardly begun by then. | Offers and news both say whether there is a quorum, whoever listens. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

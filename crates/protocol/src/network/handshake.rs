@@ -8,7 +8,7 @@ use super::guests::Guests;
 use super::neighbours::{Neighbours, Role};
 use super::offer::Offer;
 use super::session::Terms;
-use super::twins::{StartId, Starts};
+use super::twins::Twins;
 use super::wire::{Control, End, SessionId};
 use crate::identity::{Invitation, Key, Profile};
 use crate::time::Time;
@@ -38,7 +38,6 @@ pub struct Joining {
 pub struct Joiner {
     pub key: Key,
     pub nonce: u32,
-    pub start: StartId,
     pub end: End,
     pub rtt: Duration,
     pub insists: bool,
@@ -49,11 +48,8 @@ pub struct Joiner {
 pub struct Handshake {
     end: End,
     up_kbit: Option<u32>,
-    start: StartId,
     joining: Option<Joining>,
-    /// Of its children, and of its parents.
-    pub starts: Starts,
-    pub parent_starts: Starts,
+    pub twins: Twins,
     pub guests: Guests,
 }
 
@@ -64,16 +60,10 @@ impl Handshake {
         Handshake {
             end: End { site, down_kbit },
             up_kbit,
-            start: StartId(rng.random()),
             joining: None,
-            starts: Starts::default(),
-            parent_starts: Starts::default(),
+            twins: Twins::new(rng),
             guests: Guests::default(),
         }
-    }
-
-    pub fn start(&self) -> StartId {
-        self.start
     }
 
     pub fn joining(&self) -> Option<&Joining> {
@@ -84,10 +74,7 @@ impl Handshake {
     pub fn answer(&mut self, now: Time, neighbours: &mut Neighbours, joiner: &Joiner, rng: &mut SmallRng) {
         let (nonce, end) = (joiner.nonce, self.end);
         let answer = match self.accept(now, neighbours, joiner, rng) {
-            Some(session) => {
-                let has_twin = self.starts.replaced(&joiner.key) == Some(joiner.start);
-                Control::Welcome { nonce, start: self.start, session, end, has_twin }
-            }
+            Some(session) => Control::Welcome { nonce, start: self.twins.own_start(&joiner.key), session, end },
             None => Control::Refuse { nonce },
         };
         neighbours.send_control(joiner.key, &answer);
@@ -100,7 +87,7 @@ impl Handshake {
         joiner: &Joiner,
         rng: &mut SmallRng,
     ) -> Option<SessionId> {
-        let &Joiner { key: from, nonce, start, end, rtt, insists, invitation } = joiner;
+        let &Joiner { key: from, nonce, end, rtt, insists, invitation } = joiner;
         match neighbours.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
             Some(link) => neighbours.end_link(link.id),
@@ -121,12 +108,10 @@ impl Handshake {
             return None;
         }
         self.joining.take_if(|joining| joining.key == from);
-        self.starts.note_join(from, start);
         let session = SessionId(rng.random());
         let terms = self.terms(neighbours, (from, Role::Child), session, end, rtt);
         let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);
-        let link = neighbours.links.get_mut(id)?;
-        (link.invitation, link.unheard_start) = (invitation, Some(start));
+        neighbours.links.get_mut(id)?.invitation = invitation;
         Some(session)
     }
 
@@ -144,12 +129,12 @@ impl Handshake {
         }
         let request = Control::Join {
             nonce,
-            start: self.start,
+            start: self.twins.own_start(&key),
             end: self.end,
             rtt_micros: rtt.as_micros() as u32,
             insists: offer.is_full,
             invitation: neighbours.topology.invitation(),
-            replaced: self.parent_starts.replaced(&key),
+            your_last: self.twins.last_start_of(&key),
         };
         self.joining = Some(Joining {
             key,
@@ -181,14 +166,9 @@ impl Handshake {
         self.joining.take_if(|joining| now >= joining.gives_up_at)
     }
 
-    /// Whether a welcome or a refusal answers the join that is under way.
-    pub fn is_awaited(&self, from: Key, nonce: u32) -> bool {
-        self.joining.as_ref().is_some_and(|joining| (joining.key, joining.nonce) == (from, nonce))
-    }
-
     /// Ends the join, if a welcome or a refusal answers it.
     pub fn take_answered(&mut self, from: Key, nonce: u32) -> Option<Joining> {
-        if self.is_awaited(from, nonce) { self.joining.take() } else { None }
+        self.joining.take_if(|joining| (joining.key, joining.nonce) == (from, nonce))
     }
 
     /// Opens the link that a welcome has granted.

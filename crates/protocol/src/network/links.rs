@@ -5,7 +5,6 @@ use super::event::{LinkId, Traffic};
 use super::overlay::{News, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Lane, Pacer, ReadAccess, Session, TurnLength};
-use super::twins::StartId;
 use super::wire::SessionId;
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;
@@ -25,8 +24,6 @@ pub struct Link {
     pub access: ReadAccess,
     /// What it showed when it joined.
     pub invitation: Option<Invitation>,
-    /// Which start of a child joined, until its first packet.
-    pub unheard_start: Option<StartId>,
     /// It is our parent.
     pub upward: bool,
     pub session: Session,

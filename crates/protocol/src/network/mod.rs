@@ -117,9 +117,6 @@ impl Network {
             return;
         };
         let (id, health) = (link.id, link.health());
-        if let Some(start) = link.unheard_start.take().filter(|_| link.peer.is_some()) {
-            self.upkeep.handshake.starts.note_in_use(from, start);
-        }
         let (access, had_discarded) = (link.access, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let deliver = &mut |lane, bytes| match lane {
@@ -273,9 +270,9 @@ impl Network {
         self.neighbours.branch.contact()
     }
 
-    /// Whether a parent has seen another process with this peer's key, since this one started.
+    /// Whether a neighbour has seen another process with this peer's key, since this one started.
     pub fn has_twin(&self) -> bool {
-        self.upkeep.has_twin
+        self.upkeep.handshake.twins.is_noticed()
     }
 
     /// How much later than in a sound fleet a neighbour's answer may be heard, because either end is overloaded.

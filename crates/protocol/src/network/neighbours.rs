@@ -113,7 +113,6 @@ impl Neighbours {
             peer: self.topology.member(&key).map(|member| member.id),
             access: self.access_of(&key),
             invitation: None,
-            unheard_start: None,
             upward,
             session: Session::new(now, terms),
             nonce,

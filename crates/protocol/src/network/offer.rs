@@ -30,6 +30,8 @@ impl Tree {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
     pub tree: Tree,
+    /// Most of the voters are in contact. That is what matters to a guest, which its host may well take for a member.
+    pub has_quorum: bool,
     /// From the root down to the sender. Empty if the listener is not a member by the sender's roster.
     pub path: Vec<PeerId>,
 }

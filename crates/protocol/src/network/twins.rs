@@ -1,53 +1,81 @@
 //! Noticing two processes with one key, as when a peer's folder has been copied.
 //!
-//! A key has one link, so each one's join ends the other's, and neither gets anything done. Their parent can tell, and
-//! so can a child that goes back and forth between them: a start that has been replaced by another never comes back.
+//! A key has one link, so each one's join ends the other's, and neither gets anything done. Their neighbour passes on to
+//! each what the other last said of itself, which includes the start that it has heard of in this way. A process that
+//! learns that another has heard of *it* knows that the two have run at the same time, however late or often packets come.
 
+use super::wire::Control;
 use crate::identity::Key;
+use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at each start of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StartId(pub u32);
+struct StartId(u32);
 
-/// No network delivers this many joins of a start after its end.
-const MANY_JOINS: u8 = 16;
-
-/// For each member that has been a neighbour.
-#[derive(Default)]
-pub struct Starts(FxHashMap<Key, Succession>);
-
-#[derive(Default)]
-struct Succession {
-    /// The last start that showed itself to be running, and the other before that.
-    last: Option<StartId>,
-    before: Option<StartId>,
-    /// Another start, and how often it has joined since then.
-    joiner: Option<(StartId, u8)>,
+/// What a process says of itself when it opens a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    id: StartId,
+    /// Another start of its own key, which this neighbour has told it of. Usually that one has ended.
+    heard_of: Option<StartId>,
 }
 
-impl Starts {
-    pub fn note_in_use(&mut self, key: Key, start: StartId) {
-        let known = self.0.entry(key).or_default();
-        if known.last != Some(start) {
-            *known = Succession { last: Some(start), before: known.last, joiner: None };
+pub struct Twins {
+    id: StartId,
+    /// For each member that has been a neighbour.
+    neighbours: FxHashMap<Key, Acquaintance>,
+    is_noticed: bool,
+}
+
+#[derive(Default)]
+struct Acquaintance {
+    /// What it last said of itself.
+    start: Option<Start>,
+    /// The last start of this peer's key that it told of, but for this one.
+    told_of: Option<StartId>,
+}
+
+impl Twins {
+    pub fn new(rng: &mut impl Rng) -> Twins {
+        Twins { id: StartId(rng.random()), neighbours: FxHashMap::default(), is_noticed: false }
+    }
+
+    /// Whether another process has run with this peer's key since this one started.
+    pub fn is_noticed(&self) -> bool {
+        self.is_noticed
+    }
+
+    /// What to say of this process to that peer.
+    pub fn own_start(&self, to: &Key) -> Start {
+        Start { id: self.id, heard_of: self.neighbours.get(to).and_then(|known| known.told_of) }
+    }
+
+    /// What to tell that peer of its own key.
+    pub fn last_start_of(&self, key: &Key) -> Option<Start> {
+        self.neighbours.get(key)?.start
+    }
+
+    /// Takes what a member's packet says of its starts and of ours.
+    pub fn hear(&mut self, member: Key, control: &Control) {
+        if let Control::Join { start, .. } | Control::Welcome { start, .. } = *control {
+            self.note_start_of(member, start);
+        }
+        if let Control::Join { your_last, .. } | Control::Answer { your_last, .. } = *control {
+            self.note_told(member, your_last);
         }
     }
 
-    /// One join may be an old packet. But a copy can lose every link to the other before it has used it.
-    pub fn note_join(&mut self, key: Key, start: StartId) {
-        let Some(known) = self.0.get_mut(&key).filter(|known| known.last != Some(start)) else { return };
-        let joins = 1 + known.joiner.filter(|joiner| joiner.0 == start).map_or(0, |joiner| joiner.1);
-        known.joiner = Some((start, joins));
-        if joins == MANY_JOINS {
-            self.note_in_use(key, start);
-        }
+    fn note_start_of(&mut self, member: Key, start: Start) {
+        self.neighbours.entry(member).or_default().start = Some(start);
     }
 
-    /// The start that was in use before the present one.
-    pub fn replaced(&self, key: &Key) -> Option<StartId> {
-        self.0.get(key)?.before
+    fn note_told(&mut self, member: Key, start: Option<Start>) {
+        if let Some(other) = start.filter(|start| start.id != self.id) {
+            self.neighbours.entry(member).or_default().told_of = Some(other.id);
+            self.is_noticed |= other.heard_of == Some(self.id);
+        }
     }
 }
 
@@ -55,19 +83,25 @@ impl Starts {
 mod tests {
     use super::*;
     use crate::ledger::tests::profile;
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    /// Whether each of two starts notices, if they take these turns at joining one parent, which gets no other packet.
+    fn notices(turns: &[usize]) -> [bool; 2] {
+        let (mut rng, [key, parent_key]) = (SmallRng::seed_from_u64(1), [1, 2].map(|number| profile(number).key));
+        let [mut parent, first, second] = [(); 3].map(|()| Twins::new(&mut rng));
+        let mut starts = [first, second];
+        for &turn in turns {
+            starts[turn].note_told(parent_key, parent.last_start_of(&key));
+            parent.note_start_of(key, starts[turn].own_start(&parent_key));
+        }
+        starts.map(|start| start.is_noticed())
+    }
 
     #[test]
-    fn a_copy_that_never_gets_to_use_a_link_is_noticed_but_a_few_old_joins_are_not() {
-        for (joins, is_noticed) in [(5, false), (40, true)] {
-            let (mut starts, key, [original, copy]) = (Starts::default(), profile(1).key, [1, 2].map(StartId));
-            let mut is_told = false;
-            for _ in 0..joins {
-                is_told |= starts.replaced(&key) == Some(original);
-                starts.note_join(key, original);
-                starts.note_in_use(key, original);
-                starts.note_join(key, copy);
-            }
-            assert_eq!(is_told, is_noticed);
-        }
+    fn a_start_that_comes_back_after_another_notices_it_and_a_restart_notices_nothing() {
+        assert_eq!(notices(&[0, 0, 1, 1]), [false, false]);
+        assert_eq!(notices(&[0, 1, 1, 0]), [true, false]);
+        assert_eq!(notices(&[0, 1, 0, 1]), [true, true]);
     }
 }

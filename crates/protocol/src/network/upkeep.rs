@@ -55,8 +55,6 @@ pub struct Upkeep {
     crew: Crew,
     pub gauge: Gauge,
     pub catch_up: CatchUp,
-    /// A neighbour has seen another process with this peer's key.
-    pub has_twin: bool,
     rng: SmallRng,
 }
 
@@ -70,7 +68,6 @@ impl Upkeep {
             crew: Crew::default(),
             gauge: Gauge::new(now),
             catch_up: CatchUp::Done,
-            has_twin: false,
             rng,
         }
     }
@@ -102,12 +99,15 @@ impl Upkeep {
     }
 
     pub fn handle_control(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, control: Control) {
+        if neighbours.topology.member(&from).is_some() {
+            self.handshake.twins.hear(from, &control);
+        }
         match control {
             Control::Solicit { sent_micros, tree, epoch, orphaned, invitation } => {
                 self.handshake.guests.note_invitation(&neighbours.topology, from, invitation);
                 self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned })
             }
-            Control::Answer { sent_micros, offer } => {
+            Control::Answer { sent_micros, offer, .. } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, neighbours.own_lag());
                 if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && neighbours.topology.trusts(&from) {
                     if self.crew.wants(neighbours, &from, &offer) && self.handshake.joining().is_none() {
@@ -119,18 +119,12 @@ impl Upkeep {
                     neighbours.upkeep_at = now;
                 }
             }
-            Control::Join { nonce, start, end, rtt_micros, insists, invitation, replaced } => {
-                self.has_twin |=
-                    replaced == Some(self.handshake.start()) && neighbours.topology.member(&from).is_some();
+            Control::Join { nonce, end, rtt_micros, insists, invitation, .. } => {
                 let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
-                let joiner = Joiner { key: from, nonce, start, end, rtt, insists, invitation };
+                let joiner = Joiner { key: from, nonce, end, rtt, insists, invitation };
                 self.handshake.answer(now, neighbours, &joiner, &mut self.rng);
             }
-            Control::Welcome { nonce, start, session, end, has_twin } => {
-                if self.handshake.is_awaited(from, nonce) {
-                    self.has_twin |= has_twin;
-                    self.handshake.parent_starts.note_in_use(from, start);
-                }
+            Control::Welcome { nonce, session, end, .. } => {
                 self.handle_welcome(now, neighbours, from, nonce, session, end)
             }
             Control::Refuse { nonce } => {
@@ -175,16 +169,17 @@ impl Upkeep {
             || (epoch < neighbours.topology.epoch() && neighbours.topology.may_be_told(&from))
         {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
-            let tree = if theirs.is_some() { ours } else { place.branch.tree_for_guests() };
+            let tree = Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours };
             let offer = Offer {
-                lineage: Lineage { tree: Tree { lacks_majority: tree.lacks_majority || !is_member, ..tree }, path },
+                lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
                 is_settled: neighbours.branch.is_settled(now) && self.catch_up == CatchUp::Done,
                 lag: neighbours.own_lag(),
                 is_full: neighbours.is_full(),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
-            neighbours.send_control(from, &Control::Answer { sent_micros, offer });
+            let your_last = self.handshake.twins.last_start_of(&from);
+            neighbours.send_control(from, &Control::Answer { sent_micros, offer, your_last });
         }
         if is_tempting && neighbours.topology.trusts(&from) && !self.offers.has_heard(now, &from) {
             solicit(now, neighbours, from);

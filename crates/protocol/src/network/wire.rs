@@ -4,7 +4,7 @@
 //! alone: it asks after a parent, or opens or ends a session.
 
 use super::offer::{Offer, Tree};
-use super::twins::StartId;
+use super::twins::Start;
 use crate::identity::Invitation;
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
@@ -139,26 +139,26 @@ pub enum Control {
     Answer {
         sent_micros: u64,
         offer: Offer,
+        /// What the last process with the receiver's key to open a link here said of itself.
+        your_last: Option<Start>,
     },
     Join {
         nonce: u32,
-        start: StartId,
+        start: Start,
         end: End,
         rtt_micros: u32,
         /// The sender knows that the receiver has children enough, and has found nobody else.
         insists: bool,
         /// From a peer that its own roster lacks.
         invitation: Option<Invitation>,
-        /// A start of the receiver's that once welcomed the sender, before another did.
-        replaced: Option<StartId>,
+        /// As in an answer.
+        your_last: Option<Start>,
     },
     Welcome {
         nonce: u32,
-        start: StartId,
+        start: Start,
         session: SessionId,
         end: End,
-        /// Another process with the joiner's key has had the link since it last did.
-        has_twin: bool,
     },
     Refuse {
         nonce: u32,

@@ -1,8 +1,8 @@
 //! Ordinary administration, at the awkward moments that the fuzzer has found.
 
-use driftline_lab::fleet::{Fleet, Plan};
-use driftline_lab::host::Order;
-use driftline_protocol::api::Reach;
+use driftline_lab::fleet::{Crowding, Fleet, LONG_WAIT, Plan};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::{Reach, State};
 use driftline_protocol::ledger::{Ledger, Standing};
 use driftline_protocol::wait::{Cause, Work};
 use std::time::Duration;
@@ -104,6 +104,45 @@ fn restarts_are_not_taken_for_copies() {
         fleet.start(1);
         fleet.run_for(Duration::from_secs(20));
         assert!(fleet.stated_by(1).iter().all(|wait| wait.cause != Cause::Cloned));
+    }
+}
+
+#[test]
+fn joins_that_were_queued_on_another_route_are_not_taken_for_a_copy() {
+    for seconds in (20..100).step_by(5) {
+        let (mut fleet, [_, ship]) = with_voters([0, 1], &[0]);
+        (fleet.weather.latency, fleet.weather.jitter) = (Duration::from_millis(2), Duration::from_millis(500));
+        fleet.weather.duplicates = 0.5;
+        fleet.crowd(0, Crowding { kbit: 22, queue: Duration::from_secs(30), transfers: [false, true] });
+        fleet.settle();
+        for lasts in [seconds, 120] {
+            fleet.stop(ship);
+            fleet.start(ship);
+            fleet.run_for(Duration::from_secs(lasts));
+            fleet.calm_weather();
+        }
+        assert_eq!(fleet.waits(ship, Work::Delivery), [], "after {seconds} s");
+    }
+}
+
+#[test]
+fn peers_with_empty_disks_stay_with_a_host_that_has_the_council_but_not_most_members() {
+    for starts in (200..600).step_by(40) {
+        let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 0, 1, 2, 3], "ice") });
+        let ([base, mate], ships) = ([0, 1], [2, 3, 4]);
+        fleet.agree(base, Order::SetVoters(vec![base, mate]));
+        for _ in 0..starts {
+            fleet.stop(mate);
+            fleet.start(mate);
+            fleet.append(mate, ".");
+        }
+        fleet.run_for(LONG_WAIT);
+        ships.into_iter().for_each(|ship| fleet.restore(ship, &Backup::default()));
+        fleet.settle();
+        ships.into_iter().for_each(|ship| fleet.start(ship));
+        fleet.run_for(LONG_WAIT);
+        let moves = fleet.counts().get("parent bettered").copied();
+        assert_eq!((ships.map(|ship| fleet.state(ship)), moves), ([Some(State::Member); 3], None), "{starts} starts");
     }
 }
 

@@ -102,7 +102,6 @@ pub struct Branch {
     contact: PeerSet,
     contact_runs: Runs,
     spans_sites: bool,
-    has_quorum: bool,
     upward: Edition,
     downward: Edition,
     minority_since: Option<Time>,
@@ -112,7 +111,8 @@ pub struct Branch {
 
 impl Branch {
     pub fn new(now: Time, topology: &Topology) -> Branch {
-        let lineage = Lineage { tree: Tree { lacks_majority: true, root: topology.rank() }, path: Vec::new() };
+        let tree = Tree { lacks_majority: true, root: topology.rank() };
+        let lineage = Lineage { tree, has_quorum: false, path: Vec::new() };
         Branch {
             above: None,
             as_root: lineage.clone(),
@@ -121,7 +121,6 @@ impl Branch {
             contact: PeerSet::default(),
             contact_runs: Runs::default(),
             spans_sites: false,
-            has_quorum: false,
             upward: Edition::default(),
             downward: Edition::default(),
             minority_since: Some(now),
@@ -152,14 +151,19 @@ impl Branch {
         let count = beneath.len();
         self.spans_sites = has_remote_child || count > topology.mates().len() + 1;
         let tree = Tree { lacks_majority: 2 * count <= topology.members().len(), root: topology.rank() };
-        self.as_root = Lineage { tree, path: topology.me().into_iter().collect() };
+        self.as_root =
+            Lineage { tree, has_quorum: topology.is_quorum(&beneath), path: topology.me().into_iter().collect() };
 
         let (mut lineage, mut contact) = (self.as_root.clone(), beneath.clone());
         match self.above.as_ref().filter(|_| parent.is_some_and(|parent| !parent.is_stalled())) {
-            Some((above, _)) if topology.me().is_none() => lineage.tree = above.tree,
+            Some((above, _)) if topology.me().is_none() => {
+                let tree = Tree { lacks_majority: !above.has_quorum, ..above.tree };
+                lineage = Lineage { tree, has_quorum: above.has_quorum, path: Vec::new() };
+            }
             Some((above, others)) if !above.path.is_empty() => {
-                lineage = Lineage { tree: above.tree, path: [&above.path[..], &lineage.path].concat() };
                 contact.merge(others);
+                let path = [&above.path[..], &lineage.path].concat();
+                lineage = Lineage { tree: above.tree, has_quorum: topology.is_quorum(&contact), path };
             }
             _ => {}
         }
@@ -174,9 +178,7 @@ impl Branch {
         if contact.len() < self.contact.len() {
             self.lost_contact_at = now;
         }
-        let has_quorum = topology.is_quorum(&contact);
-        if contact != self.contact || has_quorum != self.has_quorum {
-            self.has_quorum = has_quorum;
+        if contact != self.contact {
             (self.contact_runs, self.contact) = (Runs::of(&contact), contact);
             self.downward.other += 1;
         }
@@ -223,16 +225,6 @@ impl Branch {
         self.spans_sites && !self.as_root.tree.lacks_majority
     }
 
-    /// Whether most of the voters are in contact.
-    pub fn has_quorum(&self) -> bool {
-        self.has_quorum
-    }
-
-    /// A guest wants to be admitted, so the majority that matters to it is the council's.
-    pub fn tree_for_guests(&self) -> Tree {
-        Tree { lacks_majority: !self.has_quorum, ..self.lineage.tree }
-    }
-
     pub fn minority_since(&self) -> Option<Time> {
         self.minority_since
     }
@@ -272,10 +264,9 @@ impl Branch {
         match (listener.is_parent, listener.is_guest) {
             (true, _) => News::Beneath(Runs::of(&self.beneath)),
             (false, false) => News::Above { lineage: self.lineage.clone(), contact: self.contact_runs.clone() },
-            (false, true) => News::Above {
-                lineage: Lineage { tree: self.tree_for_guests(), path: Vec::new() },
-                contact: Runs::default(),
-            },
+            (false, true) => {
+                News::Above { lineage: Lineage { path: Vec::new(), ..self.lineage }, contact: Runs::default() }
+            }
         }
     }
 }

@@ -111,7 +111,7 @@ impl Discovery {
                 self.find_other_gateways(&mut round);
                 self.keep_spare(&mut round);
             }
-            None if place.lineage().tree.lacks_majority => self.try_other_hosts(&mut round),
+            None if !place.lineage().has_quorum => self.try_other_hosts(&mut round),
             None => {}
         }
         self.search_absent(&mut round, offers.orphaned_since());
@@ -220,7 +220,7 @@ impl Discovery {
         // removed included, and there every peer searches as a root does.
         let is_outnumbered = 2 * place.branch.contact().len() <= topology.members().len() + topology.removed().len();
         // So they do without the council, which may have retired them all, and looks for nobody that is out for good.
-        let is_in_doubt = is_outnumbered || !place.branch.has_quorum();
+        let is_in_doubt = is_outnumbered || !place.branch.lineage().has_quorum;
         let is_root = !place.branch.has_ancestors() || (is_in_doubt && place.branch.minority_since().is_none());
         let backoff = if place.branch.minority_since().is_none() {
             // The majority is found by the others, unless they cannot dial it, or take themselves for a majority too.

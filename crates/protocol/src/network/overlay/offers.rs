@@ -188,8 +188,8 @@ impl Offers {
             // Each move drops its request, so it moves only for the better, and that ends.
             let has_read_more = heard.offer.epoch > self.parent_epoch.max(place.topology.epoch());
             let may_move =
-                is_orphaned || (ours.lacks_majority && has_waited && (!lineage.tree.lacks_majority || has_read_more));
-            may_move.then_some(flaw(lineage.tree.lacks_majority, UNSETTLED))?
+                is_orphaned || (!place.lineage().has_quorum && has_waited && (lineage.has_quorum || has_read_more));
+            may_move.then_some(flaw(!lineage.has_quorum, UNSETTLED))?
         } else if is_stranger && heard.offer.epoch > place.topology.epoch() {
             // We have been removed, or it has joined since. Our tree, however large it looks, may be as out of date.
             return Some(AHEAD_OF_US);

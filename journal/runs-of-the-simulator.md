@@ -81,10 +81,7 @@ A fuzzer that was biased towards one kind of fault found its siblings far sooner
 
 | Commit | Seed | Seen |
 |---|--:|---|
-| `7becfd6` | 514663889 | Status says that a peer has a copy, which it has not. A parent had just counted sixteen joins of one start, among packets that were doubled and two seconds out of order. |
-| `dc7f660` | 982952746 | With all in contact, two newcomers stay `joining`, and cleanup stands still. Not yet understood. |
-| `1f41f03` | 4043233607 | With all in contact, a peer stays `rejoining`. Not yet read. |
 | `1f41f03` | 4043249084 | Two characters changed sides, and neither is reported as moved. Not yet read. |
 
-The fuzzer can also, very seldom, draw a fork that lies within [the council's limits](../docs/council.md#the-limits), and which it means to leave out: both
-voters of a former council lose their disks at once, one to a backup from that time.
+The fuzzer could also, very seldom, draw a fork that lies within [the council's limits](../docs/council.md#the-limits), and which it means to leave out: both
+voters of a former council lose their disks at once, one to a backup from that time. It looked only at the councils that running peers knew of, and now looks at the backup's too.

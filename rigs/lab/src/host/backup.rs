@@ -19,24 +19,29 @@ pub struct Backup {
 }
 
 impl Backup {
+    /// The council, as this disk has it.
+    pub fn voters(&self) -> Vec<usize> {
+        let Some(ledger) = self.ledger() else { return Vec::new() };
+        let voters = ledger.voters().iter().filter_map(|&voter| ledger.roster().get(voter));
+        voters.map(|voter| FleetSetup::peer_of(&voter.profile.key)).collect()
+    }
+
     /// Whether this disk makes `peer` the only voter.
     pub fn decides_alone(&self, peer: usize) -> bool {
-        self.ledger_of_lone(peer).is_some()
+        self.voters() == [peer]
     }
 
     /// Whether, besides, it has given up on someone who may be back: a removed peer, or a council. If the machine is
     /// rolled back to such a disk, and cut off, nothing can tell that from a restart.
     pub fn passes_for_current(&self, peer: usize) -> bool {
-        self.ledger_of_lone(peer).is_some_and(|ledger| {
+        self.ledger().filter(|_| self.decides_alone(peer)).is_some_and(|ledger| {
             ledger.roster().iter().any(|other| other.standing == Standing::Removed)
                 || ledger.history().iter().any(|epoch| epoch.event == EpochKind::Restored)
         })
     }
 
-    fn ledger_of_lone(&self, peer: usize) -> Option<Ledger> {
-        let ledger = Council::read(&mut Store::open(Box::new(self.disk.fork())).ok()?)?;
-        let &[voter] = ledger.voters() else { return None };
-        (FleetSetup::peer_of(&ledger.roster().get(voter)?.profile.key) == peer).then_some(ledger)
+    fn ledger(&self) -> Option<Ledger> {
+        Council::read(&mut Store::open(Box::new(self.disk.fork())).ok()?)
     }
 }
 

@@ -45,7 +45,7 @@ const KEPT_TWICE: [Kind; 8] = [
 impl Storm {
     pub(super) fn damage(&mut self, peer: usize) -> bool {
         let peer = self.adrift.choose(&mut self.rng).copied().filter(|_| self.rng.random()).unwrap_or(peer);
-        if !self.spare_another_than(peer) || !self.may_lose_disk(peer) {
+        if !self.spare_another_than(peer) || !self.may_lose_disk(peer, Vec::new()) {
             return false;
         }
         let standing = (0..self.invited).find_map(|via| self.fleet.standing(via, peer));

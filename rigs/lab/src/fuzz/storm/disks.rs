@@ -4,6 +4,25 @@ use super::Storm;
 use crate::host::{Backup, Order};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use std::collections::BTreeSet;
+
+/// The disks that have been lost or damaged since the last calm.
+#[derive(Default)]
+pub(super) struct LostDisks {
+    peers: BTreeSet<usize>,
+    is_any_a_voters: bool,
+    /// The councils that old disks have brought back.
+    revived: Vec<Vec<usize>>,
+}
+
+impl LostDisks {
+    /// Whether the majority of a former council would have forgotten that it was ever replaced.
+    fn would_fork(&self, peer: usize, revives: &[usize]) -> bool {
+        let has_forgotten = |voter: &&usize| **voter == peer || self.peers.contains(voter);
+        let mut councils = self.revived.iter().map(Vec::as_slice).chain([revives]);
+        councils.any(|voters| voters.len() > 1 && 2 * voters.iter().filter(has_forgotten).count() > voters.len())
+    }
+}
 
 impl Storm {
     pub(super) fn backup(&mut self, peer: usize) -> bool {
@@ -21,12 +40,15 @@ impl Storm {
 
     /// A council that loses a majority of its disks is gone for good, and only an operator can begin another. So a
     /// voter loses its disk only when the others are enough, and no operator may be shrinking the council. The only voter
-    /// does too, if another member has all that it had decided.
-    pub(super) fn may_lose_disk(&mut self, peer: usize) -> bool {
+    /// does too, if another member has all that it had decided. `revives` is the council on the disk that takes its place.
+    pub(super) fn may_lose_disk(&mut self, peer: usize, revives: Vec<usize>) -> bool {
+        if self.lost_disks.would_fork(peer, &revives) {
+            return false;
+        }
         let councils: Vec<Vec<usize>> = (0..self.invited).filter_map(|via| self.fleet.voters(via)).collect();
         let is_voter = councils.iter().any(|voters| voters.contains(&peer));
         let is_dispensable =
-            !self.voter_lost_a_disk && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
+            !self.lost_disks.is_any_a_voters && !self.operator_acted && councils.iter().all(|voters| voters.len() >= 3);
         let all_seen = (0..self.invited).all(|via| self.fleet.is_awake(via));
         if !all_seen || councils.is_empty() || self.council_lost_its_disk || self.spared == Some(peer) {
             return false;
@@ -37,7 +59,9 @@ impl Storm {
                 return false;
             }
         }
-        self.voter_lost_a_disk |= is_voter;
+        self.lost_disks.peers.insert(peer);
+        self.lost_disks.is_any_a_voters |= is_voter;
+        self.lost_disks.revived.push(revives);
         *self.counts.entry("fuzz: a voter's disk is lost or damaged").or_default() += u64::from(is_voter);
         *self.counts.entry("fuzz: the only voter's disk is lost or damaged").or_default() +=
             u64::from(self.council_lost_its_disk);
@@ -45,7 +69,7 @@ impl Storm {
     }
 
     fn swap_disk(&mut self, peer: usize, backup: &Backup) -> bool {
-        if !self.may_lose_disk(peer) {
+        if !self.may_lose_disk(peer, backup.voters()) {
             return false;
         }
         let is_copy = self.restorer.random() || backup.passes_for_current(peer);
@@ -86,5 +110,19 @@ impl Storm {
         if let Some(peer) = (0..self.invited).find(|&peer| self.fleet.needs_restoring(peer)) {
             self.fleet.agree(peer, Order::RestoreCouncil);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_majority_of_a_former_council_may_not_forget_in_either_order() {
+        let wiped = LostDisks { peers: [1].into(), ..LostDisks::default() };
+        assert!(wiped.would_fork(0, &[0, 1]) && wiped.would_fork(0, &[0, 1, 2]));
+        assert!(!wiped.would_fork(0, &[0, 2, 3]) && !wiped.would_fork(0, &[0]));
+        let rolled_back = LostDisks { revived: vec![vec![0, 1, 2]], ..wiped };
+        assert!(rolled_back.would_fork(0, &[]) && !rolled_back.would_fork(3, &[]));
     }
 }

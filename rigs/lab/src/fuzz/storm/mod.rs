@@ -18,6 +18,7 @@ use super::writing::Writers;
 use crate::chance::{Weights, generator};
 use crate::fleet::{Crash, Fleet, Plan, Weather};
 use crate::host::{Backup, Order};
+use disks::LostDisks;
 use driftline_protocol::config::{Config, Thresholds};
 use driftline_protocol::ledger::Policy;
 use rand::Rng;
@@ -87,8 +88,8 @@ struct Storm {
     invited: usize,
     adrift: Vec<usize>,
     backups: Vec<(usize, Backup)>,
+    lost_disks: LostDisks,
     /// Since the last calm.
-    voter_lost_a_disk: bool,
     council_lost_its_disk: bool,
     operator_acted: bool,
     /// The member whose disk is left alone, since others are damaged.
@@ -184,7 +185,7 @@ impl Storm {
             writers,
             adrift: Vec::new(),
             backups: Vec::new(),
-            voter_lost_a_disk: false,
+            lost_disks: LostDisks::default(),
             council_lost_its_disk: false,
             operator_acted: false,
             spared: None,
@@ -237,7 +238,7 @@ impl Storm {
         for peer in self.plan.founders..self.invited {
             self.fleet.order(host, Order::Invite(peer));
         }
-        (self.voter_lost_a_disk, self.operator_acted) = (false, false);
+        (self.lost_disks, self.operator_acted) = (LostDisks::default(), false);
         let is_calm = |fleet: &mut Fleet| fleet.has_failed() || !fleet.has_pending_orders(host) && fleet.is_at_rest();
         // Stragglers from the storm may still bring a motion, or anything else.
         self.fleet.run_for(Weather::LONGEST_STRAGGLE);

@@ -6,6 +6,7 @@ use super::site::{Machine, Site};
 use crate::report::{Report, percentile};
 use crate::scenario::START;
 use crate::timeline::Action;
+use driftline_protocol::network::Traffic;
 use driftline_protocol::time::Time;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -59,15 +60,23 @@ fn save_p99(sites: &[Site]) -> Option<f64> {
 /// An ordinary site is the median one.
 fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     let run_seconds = (world.timeline.ends - START).as_secs_f64();
-    let (mut sent, mut both_ways, mut overflows, mut routed) = (0, Vec::new(), 0, 0);
-    let mut counts: BTreeMap<&str, u64> = BTreeMap::new();
+    let (mut sent, mut packets, mut both_ways, mut overflows) = (0, 0, Vec::new(), 0);
+    let (mut counts, mut by_purpose) = (BTreeMap::<&str, u64>::new(), BTreeMap::<&str, u64>::new());
     for (number, site) in sites.iter_mut().enumerate() {
         let traffic = site.network.fabric.site_traffic(number);
-        (sent, overflows) = (sent + traffic.sent_bytes, overflows + traffic.overflows);
+        (sent, packets) = (sent + traffic.sent_bytes, packets + traffic.sent_packets);
+        overflows += traffic.overflows;
         both_ways.push((traffic.sent_bytes + traffic.received_bytes) as f64);
-        // Rows, votes and all else that the council sends or is sent.
         let hosts = site.machines.iter_mut().map(|machine| &mut machine.host);
-        routed += hosts.filter_map(|host| host.inspect(|inspector| inspector.network().traffic().routed)).sum::<u64>();
+        for sent in hosts.filter_map(|host| host.inspect(|inspector| inspector.network().traffic())) {
+            let Traffic { keepalive, tree, routed, payload, resent, redundant, headers } = sent;
+            let purposes = ["keepalive", "tree", "routed", "payload", "resent", "redundant", "headers"];
+            for (purpose, bytes) in
+                purposes.into_iter().zip([keepalive, tree, routed, payload, resent, redundant, headers])
+            {
+                *by_purpose.entry(purpose).or_default() += bytes;
+            }
+        }
         if traffic.oversized > 0 {
             report.fail(format!("{} sent packets too long for a link", world.timeline.layout.sites[number].name));
         }
@@ -78,9 +87,13 @@ fn traffic(world: &World, sites: &mut [Site], report: &mut Report) {
     let (figures, links) = (&mut report.figures, sites.len() as f64 - 1.0);
     figures.set_bytes_per_edit(sent, sites.len());
     figures.site_bytes_per_day = percentile(&mut both_ways, 0.5).map(|bytes| bytes / run_seconds * 86_400.0);
+    // Rows, votes and all else that the council sends or is sent.
+    let routed = by_purpose.get("routed").copied().unwrap_or_default();
     let stability = counts.get(STABILITY_BYTES).filter(|_| links > 0.0);
     figures.stability_bytes_per_s = stability.map(|&bytes| (bytes + routed) as f64 / links / run_seconds);
     report.note("packets_that_met_a_full_queue", overflows);
+    report.note("packets_between_sites", packets);
+    report.note("bytes_by_purpose_since_each_start", by_purpose);
     report.note("counts", counts);
 }
 

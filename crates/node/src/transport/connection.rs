@@ -7,11 +7,14 @@ use super::attempt::Carrier;
 use super::tuning::Patience;
 use super::tunnel::{TunnelId, Way, carrier_of};
 use driftline_protocol::identity::Key;
+use quinn_proto::Transmit;
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
 const MAX_UNANSWERED_PACKETS: u32 = 32_768;
+/// How long QUIC's acknowledgement waits before it rides on a packet.
+const ACK_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Connection {
     pub quic: quinn_proto::Connection,
@@ -107,6 +110,13 @@ impl Connection {
         if let Err(error) = self.quic.datagrams().send(bytes.into(), true) {
             tracing::debug!(%error, "dropped a packet");
         }
+    }
+
+    /// The next datagram, in `buffer`. quinn adds some 7 bytes of acknowledgement to the first packet that it sends after one
+    /// has arrived, and has no setting against that. So the clock by which a settled connection sends runs behind.
+    pub fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let behind = now.checked_sub(ACK_WAIT).filter(|_| self.is_settled());
+        self.quic.poll_transmit(behind.unwrap_or(now), 1, buffer)
     }
 
     /// Whether it may be dead without our having been told, as when the other end has moved.

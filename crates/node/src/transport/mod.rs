@@ -393,7 +393,7 @@ impl Transport {
         while let Some(event) = connection.quic.poll_endpoint_events().filter(|event| !event.is_drained()) {
             self.endpoint.handle_event(handle, event).into_iter().for_each(|event| connection.quic.handle_event(event));
         }
-        while let Some(transmit) = connection.quic.poll_transmit(now, 1, &mut self.buffer) {
+        while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
             self.emit(transmit);
         }
         if let Some(reason) = &lost {

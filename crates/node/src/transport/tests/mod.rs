@@ -185,7 +185,7 @@ fn the_largest_packet_fits_and_quic_adds_next_to_none_of_its_own() {
     println!("{} datagrams for 4000 packets, and {overhead:.1} bytes more for each", sky.sent.len());
     assert!(sky.events.iter().all(|events| events.len() > 1900));
     assert!(sky.sent.iter().all(|len| *len <= 1200));
-    assert!(sky.sent.len() < 4040 && overhead < 36.0);
+    assert!(sky.sent.len() < 4040 && overhead < 26.0);
 }
 
 #[test]

@@ -204,7 +204,8 @@ impl Congestion {
         self.backlog.until = self.backlog.until.min(now);
     }
 
-    fn has_backlog(&self, now: Time) -> bool {
+    /// Whether there has just been more to send than the rate or the window allowed.
+    pub fn has_backlog(&self, now: Time) -> bool {
         self.backlog.until != Time::default() && now - self.backlog.until <= self.slight_queue()
     }
 

@@ -31,7 +31,7 @@ use inbox::{ACK_EVERY_BYTES, Inbox};
 use liveness::{Lapse, Liveness};
 use mtu::Mtu;
 use outbox::{Feedback, Outbox};
-use parity::Guard;
+use parity::{Guard, even_share};
 use rtt::Rtt;
 use std::time::Duration;
 
@@ -403,13 +403,17 @@ impl Session {
 
         if has_data {
             // Whether the other end is there must not hang on how wide the path is.
-            let packet_bytes = if urgency != Urgency::Ordinary || self.liveness.is_overdue() {
+            let mut packet_bytes = if urgency != Urgency::Ordinary || self.liveness.is_overdue() {
                 NARROW_PACKET_BYTES
             } else if self.outbox.next_offset() < fresh {
                 self.mtu.resent_packet_bytes()
             } else {
                 self.mtu.packet_bytes(now)
             };
+            // Behind a backlog more keeps coming, and fills them all.
+            if is_guarded && !self.congestion.has_backlog(now) {
+                packet_bytes = packet.len() + even_share(waiting as usize, packet_bytes.saturating_sub(packet.len()));
+            }
             let carried = self.outbox.fill(now, &mut packet, packet_bytes, repeated);
             traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;

@@ -14,7 +14,9 @@ use std::time::Duration;
 pub const REPEATED_BYTES: u64 = 64;
 /// A parity follows this long after the first packet that it covers, which takes in five batches of edits.
 const GROUP_SPAN: Duration = Duration::from_millis(820);
-const MAX_GROUP_PACKETS: usize = 8;
+/// A group ends sooner at either of these. More packets would often lose two, and the receiver keeps no more bytes.
+const MAX_GROUP_PACKETS: usize = 12;
+const MAX_GROUP_BYTES: usize = 8 * MAX_PACKET_BYTES;
 /// With a shorter round trip, sending again is as quick.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A link that delivers this many packets in a row is not worth protecting, until it loses one.
@@ -64,7 +66,8 @@ impl Guard {
         let mut group = self.group.take().filter(|group| group.bytes.end == bytes.start).unwrap_or(fresh);
         group.width = group.width.max((bytes.end - bytes.start) as usize);
         (group.bytes.end, group.packets) = (bytes.end, group.packets + 1);
-        if group.packets == MAX_GROUP_PACKETS {
+        let has_room = (group.bytes.end - group.bytes.start) as usize + MAX_PACKET_BYTES <= MAX_GROUP_BYTES;
+        if group.packets == MAX_GROUP_PACKETS || !has_room {
             group.closes_at = now;
         } else if self.is_hurried(now) {
             group.closes_at = now + if is_last { HURRIED_SPAN } else { GROUP_SPAN };
@@ -83,6 +86,15 @@ impl Guard {
     }
 }
 
+/// How many of the waiting bytes go into the next packet, which has room for so many. A parity is as wide as the widest
+/// packet, so a batch that takes two or three fills them evenly.
+pub fn even_share(waiting_bytes: usize, room_bytes: usize) -> usize {
+    match waiting_bytes.div_ceil(room_bytes.max(1)) {
+        packets @ (2 | 3) => waiting_bytes.div_ceil(packets),
+        _ => room_bytes,
+    }
+}
+
 /// `bytes` lie `at` this distance from the start of the parity's stretch.
 pub fn fold(columns: &mut [u8], at: usize, bytes: &[u8]) {
     let (first, width) = (at % columns.len(), columns.len());
@@ -98,9 +110,8 @@ pub struct Recent(VecDeque<u8>);
 
 impl Recent {
     pub fn push(&mut self, bytes: &[u8]) {
-        let kept = MAX_GROUP_PACKETS * MAX_PACKET_BYTES;
-        let bytes = &bytes[bytes.len().saturating_sub(kept)..];
-        self.0.drain(..(self.0.len() + bytes.len()).saturating_sub(kept));
+        let bytes = &bytes[bytes.len().saturating_sub(MAX_GROUP_BYTES)..];
+        self.0.drain(..(self.0.len() + bytes.len()).saturating_sub(MAX_GROUP_BYTES));
         self.0.extend(bytes);
     }
 

@@ -2,6 +2,9 @@
 //!
 //! The joiner's nonce ties a welcome to this attempt, and the session's id is the acceptor's own. So however old or
 //! repeated a packet is, two ends that share a session have seen both its streams from their start.
+//!
+//! An orphan may send its spare an *early* join, with the solicitation, and so save a round trip. A silence alone proves
+//! little, so the spare grants it only if it has lost the same parent.
 
 use super::event::LinkId;
 use super::guests::Guests;
@@ -9,14 +12,16 @@ use super::neighbours::{Neighbours, Role};
 use super::offer::Offer;
 use super::session::Terms;
 use super::twins::Twins;
-use super::wire::{Control, End, SessionId};
-use crate::identity::{Invitation, Key, Profile};
+use super::wire::{Control, EarlyJoin, End, Join, SessionId, Welcome};
+use crate::identity::{Key, Profile};
 use crate::time::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
 
 const LOCAL_KBIT: u32 = 90_000;
+/// A modem may queue half a minute of traffic each way. An answer that took longer sat out a pause or an outage.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(75);
 const JOIN_GAP: Duration = Duration::from_millis(300);
 
 /// A join that has been neither welcomed nor refused.
@@ -34,21 +39,13 @@ pub struct Joining {
     gives_up_at: Time,
 }
 
-/// What a join says of its sender.
-pub struct Joiner {
-    pub key: Key,
-    pub nonce: u32,
-    pub end: End,
-    pub rtt: Duration,
-    pub insists: bool,
-    pub invitation: Option<Invitation>,
-}
-
 /// Both sides of opening links: this peer's one join, and its answers to those of others.
 pub struct Handshake {
     end: End,
     up_kbit: Option<u32>,
     joining: Option<Joining>,
+    /// Who has been sent an early join, and its nonce.
+    early: Option<(Key, u32)>,
     pub twins: Twins,
     pub guests: Guests,
 }
@@ -61,6 +58,7 @@ impl Handshake {
             end: End { site, down_kbit },
             up_kbit,
             joining: None,
+            early: None,
             twins: Twins::new(rng),
             guests: Guests::default(),
         }
@@ -70,24 +68,34 @@ impl Handshake {
         self.joining.as_ref()
     }
 
-    /// Welcomes the joiner as a child, or refuses it.
-    pub fn answer(&mut self, now: Time, neighbours: &mut Neighbours, joiner: &Joiner, rng: &mut SmallRng) {
-        let (nonce, end) = (joiner.nonce, self.end);
-        let answer = match self.accept(now, neighbours, joiner, rng) {
-            Some(session) => Control::Welcome { nonce, start: self.twins.own_start(&joiner.key), session, end },
-            None => Control::Refuse { nonce },
-        };
-        neighbours.send_control(joiner.key, &answer);
+    /// Whether a welcome from that key may be on its way.
+    pub fn has_asked(&self, key: Key) -> bool {
+        self.joining.as_ref().map(|joining| joining.key).or(self.early.map(|(key, _)| key)) == Some(key)
+    }
+
+    /// Takes the joiner as a child, unless it is to be refused.
+    pub fn welcome(
+        &mut self,
+        now: Time,
+        neighbours: &mut Neighbours,
+        from: Key,
+        join: &Join,
+        rng: &mut SmallRng,
+    ) -> Option<Welcome> {
+        let session = self.accept(now, neighbours, from, join, rng)?;
+        Some(Welcome { nonce: join.nonce, start: self.twins.own_start(&from), session, end: self.end })
     }
 
     fn accept(
         &mut self,
         now: Time,
         neighbours: &mut Neighbours,
-        joiner: &Joiner,
+        from: Key,
+        join: &Join,
         rng: &mut SmallRng,
     ) -> Option<SessionId> {
-        let &Joiner { key: from, nonce, end, rtt, insists, invitation } = joiner;
+        let &Join { nonce, end, rtt_micros, insists, invitation, .. } = join;
+        let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
         match neighbours.links.by_key(&from) {
             Some(link) if link.nonce == nonce && !link.upward => return Some(link.session.id()),
             Some(link) => neighbours.end_link(link.id),
@@ -127,15 +135,9 @@ impl Handshake {
         if let Some(stale) = neighbours.links.by_key(&key) {
             neighbours.end_link(stale.id);
         }
-        let request = Control::Join {
-            nonce,
-            start: self.twins.own_start(&key),
-            end: self.end,
-            rtt_micros: rtt.as_micros() as u32,
-            insists: offer.is_full,
-            invitation: neighbours.topology.invitation(),
-            your_last: self.twins.last_start_of(&key),
-        };
+        // An early join that is granted after all must open the same session.
+        let nonce = self.early.take().filter(|early| early.0 == key).map_or(nonce, |(_, nonce)| nonce);
+        let request = Control::Join(Join { insists: offer.is_full, ..self.request(neighbours, key, rtt, nonce) });
         self.joining = Some(Joining {
             key,
             role,
@@ -148,6 +150,39 @@ impl Handshake {
             repeat_at: now,
             gives_up_at: now + (2 * (rtt + neighbours.own_lag()) + 4 * JOIN_GAP),
         });
+    }
+
+    /// For a solicitation of the spare, if the parent is a member at another site, is silent, and takes no transfer with it.
+    pub fn join_early(&mut self, neighbours: &Neighbours, spare: Key, rng: &mut SmallRng) -> Option<EarlyJoin> {
+        let place = neighbours.place();
+        let parent = place.parent.filter(|parent| parent.session.is_suspect() && !parent.session.is_local())?;
+        let lost = neighbours.topology.member(&parent.key).filter(|_| parent.session.time_in_transfer().is_zero())?.id;
+        self.early.take_if(|early| early.0 != spare);
+        let &mut (_, nonce) = self.early.get_or_insert_with(|| (spare, rng.random()));
+        // The spare is the parent's equal, so it is likely to be as far away.
+        Some(EarlyJoin { lost, join: self.request(neighbours, spare, parent.session.rtt(), nonce) })
+    }
+
+    /// Whether a welcome grants the early join.
+    pub fn is_awaited_early(&self, from: Key, nonce: u32) -> bool {
+        self.early == Some((from, nonce))
+    }
+
+    /// This peer needs no other parent after all.
+    pub fn withdraw_early(&mut self) {
+        self.early = None;
+    }
+
+    fn request(&self, neighbours: &Neighbours, key: Key, rtt: Duration, nonce: u32) -> Join {
+        Join {
+            nonce,
+            start: self.twins.own_start(&key),
+            end: self.end,
+            rtt_micros: rtt.as_micros() as u32,
+            insists: false,
+            invitation: neighbours.topology.invitation(),
+            your_last: self.twins.last_start_of(&key),
+        }
     }
 
     /// Sends the join, or sends it again, if it is time. Returns when to call again.

@@ -111,7 +111,7 @@ impl Network {
     fn handle_session_packet(&mut self, now: Time, from: Key, session: SessionId, packet: &Packet<'_>, length: usize) {
         let Some(link) = self.neighbours.links.by_session(&from, session) else {
             // A new parent's first segments may overtake its welcome.
-            if self.upkeep.handshake.joining().is_none_or(|joining| joining.key != from) {
+            if !self.upkeep.handshake.has_asked(from) {
                 self.neighbours.send_control(from, &Control::Reset { session });
             }
             return;

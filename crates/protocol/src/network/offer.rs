@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// A longer path can only be a cycle.
 const MAX_DEPTH: usize = 128;
+/// A peer that lags by no more than this keeps time.
+pub const ON_TIME: Duration = Duration::from_secs(1);
 
 /// Lower is better: peers of the best-connected sites come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,4 +58,11 @@ pub struct Offer {
     pub is_full: bool,
     /// If it is a gateway, how many of its site's peers it serves.
     pub mates_served: Option<u16>,
+}
+
+impl Offer {
+    /// Whether edits would pass its maker without waiting.
+    pub fn keeps_up(&self) -> bool {
+        self.is_settled && self.lag <= ON_TIME
+    }
 }

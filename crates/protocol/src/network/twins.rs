@@ -4,7 +4,7 @@
 //! each what the other last said of itself, which includes the start that it has heard of in this way. A process that
 //! learns that another has heard of *it* knows that the two have run at the same time, however late or often packets come.
 
-use super::wire::Control;
+use super::wire::{Control, Join, Welcome};
 use crate::identity::Key;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -59,10 +59,13 @@ impl Twins {
 
     /// Takes what a member's packet says of its starts and of ours.
     pub fn hear(&mut self, member: Key, control: &Control) {
-        if let Control::Join { start, .. } | Control::Welcome { start, .. } = *control {
+        if let Control::Join(Join { start, .. })
+        | Control::Welcome(Welcome { start, .. })
+        | Control::Answer { welcome: Some(Welcome { start, .. }), .. } = *control
+        {
             self.note_start_of(member, start);
         }
-        if let Control::Join { your_last, .. } | Control::Answer { your_last, .. } = *control {
+        if let Control::Join(Join { your_last, .. }) | Control::Answer { your_last, .. } = *control {
             self.note_told(member, your_last);
         }
     }

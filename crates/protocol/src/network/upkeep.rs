@@ -6,13 +6,13 @@
 use super::crew::Crew;
 use super::event::LinkId;
 use super::gauge::Gauge;
-use super::handshake::{Handshake, Joiner};
+use super::handshake::{Handshake, LONGEST_ROUND_TRIP};
 use super::lag::LONGEST_LAG;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
 use super::overlay::{Discovery, Listener, News, Offers};
 use super::session::{Garbled, ReadAccess};
-use super::wire::{Control, End, SessionId};
+use super::wire::{Control, EarlyJoin, Welcome};
 use crate::config::Config;
 use crate::identity::{Key, PeerSet};
 use crate::ledger::Roster;
@@ -21,8 +21,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
-/// A modem may queue half a minute of traffic each way. An answer that took longer sat out a pause or an outage.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(75);
 /// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
 const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 /// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that
@@ -46,6 +44,7 @@ struct Solicitor {
     tree: Option<Tree>,
     epoch: u64,
     orphaned: bool,
+    join: Option<EarlyJoin>,
 }
 
 pub struct Upkeep {
@@ -103,30 +102,32 @@ impl Upkeep {
             self.handshake.twins.hear(from, &control);
         }
         match control {
-            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation } => {
+            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation, join } => {
                 self.handshake.guests.note_invitation(&neighbours.topology, from, invitation);
-                self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned })
+                self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned, join })
             }
-            Control::Answer { sent_micros, offer, .. } => {
+            Control::Answer { sent_micros, offer, welcome, .. } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, neighbours.own_lag());
                 if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && neighbours.topology.trusts(&from) {
                     if self.crew.wants(neighbours, &from, &offer) && self.handshake.joining().is_none() {
                         self.join(now, neighbours, Role::Crewmate, (from, offer.clone(), rtt));
+                    }
+                    let is_early = |welcome: &Welcome| self.handshake.is_awaited_early(from, welcome.nonce);
+                    if welcome.as_ref().is_some_and(is_early) && neighbours.place().is_orphaned() {
+                        self.join(now, neighbours, Role::Parent, (from, offer.clone(), rtt));
                     }
                     if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
                     }
                     neighbours.upkeep_at = now;
                 }
+                welcome.into_iter().for_each(|welcome| self.handle_welcome(now, neighbours, from, &welcome));
             }
-            Control::Join { nonce, end, rtt_micros, insists, invitation, .. } => {
-                let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
-                let joiner = Joiner { key: from, nonce, end, rtt, insists, invitation };
-                self.handshake.answer(now, neighbours, &joiner, &mut self.rng);
+            Control::Join(join) => {
+                let welcome = self.handshake.welcome(now, neighbours, from, &join, &mut self.rng);
+                neighbours.send_control(from, &welcome.map_or(Control::Refuse { nonce: join.nonce }, Control::Welcome));
             }
-            Control::Welcome { nonce, session, end, .. } => {
-                self.handle_welcome(now, neighbours, from, nonce, session, end)
-            }
+            Control::Welcome(welcome) => self.handle_welcome(now, neighbours, from, &welcome),
             Control::Refuse { nonce } => {
                 if self.handshake.take_answered(from, nonce).is_some() {
                     neighbours.counts.bump("join refused");
@@ -150,7 +151,7 @@ impl Upkeep {
     }
 
     fn answer(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, solicitor: Solicitor) {
-        let Solicitor { sent_micros, tree: theirs, epoch, orphaned } = solicitor;
+        let Solicitor { sent_micros, tree: theirs, epoch, orphaned, join } = solicitor;
         let (place, caller) = (neighbours.place(), neighbours.topology.member(&from));
         let (ours, is_member) = (place.lineage().tree, neighbours.topology.me().is_some());
         let is_apart = caller.is_none_or(|caller| !place.branch.contact().contains(caller.id));
@@ -164,6 +165,7 @@ impl Upkeep {
         };
         let shares_our_parent =
             orphaned && !place.is_gateway() && caller.is_some_and(|caller| neighbours.topology.is_mate(caller));
+        let join = join.filter(|early| caller.is_some() && place.has_lost(early.lost));
         if is_member
             || self.crew.has(&from)
             || (epoch < neighbours.topology.epoch() && neighbours.topology.may_be_told(&from))
@@ -179,10 +181,17 @@ impl Upkeep {
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
             let your_last = self.handshake.twins.last_start_of(&from);
-            neighbours.send_control(from, &Control::Answer { sent_micros, offer, your_last });
+            let is_taken_at_once = is_member && offer.keeps_up() && theirs.is_some_and(|theirs| ours.beats(theirs));
+            let welcome = join.filter(|_| is_taken_at_once).and_then(|early| {
+                let welcome = self.handshake.welcome(now, neighbours, from, &early.join, &mut self.rng)?;
+                neighbours.counts.bump("welcomed early");
+                self.handshake.twins.hear(from, &Control::Join(early.join));
+                Some(welcome)
+            });
+            neighbours.send_control(from, &Control::Answer { sent_micros, offer, your_last, welcome });
         }
         if is_tempting && neighbours.topology.trusts(&from) && !self.offers.has_heard(now, &from) {
-            solicit(now, neighbours, from);
+            solicit(now, neighbours, from, None);
             self.discovery.note_caller(now, from);
             neighbours.upkeep_at = now;
         }
@@ -206,15 +215,8 @@ impl Upkeep {
         self.handshake.repeat_join(now, neighbours)
     }
 
-    fn handle_welcome(
-        &mut self,
-        now: Time,
-        neighbours: &mut Neighbours,
-        from: Key,
-        nonce: u32,
-        session: SessionId,
-        end: End,
-    ) {
+    fn handle_welcome(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, welcome: &Welcome) {
+        let &Welcome { nonce, session, end, .. } = welcome;
         if neighbours.links.by_session(&from, session).is_some() {
             return;
         }
@@ -326,6 +328,9 @@ impl Upkeep {
         self.offers.retain(|key, offer| !await_ledger(now, neighbours, key, offer));
         let place = neighbours.place();
         self.offers.note_place(now, &place);
+        if !place.is_orphaned() {
+            self.handshake.withdraw_early();
+        }
         if self.offers.can_wait(now, &place) {
             return now + TRANSFER_CHECK;
         }
@@ -339,14 +344,19 @@ impl Upkeep {
         let solicits_at = self.discovery.plan(now, &place, &self.offers, &mut targets);
         targets.sort_unstable();
         targets.dedup();
-        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
+        let spare = self.discovery.spare().filter(|_| place.is_orphaned());
+        for key in targets {
+            let join = spare.filter(|&spare| spare == key);
+            let join = join.and_then(|spare| self.handshake.join_early(neighbours, spare, &mut self.rng));
+            solicit(now, neighbours, key, join);
+        }
         solicits_at.min(ripe_at)
     }
 
     fn seek_crew(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
         let mut targets = Vec::new();
         let solicits_at = self.crew.plan(now, neighbours, &mut targets);
-        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
+        targets.into_iter().for_each(|key| solicit(now, neighbours, key, None));
         solicits_at
     }
 }
@@ -359,11 +369,12 @@ fn await_ledger(now: Time, neighbours: &mut Neighbours, key: &Key, offer: &Offer
     child.and_then(|id| neighbours.links.get_mut(id)).map(|link| link.session.doubt(now)).is_some()
 }
 
-fn solicit(now: Time, neighbours: &mut Neighbours, key: Key) {
+fn solicit(now: Time, neighbours: &mut Neighbours, key: Key, join: Option<EarlyJoin>) {
     let place = neighbours.place();
     let (tree, orphaned) = (neighbours.topology.me().map(|_| place.lineage().tree), place.is_orphaned());
     let (epoch, invitation) = (neighbours.topology.epoch(), neighbours.topology.invitation());
-    neighbours.send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation });
+    neighbours
+        .send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation, join });
 }
 
 /// Tells each neighbour what has changed in the tree, if it is time. Returns when to call again.

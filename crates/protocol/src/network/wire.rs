@@ -5,7 +5,7 @@
 
 use super::offer::{Offer, Tree};
 use super::twins::Start;
-use crate::identity::Invitation;
+use crate::identity::{Invitation, PeerId};
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ pub const OVERHEAD_BYTES: usize = 75;
 /// The most runs of bytes that a receiver keeps beyond a gap. An acknowledgement names them all.
 pub const MAX_ISLANDS: usize = 48;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const CONTROL: u8 = 0;
 const ACK_ONLY: u8 = 1;
 const PARITY: u8 = 5;
@@ -135,31 +135,18 @@ pub enum Control {
         orphaned: bool,
         /// From a peer that its own roster lacks.
         invitation: Option<Invitation>,
+        join: Option<EarlyJoin>,
     },
     Answer {
         sent_micros: u64,
         offer: Offer,
         /// What the last process with the receiver's key to open a link here said of itself.
         your_last: Option<Start>,
+        /// If the solicitation's join was granted.
+        welcome: Option<Welcome>,
     },
-    Join {
-        nonce: u32,
-        start: Start,
-        end: End,
-        rtt_micros: u32,
-        /// The sender knows that the receiver has children enough, and has found nobody else.
-        insists: bool,
-        /// From a peer that its own roster lacks.
-        invitation: Option<Invitation>,
-        /// As in an answer.
-        your_last: Option<Start>,
-    },
-    Welcome {
-        nonce: u32,
-        start: Start,
-        session: SessionId,
-        end: End,
-    },
+    Join(Join),
+    Welcome(Welcome),
     Refuse {
         nonce: u32,
     },
@@ -179,6 +166,37 @@ pub enum Control {
     Reset {
         session: SessionId,
     },
+}
+
+/// Asks for a session.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    pub nonce: u32,
+    pub start: Start,
+    pub end: End,
+    pub rtt_micros: u32,
+    /// The sender knows that the receiver has children enough, and has found nobody else.
+    pub insists: bool,
+    /// From a peer that its own roster lacks.
+    pub invitation: Option<Invitation>,
+    /// As in an answer.
+    pub your_last: Option<Start>,
+}
+
+/// A join that rides on a solicitation. It counts only if the receiver has lost the sender's parent too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlyJoin {
+    pub lost: PeerId,
+    pub join: Join,
+}
+
+/// Grants a join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub nonce: u32,
+    pub start: Start,
+    pub session: SessionId,
+    pub end: End,
 }
 
 /// What each end of a new session needs to know of the other, even of a guest that no roster names.

@@ -86,6 +86,30 @@ fn a_dead_gateway_or_hub_is_replaced_in_about_three_seconds() {
 }
 
 #[test]
+fn the_orphans_of_a_hub_are_welcomed_in_answer_to_their_solicitations() {
+    for seed in 0..5 {
+        let time = failover(seed, &small(), PEAK, 0..5);
+        assert!(time < ms(2400), "{time:?} for seed {seed}");
+    }
+}
+
+#[test]
+fn a_spare_does_not_take_a_lull_for_the_loss_of_the_parent() {
+    let mut fleet = Fleet::formed(1, &small(), Load::Idle);
+    fleet.run(secs(150));
+    let welcomed_early = |fleet: &Fleet| {
+        fleet.running().any(|peer| fleet.node(peer).network.counts().any(|(name, _)| name == "welcomed early"))
+    };
+    for load in [PEAK, Load::Idle].repeat(5).into_iter().chain([PEAK]) {
+        fleet.set_load(load);
+        fleet.run(secs(20));
+    }
+    assert!(!welcomed_early(&fleet));
+    fleet.kill(0..5);
+    fleet.run_until(secs(2), welcomed_early);
+}
+
+#[test]
 fn a_gateway_that_says_goodbye_is_replaced_at_once_even_when_idle() {
     let mut fleet = Fleet::formed(1, &small(), Load::Idle);
     fleet.run(secs(100));

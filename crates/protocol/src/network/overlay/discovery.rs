@@ -88,6 +88,11 @@ impl Discovery {
         Discovery { cursor, spare_delay_millis, placed_at: now, ..Discovery::default() }
     }
 
+    /// Whom an orphan asks first.
+    pub fn spare(&self) -> Option<Key> {
+        self.spare_key
+    }
+
     pub fn note_moved(&mut self, now: Time) {
         self.placed_at = now;
     }

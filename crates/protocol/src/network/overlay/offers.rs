@@ -8,7 +8,7 @@
 
 use super::{Parent, Place};
 use crate::identity::{Key, PeerId};
-use crate::network::offer::Offer;
+use crate::network::offer::{ON_TIME, Offer};
 use crate::time::Time;
 use std::time::Duration;
 
@@ -34,7 +34,6 @@ const AHEAD_OF_US: Duration = Duration::from_secs(1);
 const BEHIND_THE_TIMES: Duration = Duration::from_secs(3);
 /// A parent that keeps running later than this is worth leaving for one that keeps time.
 const TOO_SLOW: Duration = Duration::from_secs(4);
-const ON_TIME: Duration = Duration::from_secs(1);
 const FULL: Duration = Duration::from_secs(4);
 /// How long a guest gives a parent that is cut off from the fleet, and so probably cannot admit it.
 const GUEST_PATIENCE: Duration = Duration::from_secs(20);
@@ -213,7 +212,7 @@ impl Offers {
             return MATE;
         }
         place.topology.preference(member).map_or(UNPLANNED, |choice| MATE + LESSER_CHOICE * choice as u32)
-            + flaw(!offer.is_settled || offer.lag > ON_TIME, UNSETTLED)
+            + flaw(!offer.keeps_up(), UNSETTLED)
             + flaw(offer.is_full, FULL)
             + flaw(self.has_senior_mate(place), OUT_OF_TURN)
     }

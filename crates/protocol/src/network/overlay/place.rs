@@ -1,7 +1,7 @@
 //! Where this peer stands: by the roster, in the tree, and with its parent.
 
 use super::{Branch, Topology};
-use crate::identity::Key;
+use crate::identity::{Key, PeerId};
 use crate::network::offer::Lineage;
 use crate::network::session::Session;
 
@@ -28,6 +28,14 @@ impl Place<'_> {
     /// Whether this peer needs a parent.
     pub fn is_orphaned(&self) -> bool {
         !self.is_attached() && !self.branch.has_majority_beneath()
+    }
+
+    /// Whether that peer is out of contact, or is this one's parent and does not answer.
+    pub fn has_lost(&self, peer: PeerId) -> bool {
+        let is_silent_parent = |parent: Parent<'_>| {
+            parent.session.is_failing() && self.topology.member(&parent.key).is_some_and(|parent| parent.id == peer)
+        };
+        !self.branch.contact().contains(peer) || self.parent.is_some_and(is_silent_parent)
     }
 
     /// The peer speaks for its site: its parent, if any, is elsewhere.

@@ -146,6 +146,11 @@ impl Session {
         self.liveness.is_suspect()
     }
 
+    /// It has fallen silent, and has let a packet go unanswered too. So this is more than a lull in the traffic.
+    pub fn is_failing(&self) -> bool {
+        self.liveness.is_suspect() && self.liveness.is_overdue()
+    }
+
     pub fn is_delivered(&self) -> bool {
         self.outbox.is_delivered()
     }

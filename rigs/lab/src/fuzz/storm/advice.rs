@@ -66,9 +66,7 @@ impl Storm {
                 // One that has not read of this peer believes only the others, so contact with it must be through them.
                 let is_unaware =
                     |&other: &usize| self.fleet.is_awake(other) && self.fleet.standing(other, *peer).is_none();
-                if matches!(cause, Cause::OutOfContact | Cause::NoQuorum | Cause::Silent | Cause::Unconfirmed)
-                    && whom.iter().any(is_unaware)
-                {
+                if *cause != Cause::NoMemberInReach && whom.iter().any(is_unaware) {
                     self.bring_together(&Vec::from_iter(0..self.invited));
                 }
             }

@@ -10,3 +10,14 @@ saved the edit and said so, and the second had crashed. A clean stop had the sam
 
 Our first guess was that the look itself had crashed the peer. We could also have had the checker read a dead peer's disk, but it
 cannot tell from there what the bases hold. Now every poll has its own look.
+
+## Two parents on one link
+
+Seed 3074327460 (at `970f692`) ended with three members who showed three characters that the others had deleted, for good. No disk
+was to blame. A parent [presumes](was-it-slower.md#where-the-slowest-hundredth-is) that its child holds the same cut: it sent a fingerprint, and then
+a subscription that meant "that one". But between two removed peers neither is the child, so both presumed, and each end had one
+place for both presumptions. If the other's subscription came a packet later than its fingerprint, it was read against the reader's own cut. The feed
+then skipped an edit, and sent a later one of the same stream. Nothing downstream can see such a gap, since streams have holes anyway.
+
+Two places, one for each direction, would have mended it. Instead the subscription now carries the fingerprint itself, so it cannot be
+read against anything else, and there is one message less. A child's first subscription is 16 bytes longer.

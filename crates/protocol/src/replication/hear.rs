@@ -7,7 +7,7 @@ use super::access::DocAccess;
 use super::feed::{Feed, Holdings, TheirPreview};
 use super::intake::Stage;
 use super::link::Link;
-use super::message::{CHANGES, CheckpointRef, Garbage, Message, Subscription, TransferLane, Wish};
+use super::message::{CHANGES, CheckpointRef, Garbage, Held, Message, Subscription, TransferLane, Wish};
 use super::repeat::LastIgnored;
 use crate::catch_up::NetChange;
 use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
@@ -62,11 +62,6 @@ impl Link {
                 let stable = subscription.stable;
                 self.hear_subscription(subscription, docs)?;
                 return Ok(Some(ForPeer::Stable(stable)));
-            }
-            Message::Presume(theirs) => {
-                self.presumption.hear(theirs, docs.progress.held());
-                let is_right = self.presumption.checkpoint().is_some();
-                docs.counts().bump(if is_right { "cut presumed rightly" } else { "cut presumed wrongly" });
             }
             Message::Want { .. } if self.upward => {}
             Message::Want { doc, wish: Wish::Wanted } => self.hear_wanted(doc, docs)?,
@@ -194,11 +189,18 @@ impl Link {
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
         let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
-        let held = held.map(|held| self.resolve(held)).transpose()?;
+        let held = match held {
+            Held::Mentioned(mention) => Some(self.resolve(mention)?),
+            Held::Presumed(fingerprint) => {
+                let held = self.presumption.resolve(fingerprint, docs.progress.held());
+                docs.counts().bump(if held.is_some() { "cut presumed rightly" } else { "cut presumed wrongly" });
+                held
+            }
+        };
         let (ahead, previews) = (self.resolve_all(ahead, docs)?, self.resolve_all(previews, docs)?);
         // Of a parent's first subscription there may be two, and the first that can be read counts.
         let is_new = self.feed.as_ref().is_none_or(|feed| feed.serial != serial);
-        let Some(held) = held.or_else(|| self.presumption.checkpoint().cloned()).filter(|_| is_new) else {
+        let Some(held) = held.filter(|_| is_new) else {
             return Ok(());
         };
         let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };

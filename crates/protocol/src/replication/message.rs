@@ -131,8 +131,6 @@ pub enum Message<'a> {
 
     /// The sender has these edits of the receiver's on its disk.
     Custody(Vec<Span>),
-    /// The checkpoint that the sender holds, and [presumes](super::presumption) the receiver to hold.
-    Presume(Fingerprint),
 }
 
 impl Message<'_> {
@@ -143,6 +141,14 @@ impl Message<'_> {
     }
 }
 
+/// How a subscription names the checkpoint that its sender holds.
+#[derive(Serialize, Deserialize)]
+pub enum Held {
+    Mentioned(CheckpointRef),
+    /// The receiver is [presumed](super::presumption) to know it. One that does not waits for the same subscription in full.
+    Presumed(Fingerprint),
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Subscription {
     pub serial: u32,
@@ -150,8 +156,7 @@ pub struct Subscription {
     pub read: Index,
     /// The sender takes no change with an older basis. Only removed peers can differ in this when they have read alike.
     pub stable: Index,
-    /// None for the presumed one. A receiver that does not have that waits for the same subscription in full.
-    pub held: Option<CheckpointRef>,
+    pub held: Held,
     /// Coded against the held cut.
     pub have: Vec<u8>,
     /// The documents whose bases are ahead of it, and those that have previews.

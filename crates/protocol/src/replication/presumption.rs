@@ -2,21 +2,23 @@
 //!
 //! A cut names every stream, which in a large fleet takes several packets each way, and no edit can pass before them. But
 //! a site that has just lost its parent nearly always holds the same checkpoint as its next one. So the parent presumes
-//! that: it names its checkpoint by a fingerprint, subscribes without the cut, and then subscribes again with it, while the
-//! link has nothing else to do. A child that holds the same acts on the first, and leaves the cut out of its own. Any other
-//! acts on the second. Nobody waits a round trip for a wrong guess.
+//! that: it subscribes with only a fingerprint of its checkpoint, and then again with the cut, while the link has nothing
+//! else to do. A child that holds the same acts on the first, and puts that fingerprint in its own. Any other acts on the
+//! second. Nobody waits a round trip for a wrong guess.
+//!
+//! Between two removed peers neither is the parent, so both presume, perhaps of different checkpoints.
 
 use crate::catch_up::Fingerprint;
 use crate::codec::encode_version;
 use crate::ledger::Checkpoint;
 use driftline_text::Version;
 
-/// The checkpoint that a parent has named, and at a child's end only if the child held it too.
+/// The checkpoint that this end has named by its fingerprint, or has recognised by that.
 #[derive(Default)]
-pub struct Presumption(Option<Checkpoint>);
+pub struct Presumption(Option<(Fingerprint, Checkpoint)>);
 
 /// Of the cut too, since ledgers that have forked may give one index to different cuts.
-fn fingerprint_of(checkpoint: &Checkpoint) -> Fingerprint {
+fn fingerprint(checkpoint: &Checkpoint) -> Fingerprint {
     let cut = encode_version(&checkpoint.cut, &Version::default());
     Fingerprint::of(&[&checkpoint.index.0.to_le_bytes()[..], &cut].concat())
 }
@@ -24,14 +26,19 @@ fn fingerprint_of(checkpoint: &Checkpoint) -> Fingerprint {
 impl Presumption {
     /// Returns what to tell the child.
     pub fn make(&mut self, held: &Checkpoint) -> Fingerprint {
-        fingerprint_of(self.0.insert(held.clone()))
+        self.0.insert((fingerprint(held), held.clone())).0
     }
 
-    pub fn hear(&mut self, theirs: Fingerprint, held: &Checkpoint) {
-        self.0 = (fingerprint_of(held) == theirs).then(|| held.clone());
+    /// The checkpoint that the neighbour means, if it is the presumed one or the one that is `held` here.
+    pub fn resolve(&mut self, theirs: Fingerprint, held: &Checkpoint) -> Option<Checkpoint> {
+        if self.0.as_ref().is_none_or(|(ours, _)| *ours != theirs) {
+            self.0 = Some(((fingerprint(held) == theirs).then_some(theirs)?, held.clone()));
+        }
+        self.0.as_ref().map(|(_, checkpoint)| checkpoint.clone())
     }
 
-    pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        self.0.as_ref()
+    /// None unless this is the presumed checkpoint.
+    pub fn fingerprint_of(&self, checkpoint: &Checkpoint) -> Option<Fingerprint> {
+        self.0.as_ref().filter(|(_, presumed)| presumed == checkpoint).map(|&(fingerprint, _)| fingerprint)
     }
 }

@@ -8,7 +8,7 @@ use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
 use super::intake::Stage;
 use super::link::Link;
-use super::message::{CheckpointRef, Message, Subscription, Wish};
+use super::message::{CheckpointRef, Held, Message, Subscription, Wish};
 use super::trust::Trust;
 use crate::change::{Change, DocId};
 use crate::codec::encode_version;
@@ -161,16 +161,17 @@ impl Link {
         let held = cx.docs.progress.held().clone();
         if self.intake.serial == 1 && !self.upward && self.batcher.is_thin() {
             let fingerprint = self.presumption.make(&held);
-            self.send(&Message::Presume(fingerprint), cx);
-            self.send_subscription(None, cx);
+            self.send_subscription(Held::Presumed(fingerprint), cx);
         }
-        let is_presumed = self.upward && self.presumption.checkpoint() == Some(&held);
-        let held = (!is_presumed).then(|| self.batcher.mention(&held));
+        let held = match self.presumption.fingerprint_of(&held).filter(|_| self.upward) {
+            Some(fingerprint) => Held::Presumed(fingerprint),
+            None => Held::Mentioned(self.batcher.mention(&held)),
+        };
         self.send_subscription(held, cx);
         cx.docs.previews.hiding().collect::<Vec<_>>().into_iter().for_each(|doc| self.tell_hiding(doc, cx));
     }
 
-    fn send_subscription(&mut self, held: Option<CheckpointRef>, cx: &mut LinkContext) {
+    fn send_subscription(&mut self, held: Held, cx: &mut LinkContext) {
         let docs = &cx.docs;
         let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
         let subscription = Subscription {

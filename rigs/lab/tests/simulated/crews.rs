@@ -135,3 +135,35 @@ fn a_member_and_a_removed_peer_keep_the_link_that_is_bringing_the_news() {
         assert!(links_made(&mut fleet) <= before + 1, "each took the other for its parent, at {kbit} kbit/s");
     }
 }
+
+#[test]
+fn removed_peers_that_hold_different_checkpoints_presume_nothing_of_each_other() {
+    // Neither is the other's parent, so both presume. The more streams the ship has, the later its subscription is complete.
+    for streams in [1, 30, 150] {
+        let [base, camp, ship, tender] = [0, 1, 2, 3];
+        let mut fleet = Fleet::new(Plan { site_kbit: vec![352, 352, 4], ..Plan::new(&[0, 1, 2, 3], "Day 1.") });
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&[ship]);
+        for _ in 0..streams {
+            fleet.stop(ship);
+            fleet.start(ship);
+            fleet.append(ship, "!");
+        }
+        fleet.insert_after(base, "Day 1.", " Fog.");
+        fleet.settle();
+        fleet.isolate(&[tender]);
+        fleet.agree(base, Order::Remove(vec![ship, tender]));
+        fleet.settle();
+        hear_from(&mut fleet, camp, &[ship]);
+        hear_from(&mut fleet, camp, &[tender]);
+        fleet.isolate(&[camp]);
+        fleet.connect(&[ship, tender]);
+        fleet.settle();
+        fleet.settle();
+
+        assert!(fleet.text(ship).contains("Fog."), "with {streams} streams");
+        assert_eq!(fleet.text(ship), fleet.text(tender));
+        fleet.assert_promises_kept();
+    }
+}

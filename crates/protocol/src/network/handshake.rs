@@ -108,7 +108,7 @@ impl Handshake {
             self.joining.as_ref().is_some_and(|joining| joining.key == from && *neighbours.topology.key() > from);
         let makes_cycle = neighbours.place().lineage().is_cycle_for(peer) || has_priority;
         let is_one_too_many = match peer {
-            Some(_) => end.site != self.end.site && !insists && neighbours.is_full(),
+            Some(_) => end.site != self.end.site && !insists && neighbours.is_full_for(&from),
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
         let may_host = neighbours.topology.me().is_some() || neighbours.topology.may_be_told(&from);

@@ -2,7 +2,7 @@
 //! short array, and looks into a link only when that has come.
 
 use super::event::{LinkId, Traffic};
-use super::overlay::{News, NewsSent};
+use super::overlay::{Advice, News, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::wire::SessionId;
@@ -32,6 +32,8 @@ pub struct Link {
     /// What a child has reported.
     pub beneath: PeerSet,
     pub news_sent: NewsSent,
+    /// The last that passed, from the parent to the child.
+    pub advice: Option<Advice>,
     pub mail: QueuedMail,
     pub told_lag: Duration,
     pub wants_room: bool,
@@ -45,6 +47,11 @@ impl Link {
     /// A child through which the members beneath it can be reached.
     pub fn is_branch(&self) -> bool {
         !self.upward && self.peer.is_some() && !self.session.is_stalled()
+    }
+
+    /// A child that takes a share of the uplink.
+    pub fn is_remote_branch(&self) -> bool {
+        self.is_branch() && !self.session.is_local()
     }
 
     pub fn tell(&mut self, news: &News, traffic: &mut Traffic) {

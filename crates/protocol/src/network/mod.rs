@@ -20,6 +20,7 @@ mod guests;
 mod handshake;
 mod lag;
 mod links;
+mod load;
 mod neighbours;
 mod offer;
 mod overlay;
@@ -119,8 +120,12 @@ impl Network {
         let (id, health) = (link.id, link.health());
         let (access, had_discarded) = (link.access, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
-        let deliver = &mut |lane, bytes| match lane {
-            Lane::Payload => self.neighbours.events.push_back(Event::Message { link: id, bytes }),
+        let mut meter = self.upkeep.watch.as_mut().map(|(meter, _)| meter).filter(|_| !link.session.is_local());
+        let deliver = &mut |lane, bytes: Vec<u8>| match lane {
+            Lane::Payload => {
+                meter.iter_mut().for_each(|meter| meter.count_received(bytes.len()));
+                self.neighbours.events.push_back(Event::Message { link: id, bytes });
+            }
             Lane::Routed | Lane::Tree if access == ReadAccess::Full => for_us.push((lane, bytes)),
             Lane::Routed | Lane::Tree => {}
         };
@@ -191,6 +196,7 @@ impl Network {
                 self.neighbours.note_reshaped();
             }
         }
+        self.upkeep.survey(now, &mut self.neighbours);
         if now >= self.neighbours.upkeep_at {
             self.upkeep.run(now, &mut self.neighbours);
         }

@@ -5,7 +5,7 @@
 
 use super::event::{Event, LinkId, Traffic};
 use super::links::{Link, Links};
-use super::overlay::{Branch, NewsSent, Parent, Place, Topology};
+use super::overlay::{Branch, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
 use super::wire::{Control, OVERHEAD_BYTES};
@@ -79,14 +79,28 @@ impl Neighbours {
 
     pub fn place(&self) -> Place<'_> {
         let parent = self.parent.and_then(|id| self.links.get(id));
-        let parent = parent.map(|link| Parent { key: link.key, session: &link.session });
+        let parent = parent.map(|link| Parent {
+            key: link.key,
+            session: &link.session,
+            is_crowded: link.advice.as_ref().is_some_and(|advice| advice.should_leave),
+        });
         Place { topology: &self.topology, branch: &self.branch, parent }
     }
 
-    /// Whether the uplink has as many children as it can feed.
-    pub fn is_full(&self) -> bool {
-        let remote_children = self.links.iter().filter(|link| link.is_branch() && !link.session.is_local());
-        remote_children.count() >= self.topology.max_remote_children()
+    pub fn remote_children(&self) -> usize {
+        self.links.iter().filter(|link| link.is_remote_branch()).count()
+    }
+
+    /// Whether the uplink has as many children as it can feed. It always has a place for one that the plan gives it.
+    pub fn is_full_for(&self, caller: &Key) -> bool {
+        self.remote_children() >= self.topology.max_remote_children() && !self.topology.is_planned_child(caller)
+    }
+
+    pub fn follow_survey(&mut self, survey: &Survey) {
+        if survey != self.topology.survey() {
+            self.topology.set_survey(survey.clone());
+            self.note_reshaped();
+        }
     }
 
     pub fn access_of(&self, key: &Key) -> ReadAccess {
@@ -118,6 +132,7 @@ impl Neighbours {
             nonce,
             beneath: PeerSet::default(),
             news_sent: NewsSent::default(),
+            advice: None,
             mail: QueuedMail::default(),
             told_lag: Duration::ZERO,
             wants_room: false,

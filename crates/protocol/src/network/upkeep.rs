@@ -8,9 +8,10 @@ use super::event::LinkId;
 use super::gauge::Gauge;
 use super::handshake::{Handshake, LONGEST_ROUND_TRIP};
 use super::lag::LONGEST_LAG;
+use super::load::LoadMeter;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
-use super::overlay::{Discovery, Listener, News, Offers};
+use super::overlay::{Advice, Discovery, Listener, News, Offers, Surveyor};
 use super::session::{Garbled, ReadAccess};
 use super::wire::{Control, EarlyJoin, Welcome};
 use crate::config::Config;
@@ -53,6 +54,8 @@ pub struct Upkeep {
     discovery: Discovery,
     crew: Crew,
     pub gauge: Gauge,
+    /// While this peer is the root of a tree of several sites.
+    pub watch: Option<(LoadMeter, Surveyor)>,
     pub catch_up: CatchUp,
     rng: SmallRng,
 }
@@ -66,6 +69,7 @@ impl Upkeep {
             discovery: Discovery::new(now, &mut rng),
             crew: Crew::default(),
             gauge: Gauge::new(now),
+            watch: None,
             catch_up: CatchUp::Done,
             rng,
         }
@@ -115,6 +119,11 @@ impl Upkeep {
                     let is_early = |welcome: &Welcome| self.handshake.is_awaited_early(from, welcome.nonce);
                     if welcome.as_ref().is_some_and(is_early) && neighbours.place().is_orphaned() {
                         self.join(now, neighbours, Role::Parent, (from, offer.clone(), rtt));
+                    }
+                    if let Some(gateway) = neighbours.topology.gateway_above(&offer.lineage.path).map(|it| it.key)
+                        && neighbours.links.by_key(&gateway).is_none()
+                    {
+                        solicit(now, neighbours, gateway, None);
                     }
                     if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
@@ -175,9 +184,9 @@ impl Upkeep {
             let offer = Offer {
                 lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
-                is_settled: neighbours.branch.is_settled(now) && self.catch_up == CatchUp::Done,
+                is_settled: neighbours.branch.is_settled(now, &neighbours.topology) && self.catch_up == CatchUp::Done,
                 lag: neighbours.own_lag(),
-                is_full: neighbours.is_full(),
+                is_full: neighbours.is_full_for(&from),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
             let your_last = self.handshake.twins.last_start_of(&from);
@@ -278,13 +287,34 @@ impl Upkeep {
                 }
                 neighbours.branch.set_above(Some((lineage, contact.peers())));
             }
+            (News::Advice(advice), true) => {
+                link.advice = Some(advice.clone());
+                neighbours.follow_survey(&advice.survey);
+            }
             // A crewmate that is back in the fleet takes this peer for its child, until its ledger has come.
-            (News::Above { .. }, false) if self.crew.link == Some(id) => {}
+            (News::Above { .. } | News::Advice(_), false) if self.crew.link == Some(id) => {}
             (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
             _ => return Err(Garbled),
         }
         neighbours.note_reshaped();
         Ok(())
+    }
+
+    /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
+    pub fn survey(&mut self, now: Time, neighbours: &mut Neighbours) {
+        if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
+            self.watch = None;
+            return;
+        }
+        let (meter, surveyor) = self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now)));
+        if surveyor.is_due(now) {
+            let bytes = meter.take_bytes(&neighbours.links);
+            let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);
+            if survey.away != neighbours.topology.survey().away {
+                neighbours.counts.bump("relays chosen again");
+            }
+            neighbours.follow_survey(&survey);
+        }
     }
 
     /// Call it at [`Neighbours::upkeep_at`].
@@ -380,10 +410,14 @@ fn solicit(now: Time, neighbours: &mut Neighbours, key: Key, join: Option<EarlyJ
 /// Tells each neighbour what has changed in the tree, if it is time. Returns when to call again.
 fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
     neighbours.spread_lag();
+    let is_crowded = neighbours.remote_children() > neighbours.topology.max_remote_children();
     let Neighbours { topology, links, branch, traffic, .. } = neighbours;
     let mut next_at = Time::NEVER;
     // A guest has nobody beneath it, and no children to tell.
     for link in links.iter_mut().filter(|link| topology.me().is_some() && !link.session.is_suspect()) {
+        let should_leave = is_crowded && link.is_remote_branch() && !topology.is_planned_child(&link.key);
+        let advice = link.is_branch().then(|| Advice { survey: topology.survey().clone(), should_leave });
+        let advice = advice.filter(|advice| link.advice.as_ref() != Some(advice));
         let listener = Listener {
             is_parent: link.upward,
             is_guest: link.peer.is_none(),
@@ -391,11 +425,16 @@ fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
             is_busy: link.session.is_busy(),
         };
         let news_at = branch.news_at(&link.news_sent, listener);
-        if now < news_at {
-            next_at = next_at.min(news_at);
+        let due_at = if advice.is_some() { now } else { news_at };
+        if now < due_at {
+            next_at = next_at.min(due_at);
         } else if link.session.is_congested() {
             next_at = next_at.min(now + Duration::from_secs(1));
         } else {
+            if let Some(advice) = advice {
+                link.tell(&News::Advice(advice.clone()), traffic);
+                link.advice = Some(advice);
+            }
             let news = branch.tell(now, &mut link.news_sent, listener);
             link.tell(&news, traffic);
         }

@@ -93,6 +93,7 @@ fn goodput() {
     let lossy = |loss| Site::new(352, 700, loss);
     let slower = |kbit| Site { configured_kbit: 352, ..Site::new(kbit, 700, 0.01) };
     let untold = |site| Site { configured_kbit: 0, ..site };
+    let leaf = |site| Site { has_addresses: false, ..site };
     let cases = [
         ("no loss", vec![BASE, lossy(0.0)], 0),
         ("1% loss", vec![BASE, lossy(0.01)], 0),
@@ -104,12 +105,12 @@ fn goodput() {
         ("delivers 35 of 352", vec![BASE, slower(35)], 0),
         ("35 kbit/s", vec![BASE, Site::new(35, 700, 0.01)], 0),
         ("two hubs", vec![BASE, BASE], 0),
-        ("6 share 352", vec![STATION; 7], 0),
-        ("6 share 176 of 352", [vec![slower(176)], vec![STATION; 6]].concat(), 0),
-        ("6 share 352, told nothing", vec![untold(STATION); 7], 0),
+        ("6 share 352", [vec![STATION], vec![leaf(STATION); 6]].concat(), 0),
+        ("6 share 176 of 352", [vec![slower(176)], vec![leaf(STATION); 6]].concat(), 0),
+        ("6 share 352, told nothing", [vec![untold(STATION)], vec![leaf(untold(STATION)); 6]].concat(), 0),
         (
             "6 share 2,000, told nothing",
-            [vec![untold(Site::new(2000, 100, 0.0))], vec![untold(Site::new(2000, 700, 0.005)); 6]].concat(),
+            [vec![untold(Site::new(2000, 100, 0.0))], vec![leaf(untold(Site::new(2000, 700, 0.005))); 6]].concat(),
             0,
         ),
         ("30 share 10,000, told nothing", [vec![BASE], vec![untold(SHIP); 30]].concat(), 0),

@@ -10,6 +10,7 @@ mod guests;
 mod node;
 mod rates;
 mod sessions;
+mod shape;
 mod slow_peers;
 mod storms;
 mod tree;

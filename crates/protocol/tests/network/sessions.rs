@@ -26,13 +26,15 @@ fn a_link_that_delivers_half_its_rate_is_filled_and_not_flooded() {
 #[test]
 fn a_shared_uplink_that_delivers_half_its_rate_is_not_flooded() {
     let relay = Site { configured_kbit: 352, ..Site::new(176, 700, 0.01) };
-    let transfer = transfer(1, &[vec![relay], vec![STATION; 6]].concat(), ms(0));
+    let transfer = transfer(1, &[vec![relay], vec![Site { has_addresses: false, ..STATION }; 6]].concat(), ms(0));
     assert!(transfer.kbit > 130.0 && transfer.median_delay < secs(4), "{} {:?}", transfer.kbit, transfer.median_delay);
 }
 
 #[test]
 fn children_share_a_thin_uplink_evenly() {
-    let mut fleet = Fleet::formed(1, &[STATION.of(1); 7], Load::Bulk);
+    // The children have no addresses, or the load would make relays of them.
+    let child = Site { has_addresses: false, ..STATION.of(1) };
+    let mut fleet = Fleet::formed(1, &[vec![STATION.of(1)], vec![child; 6]].concat(), Load::Bulk);
     fleet.run(secs(60));
     let received = || (1..7).map(|peer| fleet.node(peer).received_bytes);
     assert!(received().min().unwrap() * 10 > received().max().unwrap() * 8);

@@ -32,14 +32,6 @@ fn a_larger_fleet_makes_hubs_of_more_of_its_fast_sites() {
     assert!((1..512).all(|site| children_of(&fleet, site) <= 32));
 }
 
-#[test]
-fn with_no_fast_site_the_tree_has_low_degree() {
-    let mut fleet = Fleet::formed(1, &[STATION.of(2); 120], Load::Idle);
-    fleet.run(secs(180));
-    assert_eq!(fleet.crossings().len(), 119);
-    assert!((0..120).all(|site| children_of(&fleet, site) <= 9));
-}
-
 const SHIP_WITH_LAN: Site = Site { has_local_addresses: true, ..SHIP.of(1) };
 
 #[test]

@@ -4,7 +4,7 @@
 //! root, which shows up a cycle, and who is in contact. Both are states, not events, so news that a silent link has
 //! missed is never queued: the newest is sent when it comes back.
 
-use super::Topology;
+use super::{Survey, Topology};
 use crate::identity::{PeerId, PeerSet};
 use crate::network::offer::{Lineage, Tree};
 use crate::network::session::Session;
@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// How long after its start, or its return to the fleet, a peer is taken to have caught up.
 const SETTLES_IN: Duration = Duration::from_secs(60);
+/// A hub that finds the fleet without any is wanted as soon as it can tell whether it has caught up.
+const MISSED_HUB_SETTLES_IN: Duration = Duration::from_secs(8);
 /// A shorter absence from the fleet leaves a peer hardly behind.
 const UNSETTLED_BY: Duration = Duration::from_secs(15);
 /// Between sites, news that can ride on other traffic is sent this often, and news that cannot, this rarely.
@@ -28,8 +30,17 @@ pub enum News {
         contact: Runs,
     },
     Beneath(Runs),
+    Advice(Advice),
     /// The sender may answer this much later than a sound peer would.
     Lag(Duration),
+}
+
+/// What a parent tells a child, for it to judge whether to stay.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    pub survey: Survey,
+    /// The parent has more children than its uplink can feed, and the plan has this one elsewhere.
+    pub should_leave: bool,
 }
 
 /// A set of peers as the lengths of its runs, absent and present by turns. Sites come and go whole, so there are few.
@@ -106,7 +117,7 @@ pub struct Branch {
     downward: Edition,
     minority_since: Option<Time>,
     lost_contact_at: Time,
-    settles_at: Time,
+    returned_at: Time,
 }
 
 impl Branch {
@@ -125,7 +136,7 @@ impl Branch {
             downward: Edition::default(),
             minority_since: Some(now),
             lost_contact_at: now,
-            settles_at: now + SETTLES_IN,
+            returned_at: now,
         }
     }
 
@@ -189,7 +200,7 @@ impl Branch {
         if self.lineage.tree.lacks_majority {
             self.minority_since.get_or_insert(now);
         } else if self.minority_since.take().is_some_and(|since| now - since > UNSETTLED_BY) {
-            self.settles_at = now + SETTLES_IN;
+            self.returned_at = now;
         }
     }
 
@@ -234,8 +245,9 @@ impl Branch {
         self.lost_contact_at
     }
 
-    pub fn is_settled(&self, now: Time) -> bool {
-        now >= self.settles_at && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
+    pub fn is_settled(&self, now: Time, topology: &Topology) -> bool {
+        let takes = if topology.is_missing_hub(&self.lineage.path) { MISSED_HUB_SETTLES_IN } else { SETTLES_IN };
+        now - self.returned_at >= takes && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
     }
 
     /// When a neighbour should next be told.

@@ -18,6 +18,9 @@ const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
 const SECOND_TRY: Duration = Duration::from_millis(100);
+const SWEEP_GAP: Duration = Duration::from_millis(2500);
+/// For this long into the outage of a busy link, people are likely to be waiting for its end.
+const AWAITED_FOR: Duration = Duration::from_secs(3600);
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 const CALL_BACK_FOR: Duration = Duration::from_secs(15);
 /// Prime, and larger than any roster, so that steps of this size visit every member.
@@ -65,12 +68,17 @@ pub struct Discovery {
     first_candidate: Retry,
     /// The first solicitation or its answer may be lost, and people are waiting.
     second_try: Retry,
+    /// The first candidate has not answered, so more may have failed than the parent. Asks one peer of each site.
+    sweep: Retry,
     candidates: Retry,
     spare: Retry,
     search: Retry,
     /// Asks again after an offer that waits to be taken.
     recheck: Retry,
     spare_key: Option<Key>,
+    /// The spare, while it would be a better parent, and whether the present one is crowded.
+    sought: Option<(Key, bool)>,
+    sought_since: Time,
     /// Who last solicited from a better tree, and when.
     caller: Option<(Key, Time)>,
     call_back: Retry,
@@ -143,17 +151,19 @@ impl Discovery {
         }
     }
 
-    /// One of them is asked often, the spare if there was one, and the others in turn.
+    /// One of them is asked often, the spare if there was one, and the others if that does not answer.
     fn ask_candidates(&mut self, round: &mut Round<'_>, since: Time, has_senior_mate: bool) {
         let place = round.place;
         let planned = || place.topology.candidates().iter().filter(|member| is_outside(place, member));
         let candidates = planned().map(|member| member.key).chain(place.topology.strange_contacts());
         let spare = self.spare_key.filter(|&key| planned().any(|member| member.key == key));
         let Some(first) = spare.or(candidates.clone().next()) else { return };
+        let is_awaited = place.parent.is_some_and(|it| it.session.is_busy()) && round.now - since < AWAITED_FOR;
         let (often, in_turn) = match place.parent {
-            // Most likely the site's own link is out, and the session's probes will notice when it is back.
+            // Most likely the site's own link is out, and the session's probes will notice when it is back. But the
+            // parent may be gone by then.
             Some(_) if place.is_gateway() && !place.branch.spans_sites() => {
-                (backoff(since, 0, 700, 10_000), backoff(since, 1500, 2000, 30_000))
+                (backoff(since, 0, 700, if is_awaited { 700 } else { 10_000 }), backoff(since, 1500, 2000, 30_000))
             }
             _ => {
                 let delay = if has_senior_mate { SENIOR_MATE_FIRST_MILLIS } else { MATES_FIRST_MILLIS };
@@ -161,9 +171,20 @@ impl Discovery {
                 (backoff(since, delay, 500, longest), backoff(since, delay, 500, 2 * longest))
             }
         };
-        let once = Backoff { delay: often.delay + SECOND_TRY, shortest: FOR_EVER, longest: FOR_EVER, since };
+        let second_at = often.delay + SECOND_TRY;
+        let once = Backoff { delay: second_at, shortest: FOR_EVER, longest: FOR_EVER, since };
         if round.is_due(&mut self.first_candidate, often) | round.is_due(&mut self.second_try, once) {
             round.targets.push(first);
+        }
+        // Another hub nearly always answers, and has space. A relay's equal may not.
+        let hub = place.parent.filter(|it| place.topology.member(&it.key).is_some_and(|it| place.topology.is_hub(it)));
+        let delay = second_at + hub.map_or(Duration::ZERO, |hub| hub.session.rtt());
+        let sweep = Backoff { since, delay, shortest: SWEEP_GAP, longest: SWEEP_GAP };
+        if is_awaited && round.is_due(&mut self.sweep, sweep) {
+            let mut sites = Vec::from_iter(planned());
+            sites.sort_by_key(|member| member.site);
+            sites.dedup_by_key(|member| member.site);
+            round.targets.extend(sites.iter().map(|member| member.key));
         }
         let others = candidates.filter(|&key| key != first);
         if others.clone().next().is_some() && round.is_due(&mut self.candidates, in_turn) {
@@ -197,9 +218,20 @@ impl Discovery {
             return;
         };
         self.spare_key = Some(spare.key);
-        let gap =
-            if place.is_gateway() && topology.prefers(spare, parent) { SPARE_GAP_MILLIS / 4 } else { SPARE_GAP_MILLIS };
-        if round.is_due(&mut self.spare, backoff(self.placed_at, self.spare_delay_millis, gap, gap)) {
+        let is_crowded = place.parent.is_some_and(|parent| parent.is_crowded);
+        let is_better = place.is_gateway() && (is_crowded || topology.prefers(spare, parent));
+        let sought = is_better.then_some((spare.key, is_crowded));
+        if std::mem::replace(&mut self.sought, sought) != sought {
+            self.sought_since = round.now;
+        }
+        let backoff = if is_better {
+            // The place in the plan may be free in a moment, and is worth more than a lesser one.
+            let delay = if topology.is_planned_parent(spare) { 0 } else { self.spare_delay_millis };
+            backoff(self.sought_since.max(self.placed_at), delay, 2000, SPARE_GAP_MILLIS / 4)
+        } else {
+            backoff(self.placed_at, self.spare_delay_millis, SPARE_GAP_MILLIS, SPARE_GAP_MILLIS)
+        };
+        if round.is_due(&mut self.spare, backoff) {
             round.targets.push(spare.key);
         }
     }

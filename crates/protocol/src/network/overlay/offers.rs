@@ -105,7 +105,9 @@ impl Offers {
     /// Whether the parent is doing what another would only begin again, so that none is worth asking after. The solicitations
     /// alone could fill a thin link.
     pub fn can_wait(&self, now: Time, place: &Place<'_>) -> bool {
-        let Some(parent) = place.parent.filter(|parent| !parent.session.is_suspect()) else { return false };
+        let Some(parent) = place.parent.filter(|parent| !parent.session.is_suspect() && !parent.is_crowded) else {
+            return false;
+        };
         let is_member = place.topology.me().is_some();
         if is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority {
             // It is cut off from the fleet, and people are waiting.
@@ -201,9 +203,10 @@ impl Offers {
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
         } else {
-            return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
+            return (lineage.tree.root == ours.root && is_better_place(now, place, heard))
+                .then(|| MATE + detour(place, heard));
         };
-        Some(wait + self.flaws(place, heard))
+        Some(wait + self.flaws(place, heard) + detour(place, heard))
     }
 
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {
@@ -218,13 +221,18 @@ impl Offers {
     }
 }
 
+/// The maker's gateway would be better, and has been asked.
+fn detour(place: &Place<'_>, heard: &HeardOffer) -> Duration {
+    flaw(place.topology.gateway_above(&heard.offer.lineage.path).is_some(), heard.rtt + 2 * LESSER_CHOICE)
+}
+
 fn flaw(applies: bool, wait: Duration) -> Duration {
     if applies { wait } else { Duration::ZERO }
 }
 
 /// Within one tree only a gateway moves: beneath another gateway of its site, to a site that the plan prefers, or away
 /// from a slow parent.
-fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
+fn is_better_place(now: Time, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
     let topology = place.topology;
     let parent = place.parent.filter(|_| place.is_gateway());
     let (Some(parent), Some(member)) = (parent, topology.member(key)) else { return false };
@@ -237,12 +245,14 @@ fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer
         let is_larger = |served| (served, topology.rank()) > (place.mates_served(), member.rank);
         return place.lineage().path.contains(&member.id) || offer.mates_served.is_some_and(is_larger);
     }
-    let is_preferred = topology.member(&parent.key).is_none_or(|parent| topology.prefers(member, parent));
+    let is_preferred =
+        parent.is_crowded || topology.member(&parent.key).is_none_or(|parent| topology.prefers(member, parent));
     // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
     let lag = parent.session.their_lag();
     let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };
-    // A hub that has been found slow is worse than any that is still catching up.
+    // A hub that has been found slow, or a relay with too many children, is worse than any that is still catching up.
     let is_too_thin =
-        topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && member.site < topology.hubs();
-    (offer.is_settled || is_too_thin) && !offer.is_full && is_better
+        topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && topology.is_at_top(member);
+    let are_settled = offer.is_settled && place.branch.is_settled(now, topology);
+    (are_settled || is_too_thin || parent.is_crowded) && !offer.is_full && is_better
 }

@@ -16,6 +16,8 @@ pub struct Place<'a> {
 pub struct Parent<'a> {
     pub key: Key,
     pub session: &'a Session,
+    /// It has more children than it can feed, and this one is not among those that the plan gives it.
+    pub is_crowded: bool,
 }
 
 impl Place<'_> {

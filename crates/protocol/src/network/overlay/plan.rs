@@ -1,97 +1,245 @@
-//! The tree of sites that the fleet would form if nothing ever failed. Every peer works out the same one from the roster.
+//! The tree of sites that the fleet aims for. Every peer works out the same one from the roster and the root's survey.
 //!
-//! The best-connected sites are hubs, and the others are spread evenly over them. Whatever the hubs' uplinks cannot feed
-//! goes one layer down, so with no fast site the result is a tree of low degree.
+//! The best-connected sites are hubs, and form the top layer. With no fast site, one ordinary site is the top. Each child
+//! takes a **share** of its parent's uplink, and more layers allow larger shares. The plan has the fewest layers at which
+//! a share carries the load, and then the largest share that so many layers allow.
 
-/// How many children a site takes whose uplink is as fast as an ordinary site's downlink.
-const FAN_OUT: u64 = 6;
+use std::cmp::Reverse;
+use std::ops::Range;
+
 /// Beyond this, one processor is the limit rather than the link.
 const MAX_CHILDREN: u64 = 256;
+/// However light the load, an ordinary site has no more children than this: they catch up from it, and it may rise.
+const WIDEST_FAN_OUT: u64 = 14;
+/// However heavy the load, it has this many. A chain would carry more, but take a hop for each site.
+const NARROWEST_FAN_OUT: u64 = 2;
+const MOST_LAYERS: usize = 12;
+/// A root with more children than this can spare one as its deputy.
+const CHILDREN_WITHOUT_DEPUTY: usize = 4;
 /// There are this many hubs if there are so many fast sites, and more once each would feed more than `SITES_PER_HUB`.
 const USUAL_HUBS: usize = 8;
 /// Each costs its hub half a megabyte, and the coding of every edit.
 const SITES_PER_HUB: usize = 32;
 /// A hub's uplink is at least this many times as fast as an ordinary downlink.
-const HUB_SPEED: u32 = 4;
-/// How many of its parent's equals a site turns to before it takes any that answers.
+const HUB_SPEED: u64 = 4;
+/// How many other hubs a hub's child turns to, and how many leaves a hub does.
 const ALTERNATIVES: usize = 3;
 
-/// Sites are given best first, and known by their position.
+/// Sites are given best first, and known by their position. Rates are bits a second.
 #[derive(Clone, Copy)]
 pub struct Site {
-    pub can_be_dialled: bool,
-    pub up_kbit: u32,
-    pub down_kbit: u32,
+    pub can_relay: bool,
+    pub up: u64,
+    pub down: u64,
 }
 
-pub struct Plan<'a> {
-    sites: &'a [Site],
-    ordinary_kbit: u32,
-    pub hubs: usize,
-}
-
-impl Plan<'_> {
-    /// There must be a site.
-    pub fn new(sites: &[Site]) -> Plan<'_> {
-        let mut rates: Vec<u32> = sites.iter().map(|site| site.down_kbit).collect();
-        let ordinary_kbit = (*rates.select_nth_unstable((sites.len() - 1) / 2).1).max(1);
-        let hub_kbit = ordinary_kbit.saturating_mul(HUB_SPEED).max(sites[0].up_kbit / HUB_SPEED);
-        let wanted = USUAL_HUBS.max(sites.len() / SITES_PER_HUB);
-        let hubs = sites.iter().take(wanted).take_while(|site| site.can_be_dialled && site.up_kbit >= hub_kbit);
-        Plan { sites, ordinary_kbit, hubs: hubs.count().max(1) }
-    }
-
-    pub fn capacity(&self, site: usize) -> usize {
-        (FAN_OUT * u64::from(self.sites[site].up_kbit) / u64::from(self.ordinary_kbit)).clamp(2, MAX_CHILDREN) as usize
-    }
-
-    /// The sites that this one should attach to, best first: its parent, its parent's equals, and then where it would
-    /// be if there were no hubs.
-    pub fn candidates(&self, site: usize) -> Vec<usize> {
-        if site < self.hubs {
-            return (0..self.hubs).filter(|&hub| hub != site).collect();
-        }
-        let mut candidates = self.parents(site);
-        let without_hubs = Plan::new(&self.sites[self.hubs..]);
-        if site - self.hubs >= without_hubs.hubs {
-            candidates.push(without_hubs.parents(site - self.hubs)[0] + self.hubs);
-        } else if site > self.hubs {
-            candidates.push(self.hubs);
-        }
-        candidates
-    }
-
-    fn parents(&self, site: usize) -> Vec<usize> {
-        let opening = |site| Opening { site, children: 0, capacity: self.capacity(site) };
-        let (mut layer, mut below): (Vec<_>, _) = ((0..self.hubs).map(opening).collect(), Vec::new());
-        let mut parent = 0;
-        for next in self.hubs..=site {
-            parent = emptiest(&layer);
-            if layer[parent].children >= layer[parent].capacity && !below.is_empty() {
-                layer = std::mem::take(&mut below);
-                parent = emptiest(&layer);
-            }
-            layer[parent].children += 1;
-            // A lone hub's deputy takes no children, so that it has space for the hub's when that fails.
-            let is_deputy = self.hubs == 1 && next == 1;
-            if self.sites[next].can_be_dialled && !is_deputy {
-                below.push(opening(next));
-            }
-        }
-        // Each child of a parent starts at another of its equals, so that they do not all turn to the same one.
-        let (turn, equals) = (layer[parent].children, layer.len() - 1);
-        let others = (0..equals.min(ALTERNATIVES)).map(|step| (parent + 1 + (turn + step) % equals) % layer.len());
-        [parent].into_iter().chain(others).map(|at| layer[at].site).collect()
-    }
-}
-
-struct Opening {
+/// A site's place in the plan. Seats are numbered layer by layer.
+#[derive(Clone, Copy)]
+struct Seat {
     site: usize,
+    /// What it has for children.
+    up: u64,
+    parent: Option<usize>,
     children: usize,
-    capacity: usize,
 }
 
-fn emptiest(layer: &[Opening]) -> usize {
-    let load = |at: &usize| ((layer[*at].children as u64 + 1) << 20) / layer[*at].capacity as u64;
-    (0..layer.len()).min_by_key(load).expect("a layer is never empty")
+#[derive(Default)]
+pub struct Plan {
+    seats: Vec<Seat>,
+    /// By site.
+    seat_of: Vec<usize>,
+    layers: Vec<Range<usize>>,
+    hubs: usize,
+    share: u64,
+    /// The least share that would do: the load, and a quarter more for its ups and downs.
+    need: u64,
+}
+
+impl Plan {
+    /// There must be a site. `root` comes first of those as fast as itself, and `load` is what each child must be sent.
+    pub fn new(sites: &[Site], root: Option<usize>, load: u64) -> Plan {
+        let up = |site: usize| if sites[site].can_relay { sites[site].up.max(1) } else { 0 };
+        let mut seats =
+            Vec::from_iter((0..sites.len()).map(|site| Seat { site, up: up(site), parent: None, children: 0 }));
+        seats.sort_by_key(|seat| (Reverse(seat.up), Some(seat.site) != root));
+        seats[0].up = sites[seats[0].site].up.max(1);
+        let mut seat_of = vec![0; sites.len()];
+        seats.iter().enumerate().for_each(|(at, seat)| seat_of[seat.site] = at);
+
+        let downlink = median(sites.iter().map(|site| site.down)).max(1);
+        let uplink = median(seats.iter().map(|seat| seat.up).filter(|&up| up > 0));
+        let hub_speed = (downlink * HUB_SPEED).max(seats[0].up / HUB_SPEED);
+        let most_hubs = USUAL_HUBS.max(sites.len() / SITES_PER_HUB);
+        let hubs = seats.iter().take(most_hubs).take_while(|seat| seat.up >= hub_speed).count();
+        let largest_share = downlink.min(uplink / NARROWEST_FAN_OUT).max(1);
+        let need = (load + load / 4).max(downlink.min(uplink) / WIDEST_FAN_OUT).clamp(1, largest_share);
+
+        let mut plan = Plan { seats, seat_of, layers: Vec::new(), hubs, share: 0, need };
+        for layers in 2..=MOST_LAYERS {
+            let share = plan.largest_share(layers, largest_share);
+            if is_much_more(share, plan.share) {
+                plan.share = share;
+            }
+            if plan.share >= need {
+                break;
+            }
+        }
+        plan.layers = plan.layers_at(plan.share).collect();
+        plan.seat_children();
+        plan
+    }
+
+    /// Up to `most`. Zero if the sites do not fit at all.
+    fn largest_share(&self, layers: usize, most: u64) -> u64 {
+        let (mut fitting, mut too_large) = (0, most + 1);
+        while fitting + 1 < too_large {
+            let share = fitting.midpoint(too_large);
+            let fits = self.layers_at(share).take(layers).any(|layer| layer.end == self.seats.len());
+            *if fits { &mut fitting } else { &mut too_large } = share;
+        }
+        fitting
+    }
+
+    /// From the top, for as long as there are sites to seat and relays to feed them.
+    fn layers_at(&self, share: u64) -> impl Iterator<Item = Range<usize>> {
+        std::iter::successors(Some(0..self.hubs.max(1)), move |above| {
+            let places: usize = above.clone().map(|seat| self.capacity(seat, share)).sum();
+            Some(above.end..self.seats.len().min(above.end + places)).filter(|layer| !layer.is_empty())
+        })
+    }
+
+    /// A share of zero is the last resort, when too few sites can be dialled: they take any number.
+    fn capacity(&self, seat: usize, share: u64) -> usize {
+        let up = self.seats[seat].up;
+        let copies = up
+            .checked_div(share)
+            .map_or(self.seats.len() * usize::from(up > 0), |copies| copies.min(MAX_CHILDREN) as usize);
+        match (self.hubs, seat) {
+            // An edit is not sent back to where it came from, and all come to the root from a child.
+            (0, 0) => copies + 1,
+            // The root's deputy takes no children, so that it has space for the root's when that fails.
+            (0, 1) if self.capacity(0, share) > CHILDREN_WITHOUT_DEPUTY => 0,
+            _ => copies,
+        }
+    }
+
+    /// Each goes to the site in the layer above that leaves it the largest share.
+    fn seat_children(&mut self) {
+        for (above, layer) in self.layers.iter().zip(&self.layers[1..]) {
+            for child in layer.clone() {
+                let open = above.clone().filter(|&seat| self.seats[seat].children < self.capacity(seat, self.share));
+                let share = |&seat: &usize| Reverse(self.seats[seat].up / (self.seats[seat].children as u64 + 1));
+                let parent = open.min_by_key(share).expect("a layer has no more seats than the one above can feed");
+                self.seats[parent].children += 1;
+                self.seats[child].parent = Some(parent);
+            }
+        }
+    }
+
+    pub fn is_hub(&self, site: usize) -> bool {
+        self.seat_of[site] < self.hubs
+    }
+
+    pub fn is_at_top(&self, site: usize) -> bool {
+        self.layers[0].contains(&self.seat_of[site])
+    }
+
+    /// Whether the plan has the one site above the other.
+    pub fn outranks(&self, site: usize, other: usize) -> bool {
+        self.seat_of[site] < self.seat_of[other] && !self.is_at_top(other)
+    }
+
+    pub fn parent(&self, site: usize) -> Option<usize> {
+        self.seats[self.seat_of[site]].parent.map(|seat| self.seats[seat].site)
+    }
+
+    /// How many children this site's uplink can feed, which is often more than the plan gives it.
+    pub fn most_children(&self, site: usize) -> usize {
+        let seat = self.seat_of[site];
+        let copies = (self.seats[seat].up / self.need).clamp(1, MAX_CHILDREN * 3 / 2) as usize;
+        (copies + usize::from(seat == 0)).max(self.seats[seat].children)
+    }
+
+    /// Whether it is worth moving everyone to the other plan, which is for the sites that are here now.
+    pub fn should_yield_to(&self, other: &Plan) -> bool {
+        let is_missed = |seat: &Seat| seat.children > 0 && other.seats[other.seat_of[seat.site]].up == 0;
+        // The other hubs take in the children of one that has gone, unless there are too many.
+        let hubs_cope = other.hubs > 0 && other.layers.len() <= self.layers.len();
+        self.seats[if hubs_cope { self.hubs } else { 0 }..].iter().any(is_missed)
+            || other.hubs > self.hubs
+            || (other.layers.len() < self.layers.len() && other.share >= other.need)
+            || (self.share < self.need && is_much_more(other.share, self.share))
+    }
+
+    /// The sites that this one should attach to, best first: its parent, and then those that have space if that fails.
+    pub fn candidates(&self, site: usize) -> Vec<usize> {
+        let seat = self.seat_of[site];
+        let seats = match self.seats[seat].parent {
+            None => self.layers[0].clone().filter(|&hub| hub != seat).collect(),
+            Some(hub) if hub < self.hubs => {
+                [hub].into_iter().chain(self.equals(seat, hub).take(ALTERNATIVES)).collect()
+            }
+            Some(relay) => self.relay_and_alternatives(seat, relay),
+        };
+        seats.into_iter().map(|seat| self.seats[seat].site).collect()
+    }
+
+    /// The eldest child takes its parent's place. The others go to the parent's equals, to the eldest, or to leaves.
+    fn relay_and_alternatives(&self, seat: usize, relay: usize) -> Vec<usize> {
+        let has_space = |&other: &usize| self.seats[other].children < self.most_children(self.seats[other].site);
+        let eldest = self.children(relay).next().expect("it has this child");
+        let grandparent = self.seats[relay].parent;
+        let heir = if seat == eldest { grandparent } else { Some(eldest).filter(|&it| self.seats[it].up > 0) };
+        let equal = self.equals(seat, relay).find(|equal| self.seats[*equal].children > 0 && has_space(equal));
+        // If the root fails, the fleet gathers under its eldest child.
+        let is_safe = |&leaf: &usize| match grandparent {
+            Some(_) => !self.is_beneath(leaf, relay),
+            None => self.is_beneath(leaf, eldest) && seat != eldest,
+        };
+        let leaves = Vec::from_iter(self.leaves().filter(is_safe));
+        let leaf = leaves.get(seat % leaves.len().max(1)).copied();
+        let alternatives = match heir {
+            Some(_) if seat == eldest => [heir, equal, leaf],
+            Some(eldest) if self.seats[eldest].children == 0 => [equal, heir, leaf],
+            _ => [equal, leaf, heir],
+        };
+        [relay].into_iter().chain(alternatives.into_iter().flatten()).collect()
+    }
+
+    /// Where a site from the top can catch up after an absence, with a whole uplink to itself.
+    pub fn ways_back(&self) -> impl Iterator<Item = usize> {
+        self.leaves().take(ALTERNATIVES).map(|seat| self.seats[seat].site)
+    }
+
+    /// The others of the parent's layer. Each of its children starts at another, so that they do not all turn to one.
+    fn equals(&self, child: usize, parent: usize) -> impl Iterator<Item = usize> {
+        let layer = self.layers.iter().find(|layer| layer.contains(&parent)).expect("every seat is in a layer").clone();
+        let turn = self.children(parent).take_while(|&sibling| sibling <= child).count();
+        let others = (parent + 1..layer.end).chain(layer.start..parent);
+        others.cycle().skip(turn % (layer.len() - 1).max(1)).take(layer.len() - 1)
+    }
+
+    fn children(&self, parent: usize) -> impl Iterator<Item = usize> {
+        (parent..self.seats.len()).filter(move |&seat| self.seats[seat].parent == Some(parent))
+    }
+
+    /// Those that have no children, and could feed one.
+    fn leaves(&self) -> impl Iterator<Item = usize> {
+        (0..self.seats.len()).filter(|&seat| self.seats[seat].children == 0 && self.seats[seat].up >= self.need)
+    }
+
+    fn is_beneath(&self, seat: usize, ancestor: usize) -> bool {
+        std::iter::successors(Some(seat), |&seat| self.seats[seat].parent).any(|seat| seat == ancestor)
+    }
+}
+
+/// Enough of a gain for another hop, or for everyone to move.
+fn is_much_more(share: u64, than: u64) -> bool {
+    share > than + than / 4
+}
+
+fn median(rates: impl Iterator<Item = u64>) -> u64 {
+    let mut rates = Vec::from_iter(rates);
+    let middle = (rates.len() - 1) / 2;
+    *rates.select_nth_unstable(middle).1
 }

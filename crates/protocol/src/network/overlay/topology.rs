@@ -3,6 +3,7 @@
 //! Its **mates** are the other members at its site, and its **candidates** are the members at other sites that the plan
 //! would have it attach to.
 
+use super::Survey;
 use super::plan::{Plan, Site};
 use crate::config::Config;
 use crate::identity::{Invitation, Key, PeerId, PeerSet, Profile};
@@ -44,19 +45,23 @@ pub struct Topology {
     removed: Vec<Key>,
     voters: Vec<PeerId>,
     site: usize,
-    hubs: usize,
+    /// Best first, each with its name: the first peer that it ever had.
+    sites: Vec<(PeerId, Site)>,
+    survey: Survey,
+    plan: Plan,
     /// The members at this site, best first, without this peer.
     mates: Vec<RankedMember>,
     candidate_sites: Vec<usize>,
     /// The members of those sites that can be dialled, in the order to try them.
     candidates: Vec<RankedMember>,
-    capacity: usize,
 }
 
 /// A site as the roster has it. One whose peers were all removed keeps its place, so that the others need not move.
 struct SiteMembers<'a> {
     first: PeerId,
-    link: Site,
+    can_be_dialled: bool,
+    /// Up, then down.
+    kbit: [u32; 2],
     found_kbit: Option<u32>,
     members: Vec<(PeerId, &'a Profile)>,
 }
@@ -74,22 +79,20 @@ impl Topology {
             removed: Vec::new(),
             voters: Vec::new(),
             site: 0,
-            hubs: 0,
+            sites: Vec::new(),
+            survey: Survey::default(),
+            plan: Plan::default(),
             mates: Vec::new(),
             candidate_sites: Vec::new(),
             candidates: Vec::new(),
-            capacity: 0,
         }
     }
 
     pub fn read(&mut self, roster: &Roster) {
         let group = |first, profile: &Profile| SiteMembers {
             first,
-            link: Site {
-                can_be_dialled: false,
-                up_kbit: profile.planned_kbit()[0],
-                down_kbit: profile.planned_kbit()[1],
-            },
+            can_be_dialled: false,
+            kbit: profile.planned_kbit(),
             found_kbit: None,
             members: Vec::new(),
         };
@@ -103,12 +106,12 @@ impl Topology {
             let group = groups.entry(profile.site.as_str()).or_insert_with(|| group(peer.id, profile));
             if peer.standing == Standing::Member {
                 if group.members.is_empty() || profile.found_kbit.is_some() {
-                    [group.link.up_kbit, group.link.down_kbit] = profile.planned_kbit();
+                    group.kbit = profile.planned_kbit();
                     group.found_kbit = profile.found_kbit;
                 }
                 group.members.push((peer.id, profile));
             }
-            group.link.can_be_dialled |= has_address(profile);
+            group.can_be_dialled |= has_address(profile);
         }
         self.profile.found_kbit = roster.by_key(&self.profile.key).and_then(|me| me.profile.found_kbit);
         let home = roster.by_key(&self.profile.key).map_or(&self.profile, |me| &me.profile);
@@ -141,15 +144,54 @@ impl Topology {
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
         self.me = self.member(&self.profile.key).copied();
 
-        let sites: Vec<Site> = groups.iter().map(|(_, group)| group.link).collect();
-        self.follow(&Plan::new(&sites));
+        let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
+        self.mates = mates.copied().collect();
+        self.sites = groups.iter().map(|(_, group)| (group.first, group.link())).collect();
+        self.replan();
     }
 
-    fn follow(&mut self, plan: &Plan<'_>) {
-        (self.hubs, self.capacity, self.candidate_sites) =
-            (plan.hubs, plan.capacity(self.site), plan.candidates(self.site));
+    pub fn survey(&self) -> &Survey {
+        &self.survey
+    }
+
+    pub fn set_survey(&mut self, survey: Survey) {
+        self.survey = survey;
+        if !self.sites.is_empty() {
+            self.replan();
+        }
+    }
+
+    /// There must be a roster.
+    pub fn plan_for(&self, survey: &Survey) -> Plan {
+        let present =
+            |&(name, site): &(PeerId, Site)| Site { can_relay: site.can_relay && !survey.away.contains(name), ..site };
+        let root = self.sites.iter().position(|&(name, _)| Some(name) == survey.root);
+        Plan::new(&Vec::from_iter(self.sites.iter().map(present)), root, u64::from(survey.load_kbit) * 1000)
+    }
+
+    /// The plan's own candidates come first. Then come those for when all the hubs have failed, and those for when the
+    /// sites that are away have come back and are the fleet.
+    fn plan_candidate_sites(&self) -> Vec<usize> {
+        let hubs = (0..self.sites.len()).filter(|&site| self.plan.is_hub(site)).map(|site| self.sites[site].0);
+        let away = hubs.chain(self.survey.away.iter()).collect();
+        let without_hubs = self.plan_for(&Survey { away, ..self.survey.clone() });
+        let with_all = self.plan_for(&Survey { load_kbit: self.survey.load_kbit, ..Survey::default() });
+        let mut all = self.plan.candidates(self.site);
+        if self.plan.is_at_top(self.site) {
+            all.extend(with_all.candidates(self.site));
+            all.extend(without_hubs.ways_back());
+        } else {
+            all.extend(without_hubs.candidates(self.site));
+            all.extend(with_all.candidates(self.site));
+        }
+        let is_new = |&(at, site): &(usize, &usize)| *site != self.site && !all[..at].contains(site);
+        all.iter().enumerate().filter(is_new).map(|(_, &site)| site).collect()
+    }
+
+    fn replan(&mut self) {
+        self.plan = self.plan_for(&self.survey);
+        self.candidate_sites = self.plan_candidate_sites();
         let at = |site| self.members.iter().filter(move |member| member.site == site);
-        self.mates = at(self.site).filter(|mate| mate.key != self.profile.key).copied().collect();
         // Whole sites fail more often than single peers, so other sites come before the standbys.
         let mut candidates = Vec::new();
         for (choice, &site) in self.candidate_sites.iter().enumerate() {
@@ -200,13 +242,44 @@ impl Topology {
         self.by_key.get(key)?.map(|at| &self.members[at])
     }
 
+    /// If the last peer of this path is a relay's, and not its gateway, the gateway. Only that knows how full the uplink is.
+    pub fn gateway_above(&self, path: &[PeerId]) -> Option<&RankedMember> {
+        let [.., above, last] = *path else { return None };
+        let [above, last] = [above, last].map(|id| self.members.iter().find(|member| member.id == id));
+        let site = last.filter(|last| !self.is_mate(last) && !self.plan.is_hub(last.site))?.site;
+        above.filter(|above| above.site == site && above.has_address)
+    }
+
+    /// Whether this peer's site is a hub, and the tree with this path from its root has none at its top.
+    pub fn is_missing_hub(&self, path: &[PeerId]) -> bool {
+        let root = self.members.iter().find(|member| path.first() == Some(&member.id));
+        root.is_some_and(|root| self.plan.is_hub(self.site) && !self.plan.is_hub(root.site))
+    }
+
     pub fn members(&self) -> &[RankedMember] {
         &self.members
     }
 
-    /// The sites before this position are hubs.
-    pub fn hubs(&self) -> usize {
-        self.hubs
+    pub fn is_hub(&self, member: &RankedMember) -> bool {
+        self.plan.is_hub(member.site)
+    }
+
+    /// Whether its site is a hub, or the root for want of any.
+    pub fn is_at_top(&self, member: &RankedMember) -> bool {
+        self.plan.is_at_top(member.site)
+    }
+
+    /// There must be a roster.
+    pub fn site_name(&self) -> PeerId {
+        self.sites[self.site].0
+    }
+
+    /// The names of the sites that the roster would let relay, but where none of these peers could.
+    pub fn absent_relays(&self, contact: &PeerSet) -> impl Iterator<Item = PeerId> {
+        let mut is_absent = Vec::from_iter(self.sites.iter().map(|(_, site)| site.can_relay));
+        let present = self.members.iter().filter(|member| member.has_address && contact.contains(member.id));
+        present.for_each(|member| is_absent[member.site] = false);
+        self.sites.iter().zip(is_absent).filter(|&(_, is_absent)| is_absent).map(|(&(name, _), _)| name)
     }
 
     pub fn mates(&self) -> &[RankedMember] {
@@ -274,7 +347,7 @@ impl Topology {
     /// Lower is better, and `None` is not in the plan at all. To a hub, one hub is as good as another.
     pub fn preference(&self, parent: &RankedMember) -> Option<usize> {
         let choice = self.candidate_sites.iter().position(|&site| site == parent.site)?;
-        Some(if self.site < self.hubs { 0 } else { choice })
+        Some(if self.plan.is_hub(self.site) && self.plan.is_hub(parent.site) { 0 } else { choice })
     }
 
     pub fn prefers(&self, one: &RankedMember, other: &RankedMember) -> bool {
@@ -283,19 +356,33 @@ impl Topology {
 
     /// Whether the plan has this peer's site above that one.
     pub fn outranks(&self, other: &RankedMember) -> bool {
-        self.site < other.site && other.site >= self.hubs
+        self.plan.outranks(self.site, other.site)
     }
 
-    /// How many children at other sites this peer takes before it sends callers elsewhere. It is more than the plan
-    /// gives it, to leave space for the children of a site that has failed.
+    /// Whether the plan has that peer's site as a child of this one's.
+    pub fn is_planned_child(&self, key: &Key) -> bool {
+        self.member(key).is_some_and(|member| self.plan.parent(member.site) == Some(self.site))
+    }
+
+    /// Whether the plan has that peer's site as the parent of this one's.
+    pub fn is_planned_parent(&self, member: &RankedMember) -> bool {
+        self.plan.parent(self.site) == Some(member.site)
+    }
+
+    /// How many children at other sites this peer takes before it sends callers elsewhere.
     pub fn max_remote_children(&self) -> usize {
-        self.capacity * 3 / 2
+        if self.sites.is_empty() { 0 } else { self.plan.most_children(self.site) }
     }
 }
 
 impl SiteMembers<'_> {
+    fn link(&self) -> Site {
+        let [up, down] = self.kbit.map(|kbit| u64::from(kbit) * 1000);
+        Site { can_relay: self.can_be_dialled, up, down }
+    }
+
     fn rank(&self) -> u64 {
-        let slowness = FASTEST_KBIT - self.link.up_kbit.min(FASTEST_KBIT);
-        u64::from(!self.link.can_be_dialled) << 44 | u64::from(slowness) << 16 | u64::from(self.first.0)
+        let slowness = FASTEST_KBIT - self.kbit[0].min(FASTEST_KBIT);
+        u64::from(!self.can_be_dialled) << 44 | u64::from(slowness) << 16 | u64::from(self.first.0)
     }
 }

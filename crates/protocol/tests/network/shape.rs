@@ -1,0 +1,135 @@
+//! The tree fits the load and the sites that are there, and is soon whole again when many fail at once.
+
+use crate::figures::{PEAK, failover, quantile};
+use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, ms, secs};
+use crate::node::Load;
+use crate::tree::children_of;
+
+const LIGHT: Load = Load::Stream(150);
+/// A fifth of a station's uplink, with its headers and parities.
+const HEAVY: Load = Load::Stream(1400);
+
+/// The fleet must have one peer a site.
+fn depth(fleet: &Fleet) -> usize {
+    let ancestors = |peer| std::iter::successors(fleet.parent(peer), |&peer| fleet.parent(peer)).take(100).count();
+    fleet.running().map(ancestors).max().unwrap()
+}
+
+fn most_children(fleet: &Fleet) -> usize {
+    fleet.running().map(|site| children_of(fleet, site)).max().unwrap()
+}
+
+fn settled(sites: &[Site], load: Load) -> Fleet {
+    let mut fleet = Fleet::formed(1, sites, load);
+    fleet.run(secs(120));
+    fleet
+}
+
+/// Of the messages that cross any link in the next half minute.
+fn usual_delay(fleet: &mut Fleet) -> std::time::Duration {
+    let running = Vec::from_iter(fleet.running());
+    running.iter().for_each(|&peer| fleet.node_mut(peer).delays.clear());
+    fleet.run(secs(30));
+    quantile(&Vec::from_iter(running.iter().flat_map(|&peer| fleet.node(peer).delays.clone())), 0.9)
+}
+
+#[test]
+fn with_no_fast_site_and_little_load_the_tree_has_two_layers_of_the_least_degree() {
+    let fleet = settled(&[STATION.of(1); 120], Load::Idle);
+    assert_eq!((fleet.crossings().len(), depth(&fleet), most_children(&fleet)), (119, 2, 12));
+}
+
+#[test]
+fn the_tree_narrows_under_a_heavy_load_and_widens_afterwards() {
+    let mut fleet = settled(&[STATION.of(1); 30], LIGHT);
+    assert_eq!(depth(&fleet), 2);
+    fleet.set_load(HEAVY);
+    fleet.run_until(secs(60), |fleet| fleet.is_one_tree() && most_children(fleet) == 4);
+    fleet.run(secs(30));
+    let moves = fleet.parents_taken();
+    assert!(usual_delay(&mut fleet) < ms(1000));
+    fleet.run(secs(600));
+    assert_eq!(fleet.parents_taken(), moves);
+    fleet.set_load(LIGHT);
+    fleet.run_until(secs(90), |fleet| fleet.is_one_tree() && depth(fleet) == 2);
+}
+
+#[test]
+fn a_burst_moves_nobody() {
+    let mut fleet = settled(&[STATION.of(1); 30], LIGHT);
+    let moves = fleet.parents_taken();
+    fleet.set_load(Load::Bulk);
+    fleet.run(secs(4));
+    fleet.set_load(LIGHT);
+    fleet.run(secs(60));
+    assert_eq!(fleet.parents_taken(), moves);
+}
+
+#[test]
+fn each_relay_has_children_by_its_uplink() {
+    let [better, camp] = [1000, 22].map(|kbit| Site::new(kbit, 700, 0.005).of(1));
+    let mut fleet = settled(&[vec![better; 3], vec![STATION.of(1); 30], vec![camp; 5]].concat(), Load::Stream(100));
+    assert!([0, 2].iter().all(|&site| children_of(&fleet, site) > 2 * children_of(&fleet, 3)));
+    assert!((33..38).all(|site| children_of(&fleet, site) == 0));
+    assert!(usual_delay(&mut fleet) < ms(1000));
+}
+
+#[test]
+fn the_sites_that_are_left_form_the_tree_that_suits_them() {
+    let mut fleet = settled(&[STATION.of(1); 60], LIGHT);
+    fleet.kill(0..20);
+    fleet.run_until(secs(150), |fleet| fleet.is_one_tree() && depth(fleet) == 2 && most_children(fleet) <= 9);
+}
+
+#[test]
+fn a_relay_that_stalls_moves_only_its_own_children() {
+    let mut fleet = settled(&[STATION.of(1); 60], LIGHT);
+    let (moves, children) = (fleet.parents_taken(), children_of(&fleet, 3));
+    fleet.fabric.cut(3);
+    fleet.run(secs(70));
+    fleet.fabric.restore(3);
+    fleet.run(secs(120));
+    assert_eq!((children_of(&fleet, 3), fleet.parents_taken()), (children, moves + 2 * children));
+}
+
+#[test]
+fn the_loss_of_every_hub_or_of_most_relays_is_mended_in_seconds() {
+    let with_hubs = [vec![BASE.of(1); 4], vec![STATION.of(1); 40], vec![SHIP.of(1); 20]].concat();
+    for (sites, peers) in [(with_hubs, 0..4), (vec![STATION.of(1); 120], 3..11)] {
+        let time = failover(1, &sites, LIGHT, peers.clone());
+        assert!(time < secs(8), "{time:?} for {peers:?}");
+    }
+}
+
+#[test]
+fn hubs_that_come_back_are_found_at_once_and_used_soon() {
+    let mut fleet = settled(&[vec![BASE.of(1); 2], vec![STATION.of(1); 40]].concat(), PEAK);
+    (0..2).for_each(|hub| fleet.fabric.cut(hub));
+    fleet.run(secs(150));
+    (0..2).for_each(|hub| fleet.fabric.restore(hub));
+    fleet.run_until(secs(3), Fleet::is_one_tree);
+    fleet.run_until(secs(20), |fleet| children_of(fleet, 0) + children_of(fleet, 1) >= 38);
+}
+
+#[test]
+fn a_ship_whose_hub_died_while_it_was_out_moves_as_soon_as_it_is_back() {
+    for outage in [100, 103, 106] {
+        let mut fleet = settled(&[vec![BASE.of(1); 2], vec![SHIP.of(1); 4]].concat(), PEAK);
+        let ship = (2..6).find(|&ship| fleet.parent(ship) == Some(1)).unwrap();
+        fleet.fabric.cut(ship);
+        fleet.kill(1..2);
+        fleet.run(secs(outage));
+        fleet.fabric.restore(ship);
+        fleet.run_until(secs(3), |fleet| fleet.parent(ship) == Some(0));
+    }
+}
+
+#[test]
+fn children_attach_to_the_gateway_of_a_relay() {
+    let mut fleet = settled(&[STATION.of(2); 30], LIGHT);
+    fleet.kill(6..7);
+    fleet.run(secs(10));
+    fleet.start(6);
+    fleet.run(secs(120));
+    assert!(children_of(&fleet, 3) > 0 && fleet.running().all(|peer| fleet.parent(peer) != Some(6)));
+}

@@ -21,3 +21,12 @@ then skipped an edit, and sent a later one of the same stream. Nothing downstrea
 
 Two places, one for each direction, would have mended it. Instead the subscription now carries the fingerprint itself, so it cannot be
 read against anything else, and there is one message less. A child's first subscription is 16 bytes longer.
+
+## With the draws biased towards damage
+
+Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old
+disks, removals, retirements and thin links.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A retired peer reported an edit twice, once under ids that no client knows. | A lost commit had put its ledger back to before a renaming, and a later commit had the change under its new ids. | Reports get their first ids when they are read. |

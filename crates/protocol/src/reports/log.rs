@@ -32,6 +32,8 @@ impl ReportLog {
     pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
         for mut report in store.load_all::<Report>(SLOT) {
+            // It may have been written while damage had put the ledger back to before a renaming.
+            report.ids = documents.renames.original(report.ids);
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
             let ids = documents.renames.current(report.ids);
             if report.outcome == Outcome::Refused && documents.progress.newest().cut.covers(ids) {

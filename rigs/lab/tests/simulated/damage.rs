@@ -364,3 +364,29 @@ fn a_peer_that_turns_up_with_a_document_that_was_given_up_agrees_and_keeps_its_t
     fleet.peers().for_each(|peer| assert_eq!(fleet.text(peer), "Anew. Home."));
     assert_eq!(fleet.losses(SHIP)[0].what, Lost::GivenUp("Day 1.\nDay 2.\n".into()));
 }
+
+#[test]
+fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_its_first_ids() {
+    for seconds in 0..12 {
+        let mut fleet = at_sea("Day 1.\n");
+        fleet.append(SHIP, "Man overboard.\n");
+        fleet.run_for(MOMENT);
+        fleet.crash(MATE, Crash::Kill);
+        fleet.start(MATE);
+        fleet.splice(SHIP, 0..0, "Ship's log\n");
+        fleet.settle();
+        fleet.lose_a_commit(MATE, "Man overboard");
+        fleet.agree(SHORE[0], Order::Retire(vec![SHIP]));
+        come_home(&mut fleet, SHIP);
+        restart(&mut fleet, SHIP);
+        come_home(&mut fleet, MATE);
+        assert!(fleet.counts().contains_key("stranded changes renamed"));
+
+        // In some of these runs its ledger goes back to before the renaming, and a later commit has the new ids.
+        fleet.run_for(Duration::from_secs(seconds));
+        fleet.damage(SHIP, Harm::FlipBit, &[Region::Log]);
+        come_home(&mut fleet, SHIP);
+        assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Refused, Outcome::Exact]);
+        end(fleet, "Ship's log\nDay 1.\n");
+    }
+}

@@ -30,3 +30,4 @@ disks, removals, retirements and thin links.
 | Seen | Cause | Now |
 |---|---|---|
 | A retired peer reported an edit twice, once under ids that no client knows. | A lost commit had put its ledger back to before a renaming, and a later commit had the change under its new ids. | Reports get their first ids when they are read. |
+| A peer "lost" a revoked author's edit in silence. | The checker's fault. The store's head was damaged under a running peer, which wrote a new one and lost nothing. | A peer answers again for whatever it withdraws. |

@@ -280,6 +280,12 @@ impl Record {
         }
     }
 
+    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone.
+    pub fn withdrew(&mut self, ids: &Version) {
+        self.entrust(ids);
+        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(ids));
+    }
+
     /// Its disk can no longer give these changes back, or only without the name of their document. Its next
     /// report of a loss will have at least the number `next_loss`.
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {

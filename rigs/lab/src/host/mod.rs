@@ -356,7 +356,7 @@ impl Host {
                 Output::Observation(observation) => {
                     self.record.observe(&self.setup.fleet_record, now, observation);
                     match observation {
-                        Observation::Withdrawn { ids, .. } => self.record.entrust(ids),
+                        Observation::Withdrawn { ids, .. } => self.record.withdrew(ids),
                         Observation::Acknowledged { .. } => acknowledged = Some(place),
                         Observation::MayDiscard { epoch, .. } => may_discard |= self.epoch != Some(*epoch),
                         _ => {}

@@ -3,7 +3,7 @@
 use crate::damage::{MATE, MOMENT, SHIP, SHORE, alone_at_sea, at_sea, come_home, lost_edits, restart};
 use crate::lost_cut::fleet_whose_cut_is_at_sea;
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::{Lost, Outcome, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
@@ -309,4 +309,22 @@ fn an_edit_in_a_base_is_not_called_lost_by_a_ledger_that_is_older_than_that_base
     [SHIP, MATE].into_iter().for_each(|peer| fleet.start(peer));
     fleet.settle();
     assert_eq!((fleet.append_as(SHIP, "reading-1", "-41 C"), lost_edits(&mut fleet, SHIP)), (Some(ids), 0));
+}
+
+#[test]
+fn a_peer_that_runs_on_without_its_head_loses_nothing_and_hands_back_what_a_thief_wrote() {
+    let mut fleet = at_sea("Day 1.\n");
+    for words in ["Mutiny.\n", "Rum.\n"] {
+        fleet.append(SHIP, words);
+        fleet.run_for(MOMENT);
+        restart(&mut fleet, MATE);
+    }
+    fleet.restore(SHIP, &Backup::default());
+    fleet.agree(SHORE[0], Order::Revoke(vec![SHIP]));
+    assert!(fleet.damage(MATE, Harm::FlipBit, &[Region::BothCopies(Kind::Head.slot(0))]));
+    come_home(&mut fleet, MATE);
+
+    assert_eq!(fleet.losses(MATE), []);
+    assert_eq!(Vec::from_iter(fleet.reports(MATE).into_iter().map(|report| report.text)), ["Mutiny.\n", "Rum.\n"]);
+    fleet.assert_promises_kept();
 }

@@ -1,21 +1,14 @@
 //! A crew that hears of its removal, in a contact too short to be admitted again, goes on as one that has not heard.
 
-use crate::reports::{fleet_with_a_vessel, outcomes};
+use crate::reports::{fleet_with_a_vessel, hear_from, outcomes};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Outcome, State};
+use driftline_protocol::api::Outcome;
 use driftline_protocol::ledger::Standing;
 use driftline_rules::Rule;
 use std::time::Duration;
 
 const A_MOMENT: Duration = Duration::from_secs(20);
-
-/// `messenger` has read the ledger, and cannot reach the council. Only it is in contact with the crew, and it stays so.
-fn hear_from(fleet: &mut Fleet, messenger: usize, crew: &[usize]) {
-    fleet.isolate(&[messenger]);
-    fleet.connect(&[crew, &[messenger]].concat());
-    assert!(fleet.run_until(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Removed))));
-}
 
 #[test]
 fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {

@@ -21,10 +21,53 @@ pub fn outcomes(fleet: &mut Fleet, peer: usize) -> Vec<(String, Outcome)> {
     fleet.reports(peer).into_iter().map(|report| (report.text, report.outcome)).collect()
 }
 
+/// Removes the crew, and lets cleanup pass it, so that what it has written at sea is dead. The log gains a heading.
+pub fn remove_and_outrun(fleet: &mut Fleet, crew: &[usize]) {
+    fleet.agree(0, Order::Remove(crew.to_vec()));
+    fleet.splice(0, 0..0, "Log. ");
+    fleet.settle();
+}
+
+/// Removes the crew, and deletes these words behind its back.
+fn remove_and_delete(fleet: &mut Fleet, crew: &[usize], words: &str) {
+    fleet.agree(0, Order::Remove(crew.to_vec()));
+    fleet.delete(0, words);
+    fleet.settle();
+}
+
+/// Puts this peer in contact with the three voters.
+pub fn call_ashore(fleet: &mut Fleet, peer: usize) {
+    fleet.connect(&[0, 1, 2, peer]);
+}
+
+/// `messenger` has read the ledger, and cannot reach the council. Only it is in contact with the crew, and it stays so.
+pub fn hear_from(fleet: &mut Fleet, messenger: usize, crew: &[usize]) {
+    fleet.isolate(&[messenger]);
+    fleet.connect(&[crew, &[messenger]].concat());
+    assert!(fleet.run_until(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Removed))));
+}
+
+/// Runs to the moment at which the council has granted one more claim.
+pub fn run_until_claimed(fleet: &mut Fleet) {
+    let newest_claim = |fleet: &mut Fleet| fleet.inspect(0, |it| it.ledger().unwrap().newest_claim());
+    let before = newest_claim(fleet);
+    fleet.run_to_the_moment(|fleet| newest_claim(fleet) > before);
+}
+
+/// Runs to the moment at which the peer holds a checkpoint from after its return.
+pub fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
+    let has_caught_up = |it: &mut Inspector| {
+        let history = it.ledger().unwrap().history();
+        let last = history.iter().rfind(|epoch| epoch.peers.contains(&it.me().unwrap())).unwrap();
+        last.event == EpochKind::Returned && it.held() >= last.index
+    };
+    fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
+}
+
 #[test]
 fn reports_are_the_same_whether_or_not_a_member_is_silent() {
     for (is_silent, restarts) in [(false, false), (true, false), (true, true)] {
-        let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Tank 2: OPEN. Tank 3: OPEN. Fog.");
+        let (mut fleet, [_, ship, mate, camp]) = fleet_with_a_vessel("Tank 2: OPEN. Tank 3: OPEN. Fog.");
         fleet.keep_away(is_silent.then_some(camp));
         fleet.isolate(&[ship, mate]);
         fleet.insert_after(ship, "Tank 3: ", "NOT ");
@@ -33,9 +76,7 @@ fn reports_are_the_same_whether_or_not_a_member_is_silent() {
         fleet.insert_after(ship, "Fog", " banks");
         fleet.settle();
         fleet.delete(mate, "Fog");
-        fleet.agree(base, Order::Remove(vec![ship, mate]));
-        fleet.delete(base, "Tank 3: OPEN. ");
-        fleet.settle();
+        remove_and_delete(&mut fleet, &[ship, mate], "Tank 3: OPEN. ");
 
         fleet.heal();
         if restarts {
@@ -72,7 +113,7 @@ fn with_a_passage_on_the_other_side(meanwhile: impl FnOnce(&mut Fleet, usize)) -
     fleet.delete(base, "B");
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.settle();
-    fleet.connect(&[0, 1, 2, mate]);
+    call_ashore(&mut fleet, mate);
     fleet.settle();
     assert_eq!(fleet.text(base), "AMW");
     (fleet, [base, ship])
@@ -90,10 +131,8 @@ fn an_insert_has_not_moved_by_passing_text_that_came_after_it_was_deleted() {
 #[test]
 fn a_claim_that_was_never_acted_on_moves_nothing() {
     let (mut fleet, [base, ship]) = with_a_passage_on_the_other_side(|_, _| {});
-    let newest_claim = |fleet: &mut Fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim());
-    let mates_claim = newest_claim(&mut fleet);
     fleet.heal();
-    fleet.run_to_the_moment(|fleet| newest_claim(fleet) > mates_claim);
+    run_until_claimed(&mut fleet);
     fleet.crash(ship, Crash::PowerLoss);
     fleet.delete(base, "M");
     fleet.settle();
@@ -109,19 +148,17 @@ fn an_anchor_that_goes_between_a_shipmates_claim_and_its_reissue_is_reported() {
         let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
         fleet.isolate(&[ship, mate]);
         fleet.append(ship, " Ice.");
-        fleet.agree(base, Order::Remove(vec![ship, mate]));
-        fleet.splice(base, 0..0, "Log. ");
-        fleet.settle();
+        remove_and_outrun(&mut fleet, &[ship, mate]);
         fleet.isolate(&[ship]);
         if deletes_it_too {
             fleet.delete(ship, " Fog.");
         }
-        fleet.connect(&[0, 1, 2, mate]);
-        fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+        call_ashore(&mut fleet, mate);
+        run_until_claimed(&mut fleet);
         fleet.isolate(&[mate]);
         fleet.delete(base, " Fog.");
         fleet.settle();
-        fleet.connect(&[0, 1, 2, mate]);
+        call_ashore(&mut fleet, mate);
         fleet.settle();
 
         fleet.heal();
@@ -163,16 +200,14 @@ fn what_a_peer_saw_on_catching_up_is_reported_though_the_markers_go_before_a_shi
     let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);
     fleet.delete(ship, " Fog.");
-    fleet.agree(base, Order::Remove(vec![ship, mate]));
-    fleet.splice(base, 0..0, "Log. ");
-    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
     fleet.isolate(&[ship]);
-    fleet.connect(&[0, 1, 2, mate]);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    call_ashore(&mut fleet, mate);
+    run_until_claimed(&mut fleet);
     fleet.isolate(&[mate]);
     fleet.delete(base, " Fog.");
 
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("claim denied"));
     fleet.crash(ship, Crash::PowerLoss);
     fleet.agree(base, Order::Remove(vec![ship]));
@@ -191,9 +226,7 @@ fn a_peer_that_is_removed_again_reports_once_a_shipmate_has_brought_it_up_to_its
     fleet.keep_away(Some(camp));
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
-    fleet.agree(base, Order::Remove(vec![ship]));
-    fleet.delete(base, " Fog.");
-    fleet.settle();
+    remove_and_delete(&mut fleet, &[ship], " Fog.");
     fleet.heal();
     fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
     fleet.crash(ship, Crash::PowerLoss);
@@ -202,9 +235,7 @@ fn a_peer_that_is_removed_again_reports_once_a_shipmate_has_brought_it_up_to_its
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.settle();
 
-    fleet.isolate(&[1]);
-    fleet.connect(&[1, mate]);
-    assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Removed)));
+    hear_from(&mut fleet, 1, &[mate]);
     fleet.start(ship);
     fleet.connect(&[1, ship, mate]);
     fleet.settle();
@@ -245,9 +276,7 @@ fn a_report_does_not_become_exact_when_damage_has_it_made_again_after_cleanup() 
     fleet.isolate(&[ship]);
     fleet.splice(ship, 0..0, "Log of the Petrel. ");
     fleet.delete(ship, " Fog.");
-    fleet.agree(base, Order::Remove(vec![ship]));
-    fleet.delete(base, " Fog.");
-    fleet.settle();
+    remove_and_delete(&mut fleet, &[ship], " Fog.");
     fleet.heal();
     fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
     fleet.run_for(Duration::from_secs(2));
@@ -278,12 +307,12 @@ fn an_anchor_that_has_yet_to_arrive_is_not_taken_for_a_deleted_one() {
     fleet.isolate(&[mate]);
     fleet.flip_a_bit(ship, " Soundings taken.");
     fleet.start(ship);
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     let held = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.health().held);
     let before = held(&mut fleet, base);
     fleet.run_to_the_moment(|fleet| held(fleet, ship) > before);
     fleet.isolate(&[ship]);
-    fleet.connect(&[0, 1, 2, mate]);
+    call_ashore(&mut fleet, mate);
     fleet.settle();
 
     fleet.heal();
@@ -324,7 +353,7 @@ fn an_edit_that_is_folded_before_its_author_returns_is_reported() {
     fleet.agree(base, Order::Remove(vec![ship, camp]));
     fleet.settle();
     fleet.isolate(&[ship]);
-    fleet.connect(&[0, 1, 2, camp]);
+    call_ashore(&mut fleet, camp);
     fleet.settle();
 
     // A voter on its own tells the crew of the new cut, and cannot admit them.
@@ -349,17 +378,15 @@ fn what_a_peer_saw_on_its_first_return_is_reported_after_a_second() {
     fleet.isolate(&[ship, mate]);
     fleet.splice(ship, 0..0, "Log of the Petrel. ");
     fleet.delete(ship, " Fog.");
-    fleet.agree(base, Order::Remove(vec![ship, mate]));
-    fleet.delete(base, " Fog.");
-    fleet.settle();
+    remove_and_delete(&mut fleet, &[ship, mate], " Fog.");
     fleet.isolate(&[mate]);
     fleet.flip_a_bit(ship, "Log of the Petrel. ");
     fleet.start(ship);
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     run_until_caught_up(&mut fleet, ship);
     fleet.crash(ship, Crash::PowerLoss);
 
-    fleet.connect(&[0, 1, 2, mate]);
+    call_ashore(&mut fleet, mate);
     fleet.settle();
     fleet.agree(base, Order::Remove(vec![ship]));
     fleet.keep_away(None);
@@ -371,16 +398,6 @@ fn what_a_peer_saw_on_its_first_return_is_reported_after_a_second() {
     fleet.assert_promises_kept();
 }
 
-/// Runs to the moment at which the peer holds a checkpoint from after its return.
-fn run_until_caught_up(fleet: &mut Fleet, peer: usize) {
-    let has_caught_up = |it: &mut Inspector| {
-        let history = it.ledger().unwrap().history();
-        let last = history.iter().rfind(|epoch| epoch.peers.contains(&it.me().unwrap())).unwrap();
-        last.event == EpochKind::Returned && it.held() >= last.index
-    };
-    fleet.run_to_the_moment(|fleet| fleet.inspect(peer, has_caught_up) == Some(true));
-}
-
 #[test]
 fn an_authors_own_delete_moves_nothing_though_it_is_purged_during_a_second_removal() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
@@ -390,10 +407,10 @@ fn an_authors_own_delete_moves_nothing_though_it_is_purged_during_a_second_remov
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.settle();
     fleet.isolate(&[ship]);
-    fleet.connect(&[0, 1, 2, mate]);
+    call_ashore(&mut fleet, mate);
     fleet.settle();
     fleet.isolate(&[mate]);
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     let has_returned = |it: &mut Inspector| it.ledger().unwrap().history().last().unwrap().peers == [it.me().unwrap()];
     fleet.run_to_the_moment(|fleet| fleet.inspect(ship, has_returned) == Some(true));
     fleet.isolate(&[ship]);
@@ -419,9 +436,7 @@ fn an_edit_that_its_author_issued_again_before_it_had_caught_up_is_looked_at_aga
     let (mut fleet, [base, mate, ship, _]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
-    fleet.agree(base, Order::Remove(vec![ship]));
-    fleet.splice(base, 0..0, "Log. ");
-    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship]);
     // The ship has its log from the mate, and this keeps the mate from holding any newer checkpoint for a while.
     fleet.isolate(&[mate]);
     fleet.create(base, "ice");
@@ -481,8 +496,8 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
     fleet.run_for(Duration::from_secs(5));
     fleet.lose_a_commit(ship, " Man overboard.");
     fleet.start(ship);
-    fleet.connect(&[0, 1, 2, ship]);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    call_ashore(&mut fleet, ship);
+    run_until_claimed(&mut fleet);
     (0..3).for_each(|voter| fleet.cut(ship, voter));
     fleet.start(mate);
     fleet.settle();
@@ -491,7 +506,7 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
     fleet.isolate(&[mate]);
     fleet.agree(base, Order::Retire(vec![ship]));
     fleet.settle();
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Outcome::Refused)]);
     // The report cannot be made again.
@@ -507,15 +522,13 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
 /// The ship still has stranded edits, so it has not yet reported the one that its mate has carried.
 #[test]
 fn an_edit_whose_stranded_entry_is_damaged_stays_in_the_text_and_the_damage_is_reported() {
-    let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
+    let (mut fleet, [_, ship, mate, _]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship, mate]);
     fleet.append(ship, " Ice.");
-    fleet.agree(base, Order::Remove(vec![ship, mate]));
-    fleet.splice(base, 0..0, "Log. ");
-    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
     fleet.isolate(&[ship]);
     fleet.append(ship, " Fog.");
-    fleet.connect(&[0, 1, 2, mate]);
+    call_ashore(&mut fleet, mate);
     fleet.settle();
     fleet.heal();
     run_until_caught_up(&mut fleet, ship);
@@ -533,18 +546,16 @@ fn a_stranded_edit_is_looked_at_though_the_fleet_had_it_by_the_time_of_a_second_
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship, mate]);
     fleet.delete(ship, " Fog.");
-    fleet.agree(base, Order::Remove(vec![ship, mate]));
-    fleet.splice(base, 0..0, "Log. ");
-    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship, mate]);
     fleet.keep_away(Some(camp));
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
-    fleet.connect(&[0, 1, 2, mate]);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().newest_claim().0) > Some(0));
+    call_ashore(&mut fleet, mate);
+    run_until_claimed(&mut fleet);
     fleet.delete(base, " Fog.");
     fleet.settle();
 
-    fleet.connect(&[0, 1, 2, ship]);
+    call_ashore(&mut fleet, ship);
     fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
     fleet.crash(ship, Crash::PowerLoss);
     fleet.settle();
@@ -553,9 +564,7 @@ fn a_stranded_edit_is_looked_at_though_the_fleet_had_it_by_the_time_of_a_second_
     fleet.keep_away(None);
     fleet.settle();
 
-    fleet.isolate(&[1]);
-    fleet.connect(&[1, mate]);
-    assert!(fleet.run_until(|fleet| fleet.state(mate) == Some(State::Removed)));
+    hear_from(&mut fleet, 1, &[mate]);
     fleet.start(ship);
     fleet.connect(&[1, ship, mate]);
     // Too short for a refresh, which would look too.
@@ -563,5 +572,37 @@ fn a_stranded_edit_is_looked_at_though_the_fleet_had_it_by_the_time_of_a_second_
     fleet.heal();
     fleet.settle();
     assert!(outcomes(&mut fleet, ship).contains(&("".into(), AlreadyGone)));
+    fleet.assert_promises_kept();
+}
+
+/// The ship gives up " Ice.", which stands before dead text, and with it its later "NOT ". The camp has typed before that.
+#[test]
+fn what_stands_before_an_edit_that_is_given_up_is_given_up_too() {
+    let (mut fleet, [base, _, _, ship, mate, camp, stolen]) = Fleet::with_text([0, 1, 2, 3, 4, 5, 6], "Tank OPEN.");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&[ship, mate, camp, stolen]);
+    for (peer, words) in [(ship, " Ice."), (stolen, " thief"), (mate, " Calm.")] {
+        fleet.append(peer, words);
+        fleet.settle();
+    }
+    fleet.insert_after(ship, "Tank ", "NOT ");
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.isolate(&[stolen]);
+    fleet.insert_after(camp, "Tank ", "2 ");
+    fleet.agree(base, Order::Remove(vec![camp]));
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    // So that what is issued again gets a higher key than the camp's insert has.
+    fleet.splice(base, 0..0, "Log of the Petrel, from Hobart to the ice. ");
+    fleet.settle();
+    hear_from(&mut fleet, 1, &[camp]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[0, 1, 2, ship, mate]);
+    fleet.settle();
+
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(base).ends_with("Tank 2 NOT OPEN. Ice. Calm."), "{}", fleet.text(base));
     fleet.assert_promises_kept();
 }

@@ -19,6 +19,8 @@ use std::sync::Arc;
 #[derive(Default)]
 pub(super) struct Claims {
     may_issue: Version,
+    /// Those of them that its claims have called moved.
+    said_to_move: Version,
     /// They tell the claims of this start from those of earlier ones.
     nonces: Vec<u64>,
     last_docs: Vec<DocId>,
@@ -38,6 +40,15 @@ impl Claims {
     /// If they die again, they need another claim.
     pub(super) fn note_issued(&mut self, ids: &Version) {
         self.may_issue = self.may_issue.without(ids);
+        self.said_to_move = self.said_to_move.without(ids);
+    }
+
+    /// Authors take a claim's word that their changes have moved, but it is only a forecast. So if some of these, which
+    /// have `stayed`, were said to move, they need a truer claim. Returns whether any does.
+    pub(super) fn take_back(&mut self, stayed: &Version) -> bool {
+        let belied = self.said_to_move.intersection(stayed);
+        self.may_issue = self.may_issue.without(&belied);
+        !belied.is_empty()
     }
 
     /// Whether this document was in the last claim.
@@ -52,8 +63,10 @@ impl Claims {
 
     /// For each claim in the ledger, in order.
     pub(super) fn read(&mut self, claim: &Claim, me: Option<PeerId>) {
+        self.said_to_move = self.said_to_move.without(&claim.ids);
         if Some(claim.by) == me && self.nonces.contains(&claim.nonce) {
             self.may_issue.merge(&claim.ids);
+            self.said_to_move.merge(&claim.moved);
         } else if Rule::FreshClaim.holds() {
             self.may_issue = self.may_issue.without(&claim.ids);
         }

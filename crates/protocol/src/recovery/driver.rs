@@ -144,14 +144,18 @@ impl Recovery {
             // A claim makes the feeds start over, but its documents were fresh a moment ago.
             let was_ready = is_current && self.claims.was_just_claimed(doc);
             if ids.is_empty() || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
-                if issued < STEP_CHANGES {
-                    issued += documents.stranded[doc].changes;
-                    let Recovery { claims, deletes, .. } = self;
-                    advance.has_reissued |= reissue(env, documents, reports, claims, deletes, doc, &ids);
-                } else {
+                if issued >= STEP_CHANGES {
                     self.resume_at = Some(env.now + PAUSE);
+                    continue;
                 }
-            } else if is_ready {
+                issued += documents.stranded[doc].changes;
+                let is_done = reissue(env, documents, reports, &mut self.claims, &mut self.deletes, doc, &ids);
+                advance.has_reissued |= is_done;
+                if is_done || self.claims.may_issue().includes(&ids) {
+                    continue;
+                }
+            }
+            if is_ready {
                 unclaimed.push((doc, ids));
             } else if is_current {
                 self.stale.push(doc);

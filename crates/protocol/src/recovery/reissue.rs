@@ -11,13 +11,13 @@ use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity};
 use crate::env::{DocEvent, Env};
 use crate::reports::{Losses, Reports, Restored};
-use driftline_text::{Document, Version};
+use driftline_text::{Document, Outcome, Version};
 
 /// How many changes one poll moves onto the fleet's copy, give or take a document.
 pub(super) const STEP_CHANGES: usize = 10_000;
 
 /// Issues what is `outstanding`, reports, and swaps the old copy for the fleet's, all in one commit. Returns false, with
-/// nothing done, if that must wait.
+/// nothing done, if that must wait, or needs another claim.
 pub(super) fn reissue(
     env: &mut Env,
     documents: &mut Documents,
@@ -37,6 +37,11 @@ pub(super) fn reissue(
     let read = documents.progress.read();
     if copy.clock() > highest_clock(read) {
         // Nobody would take them before the ledger's next entry, and reading that brings this peer back here.
+        return false;
+    }
+    let stayed = changes.iter().filter(|(_, outcome)| *outcome != Outcome::Moved);
+    if claims.take_back(&stayed.map(|(change, _)| change.span()).collect()) {
+        env.counts.bump("claim belied");
         return false;
     }
     for (change, outcome) in changes {

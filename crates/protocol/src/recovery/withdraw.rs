@@ -68,13 +68,11 @@ pub(super) fn withdraw(
             continue;
         }
         let copy = documents.fleet_copy(env, doc);
-        let leaning = |copy| typed_before(&dead.without(&doomed.shut_out), &journal, copy, &ledger.newest().cut);
-        let mut taken = copy.as_ref().map(leaning).unwrap_or_default();
-        env.counts.add("given up with a dead right neighbour", taken.spans().count() as u64);
-        let has_living = !dead.includes(&taken);
-        taken.merge(&dead);
-        let mut changes = Vec::from_iter(with_dependents(&journal, &taken).cloned());
-        let ids: Version = changes.iter().map(Change::span).collect();
+        let widen = |copy| with_leaning(&journal, &dead, &doomed.shut_out, copy, &ledger.newest().cut);
+        let ids = copy.as_ref().map_or_else(|| dead.clone(), widen);
+        env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);
+        let has_living = ids != dead;
+        let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
         env.counts.add("changes withdrawn", changes.len() as u64);
 
@@ -120,14 +118,23 @@ fn place_hidden(documents: &Documents, doc: DocId, copy: &mut Document, dead: &m
     dead.retain(|change| documents.is_ours(change.span()) || change.edits.iter().all(has_place));
 }
 
-/// The changes in no cut that may have been typed just before something `dead`.
+/// `dead`, and the changes in no cut that may have been typed just before any of it that will be issued again.
 ///
 /// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are withdrawn
 /// alive, and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any
-/// more. The order of arrival is no guide, since it differs among holders.
-fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
-    let leaning = copy.leaning_on(dead, cut);
-    journal.iter().map(Change::span).filter(|&span| leaning.touches(span)).collect()
+/// more. The order of arrival is no guide, since it differs among holders. Their dependents go with them, and are
+/// issued again too, so the same holds for what stands before those.
+fn with_leaning(journal: &[Change], dead: &Version, shut_out: &Version, copy: &Document, cut: &Version) -> Version {
+    let mut taken = dead.clone();
+    loop {
+        let mut leaning = copy.leaning_on(&taken.without(shut_out), cut);
+        leaning.merge(&taken);
+        let wider: Version = with_dependents(journal, &leaning).map(Change::span).collect();
+        if wider == taken {
+            return taken;
+        }
+        taken = wider;
+    }
 }
 
 /// The changes of one journal that are `doomed`, or depend on one that is.

@@ -606,3 +606,18 @@ fn what_stands_before_an_edit_that_is_given_up_is_given_up_too() {
     assert!(fleet.text(base).ends_with("Tank 2 NOT OPEN. Ice. Calm."), "{}", fleet.text(base));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_claim_that_forecasts_a_move_is_made_again_if_nothing_is_left_to_pass() {
+    let (mut fleet, [base, ship]) = with_a_passage_on_the_other_side(|_, _| {});
+    fleet.heal();
+    run_until_caught_up(&mut fleet, ship);
+    fleet.peers().for_each(|other| fleet.cut(ship, other));
+    fleet.run_for(Duration::from_millis(1600));
+    fleet.delete(base, "M");
+    fleet.run_for(Duration::from_secs(1));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((fleet.text(base), outcomes(&mut fleet, ship)), ("AWS".into(), vec![("S".into(), Exact)]));
+    fleet.assert_promises_kept();
+}

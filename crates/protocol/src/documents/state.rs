@@ -7,7 +7,7 @@ use super::preview::Previews;
 use super::progress::Progress;
 use super::renames::Renames;
 use super::stability::Stability;
-use super::stranded::Stranded;
+use super::stranded::{Fidelity, Stranded};
 use super::streams::Streams;
 use super::view::Views;
 use crate::change::{DocId, Index};
@@ -158,7 +158,12 @@ impl Documents {
 
     /// A user's own edits never vanish from before their eyes. Someone else's dead ones may, until issued again.
     pub fn shows_old_copy(&self, doc: DocId) -> bool {
-        self.stranded.get(doc).is_some_and(|stranded| stranded.provenance.has_living) || self.has_stranded_own(doc)
+        self.stranded.get(doc).is_some_and(|stranded| stranded.provenance.must_show) || self.has_stranded_own(doc)
+    }
+
+    /// Whether its old copy, if it has one, can be merged with a shipmate's. Damage leaves too little to go by.
+    pub fn can_merge_old_copy(&self, doc: DocId) -> bool {
+        self.is_whole(doc) && self.stranded.get(doc).is_none_or(|it| it.provenance.fidelity == Fidelity::Exact)
     }
 
     /// Whether some of the document's stranded changes were made here.

@@ -60,8 +60,9 @@ pub struct Provenance {
     pub left_out: Version,
     /// Some of the user's own stand at a guess in it.
     pub has_guesses: bool,
-    /// Some were withdrawn alive. Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
-    pub has_living: bool,
+    /// The user sees the old copy even if none of them is its own. It has a shipmate's text, or some were withdrawn alive.
+    /// Those may live on elsewhere and come back unreported, so they must not vanish meanwhile.
+    pub must_show: bool,
     /// The other edits that the old copy holds, and perhaps edits to other documents.
     pub others: Version,
     /// The checkpoint that it holds in full.
@@ -78,6 +79,35 @@ impl Provenance {
         let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));
         self.neighbours = self.neighbours.iter().map(rename).collect();
     }
+}
+
+/// An old copy as it goes to a shipmate.
+pub struct SharedCopy {
+    /// It holds all of `changes`.
+    pub copy: Document,
+    /// In the order in which it took them.
+    pub changes: Vec<Change>,
+    /// See [`Provenance::seen`].
+    pub seen: Version,
+}
+
+/// Whose order of the text prevails when two shipmates' old copies are merged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    /// This peer's.
+    Ours,
+    /// The shipmate's.
+    Theirs,
+}
+
+/// An old copy that has come from a shipmate.
+pub struct ShipmatesCopy {
+    /// Of this document.
+    pub doc: DocId,
+    /// As it was sent.
+    pub copy: SharedCopy,
+    /// By the link that it came on.
+    pub precedence: Precedence,
 }
 
 /// Which of a document's stranded changes the fleet still lacks. There can be too many to work out at every poll.
@@ -132,6 +162,8 @@ pub struct Stranded {
     docs: BTreeMap<DocId, StrandedDoc>,
     /// Something has happened that may let some of them move on.
     is_disturbed: bool,
+    /// Unless more of the ledger comes first, no claim is to be expected from then on, and old copies go to shipmates.
+    pub council_silent_from: Time,
 }
 
 impl Stranded {

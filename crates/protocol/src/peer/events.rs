@@ -1,6 +1,7 @@
 //! What a peer does when the network brings something, and when its ledger has changed.
 
 use super::Peer;
+use super::replica::Replica;
 use crate::change::Index;
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Ledger, Member};
@@ -98,6 +99,11 @@ impl Peer {
                 Ok(()) => _ = self.forked_from.remove(&key),
                 Err(_unfit) => link.intake.reset(),
             },
+            Some(ForPeer::Merge(theirs)) => {
+                let Replica { documents, reports, recovery, .. } = &mut self.replica;
+                let ledger = self.council.ledger().ok_or(Garbage)?;
+                recovery.merge(&mut self.env, documents, reports, ledger, *theirs);
+            }
             None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}
         }

@@ -7,11 +7,11 @@ use super::refresh::Refresher;
 use super::reissue::{STEP_CHANGES, reissue};
 use super::unfinished::UnfinishedDeletes;
 use super::withdraw::{Doomed, withdraw};
-use super::{rename, strand};
+use super::{merge, rename, strand};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
-use crate::documents::stranded::Outstanding;
+use crate::documents::stranded::{Outstanding, ShipmatesCopy};
 use crate::env::Env;
 use crate::ledger::{Claim, Denial, Ledger, Standing};
 use crate::reports::Reports;
@@ -78,7 +78,7 @@ impl Recovery {
         ledger: &Ledger,
         read_in_full: Index,
     ) -> bool {
-        self.refresher.postpone(env.now);
+        self.refresher.postpone(env.now, documents);
         let mut claimed = Version::default();
         for (_, claim) in ledger.claims_after(documents.progress.read()) {
             if Rule::ClaimsRemembered.holds() || !ledger.newest().cut.overlaps(&claim.ids) {
@@ -173,6 +173,20 @@ impl Recovery {
             advance.claim = self.claims.make(env, documents, me.id, unclaimed).inspect(|_| self.timer.note_submitted());
         }
         advance
+    }
+
+    /// Shows what a shipmate has stranded, unless that would do more harm than good.
+    pub fn merge(
+        &self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        ledger: &Ledger,
+        ShipmatesCopy { doc, mut copy, mut precedence }: ShipmatesCopy,
+    ) {
+        if merge::select(env, documents, reports, ledger, doc, &mut copy, &mut precedence) {
+            merge::merge(env, documents, reports, &self.claims, doc, copy, precedence);
+        }
     }
 
     /// A claim that was denied is made again later, unless the rival's versions have come by then.

@@ -10,13 +10,14 @@
 //! It guarantees that a saved change is always in a base, a journal or a stranded list, since each step is one commit. A
 //! crash between two of them costs only another claim. [`Recovery::advance`] takes steps 3 and 4.
 //!
-//! The other files are for when that is not enough: `refresh` while the council is silent, and `reconstruct`, `order`,
-//! `rename` and `unfinished` after damage to a disk.
+//! The other files are for when that is not enough: `refresh` and `merge` while the council is silent, and `reconstruct`,
+//! `order`, `rename` and `unfinished` after damage to a disk.
 
 mod claim_timer;
 mod claims;
 mod driver;
 mod erase;
+mod merge;
 mod order;
 mod reanchor;
 mod reconstruct;

@@ -41,7 +41,7 @@ pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, change
     env.counts.bump(if copy.is_some() { "patchwork" } else { "stranded with no old copy" });
     provenance.fidelity = if copy.is_some() { Fidelity::Reconstructed } else { Fidelity::Missing };
     // The fleet's copy cannot be shown, and this is better than nothing.
-    provenance.has_living |= documents.catalog[doc].condition() == Condition::Incomplete;
+    provenance.must_show |= documents.catalog[doc].condition() == Condition::Incomplete;
     documents.stranded.save(env, doc, &copy.unwrap_or_default(), &changes, provenance);
 }
 

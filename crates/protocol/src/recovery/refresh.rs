@@ -26,8 +26,9 @@ pub(super) struct Refresher {
 
 impl Refresher {
     /// The council has been heard from.
-    pub(super) fn postpone(&mut self, now: Time) {
+    pub(super) fn postpone(&mut self, now: Time, documents: &mut Documents) {
         self.not_before = now + SILENCE;
+        documents.stranded.council_silent_from = self.not_before;
     }
 
     /// Refreshes a poll's worth of old copies. If it is too soon for that, returns when to call again.

@@ -35,7 +35,7 @@ pub(super) fn strand(
         provenance.moved.merge(&earlier.moved);
         provenance.seen.merge(&earlier.seen);
         provenance.conflicts = earlier.conflicts.clone();
-        provenance.has_living |= earlier.has_living;
+        provenance.must_show |= earlier.must_show;
         if earlier.fidelity != Fidelity::Exact {
             provenance.fidelity = Fidelity::Reconstructed;
         }

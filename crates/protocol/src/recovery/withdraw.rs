@@ -71,7 +71,7 @@ pub(super) fn withdraw(
         let widen = |copy| with_leaning(&journal, &dead, &doomed.shut_out, copy, &ledger.newest().cut);
         let ids = copy.as_ref().map_or_else(|| dead.clone(), widen);
         env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);
-        let has_living = ids != dead;
+        let must_show = ids != dead;
         let mut changes = Vec::from_iter(with_dependents(&journal, &ids).cloned());
         withdrawn.extend(changes.iter().map(Change::span));
         env.counts.add("changes withdrawn", changes.len() as u64);
@@ -80,7 +80,7 @@ pub(super) fn withdraw(
             place_hidden(documents, doc, &mut copy, &mut changes);
             let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
             let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-            let provenance = Provenance { seen, moved: moved.intersection(&ids), has_living, ..Provenance::default() };
+            let provenance = Provenance { seen, moved: moved.intersection(&ids), must_show, ..Provenance::default() };
             strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance });
         } else {
             changes.extend(stranded::changes(&mut env.store, doc));

@@ -9,6 +9,7 @@ use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
+use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
 use crate::reports::Reports;
@@ -104,6 +105,11 @@ impl DocAccess<'_> {
     pub(super) fn replay(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Replay {
         let (journal, cut) = (&self.documents.catalog[doc].journal, &self.documents.shown(doc).cut);
         journal.replay(&mut self.env.store, doc, known, cut, self.env.thresholds.replay_bytes)
+    }
+
+    pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {
+        let (store, seen) = (&mut self.env.store, self.documents.stranded[doc].provenance.seen.clone());
+        SharedCopy { copy: stranded::old_copy(store, doc), changes: stranded::changes(store, doc), seen }
     }
 
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {

@@ -8,6 +8,7 @@ use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::message::Message;
+use super::old_copies::OldCopiesSent;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -81,6 +82,7 @@ pub struct Feed {
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
     pub(super) told: ProgressSent,
+    pub(super) old_copies: OldCopiesSent,
 }
 
 /// What a feed is lent while it sends.

@@ -9,10 +9,12 @@ use super::intake::Stage;
 use super::link::Link;
 use super::message::{CHANGES, CheckpointRef, Garbage, Held, Message, Subscription, TransferLane, Wish};
 use super::repeat::LastIgnored;
+use super::trust::Trust;
 use crate::catch_up::NetChange;
 use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
 use crate::codec::decode_version;
 use crate::documents::Arrival;
+use crate::documents::stranded::{Precedence, ShipmatesCopy};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 
@@ -29,6 +31,7 @@ pub(crate) enum ForPeer {
     Denied(Denial, Index),
     /// It has sent all of this checkpoint.
     Hold(Checkpoint),
+    Merge(Box<ShipmatesCopy>),
 }
 
 impl Link {
@@ -112,7 +115,12 @@ impl Link {
             Message::Backlog(backlog) => self.backlog = backlog,
             Message::Tick { seconds } => self.dates.hear_tick(docs.now(), seconds),
             Message::Age { doc, seconds } => self.dates.hear_age(intern(docs, doc)?, seconds, docs),
-            Message::Piece { .. } | Message::Repeat | Message::Owed { .. } => {}
+            Message::OldCopy { doc, copy } if fed => {
+                let (doc, precedence) = (intern(docs, doc)?, self.precedence(docs));
+                let copy = copy.decode(docs.progress.read())?;
+                return Ok(copy.map(|copy| ForPeer::Merge(Box::new(ShipmatesCopy { doc, copy, precedence }))));
+            }
+            Message::Piece { .. } | Message::Repeat | Message::Owed { .. } | Message::OldCopy { .. } => {}
         }
         Ok(None)
     }
@@ -120,6 +128,12 @@ impl Link {
     /// The neighbour has read the ledger at least this far.
     pub fn note_read(&mut self, read: Index) {
         self.their_read = self.their_read.max(Some(read));
+    }
+
+    /// The order of the root prevails. Among removed peers, whose links lead to lower numbers, that is the lowest.
+    fn precedence(&self, docs: &DocAccess) -> Precedence {
+        let is_nearer = if self.trust == Trust::Crewmate { self.neighbour < docs.me() } else { self.upward };
+        if is_nearer { Precedence::Theirs } else { Precedence::Ours }
     }
 
     fn hear_changes(&mut self, batch: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {

@@ -6,7 +6,7 @@ use crate::change::Index;
 use crate::codec::Malformed;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -51,6 +51,16 @@ pub struct Resumable {
     pub fingerprint: Fingerprint,
     /// The receiver has said that it has this many of its bytes, and the pieces begin after them.
     pub skipped: u32,
+}
+
+/// A [`SharedCopy`](crate::documents::stranded::SharedCopy) on a link.
+#[derive(Serialize, Deserialize)]
+pub struct EncodedCopy {
+    /// How far its sender had read. It is of no use to a peer that has withdrawn or renamed more.
+    pub read: Index,
+    pub image: Vec<u8>,
+    pub changes: Vec<u8>,
+    pub seen: Version,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +141,11 @@ pub enum Message<'a> {
 
     /// The sender has these edits of the receiver's on its disk.
     Custody(Vec<Span>),
+    /// What the sender shows of this document, with its stranded changes. The rest of it has gone before.
+    OldCopy {
+        doc: &'a str,
+        copy: EncodedCopy,
+    },
 }
 
 impl Message<'_> {

@@ -122,6 +122,10 @@ impl Link {
                 upstream,
             });
             (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
+            if self.local && feed.announced {
+                let is_owed = |doc| feed.owed.contains_key(&doc);
+                deadline = deadline.min(feed.old_copies.send(is_owed, &mut self.batcher, cx));
+            }
         }
         let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
         cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());

@@ -16,7 +16,7 @@ pub(super) struct Absence {
     /// The removal that its newest return ended. It may have been removed again since.
     pub(super) returned_from: Option<Epoch>,
     /// Those who have been out of the fleet at some time since its last removal.
-    absent: BTreeSet<PeerId>,
+    pub(super) absent: BTreeSet<PeerId>,
 }
 
 impl Absence {

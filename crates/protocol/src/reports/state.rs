@@ -10,6 +10,7 @@ use crate::api::Report;
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
+use crate::identity::PeerId;
 use crate::store::Store;
 use driftline_text::Version;
 use rustc_hash::FxHashMap;
@@ -65,6 +66,11 @@ impl Reports {
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
         self.unreported.docs().next().is_some()
+    }
+
+    /// Whether this peer has ever been removed, and that one has been out of the fleet since.
+    pub fn was_away_with(&self, peer: PeerId) -> bool {
+        self.absence.absent.contains(&peer)
     }
 
     /// For a document whose slots are being deleted.

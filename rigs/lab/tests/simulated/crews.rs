@@ -1,6 +1,6 @@
 //! A crew that hears of its removal, in a contact too short to be admitted again, goes on as one that has not heard.
 
-use crate::reports::{fleet_with_a_vessel, hear_from, outcomes};
+use crate::reports::{fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome;
@@ -92,7 +92,9 @@ fn one_was_removed_before_the_other() {
     fleet.connect(&[ship, mate]);
     fleet.splice(ship, 0..0, "Log. ");
     fleet.settle();
-    assert_eq!([fleet.text(ship), fleet.text(mate)], ["Log. Day 1.", "Log. Day 1. Ice."]);
+    let stranded = [ship, mate].map(|peer| fleet.inspect(peer, |it| it.health().stranded));
+    assert_eq!(stranded, [Some(1); 2], "it comes with the mate's old copy, and enters no journal");
+    assert_eq!([fleet.text(ship), fleet.text(mate)], ["Log. Day 1. Ice."; 2]);
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Log. Day 1. Ice.");
@@ -159,4 +161,91 @@ fn removed_peers_that_hold_different_checkpoints_presume_nothing_of_each_other()
         assert_eq!(fleet.text(ship), fleet.text(tender));
         fleet.assert_promises_kept();
     }
+}
+
+/// Three shipmates have written at sea, cleanup has passed them, and they have just read that they are admitted again.
+fn a_crew_on_its_way_back() -> (Fleet, [usize; 3]) {
+    let (mut fleet, [base, _, _, crew @ ..]) = Fleet::with_text([0, 1, 2, 3, 3, 3], "Day 1.");
+    fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&crew);
+    fleet.append(crew[1], " Ice.");
+    remove_and_outrun(&mut fleet, &crew);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| crew.iter().all(|&peer| fleet.inspect(peer, |it| it.health().stranded) > Some(0)));
+    (fleet, crew)
+}
+
+#[test]
+fn a_crew_that_is_cut_off_between_its_admission_and_its_claim_goes_on_syncing() {
+    for (has_caught_up, is_removed_again) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut fleet, crew) = a_crew_on_its_way_back();
+        if has_caught_up {
+            crew.into_iter().for_each(|peer| run_until_caught_up(&mut fleet, peer));
+        }
+        fleet.isolate(&crew);
+        if is_removed_again {
+            fleet.agree(0, Order::Remove(crew.to_vec()));
+            hear_from(&mut fleet, 2, &crew);
+            fleet.isolate(&crew);
+        }
+        for (peer, words) in crew.into_iter().zip([" Fire", " in the", " hold."]) {
+            fleet.crash(peer, Crash::PowerLoss);
+            fleet.start(peer);
+            fleet.settle();
+            fleet.append(peer, words);
+            fleet.run_for(A_MOMENT);
+        }
+        fleet.delete(crew[0], " Ice.");
+        fleet.run_for(A_MOMENT);
+        assert!(!fleet.counts().contains_key("claim granted"));
+        for text in crew.map(|peer| fleet.text(peer)) {
+            assert_eq!(text.trim_start_matches("Log. "), "Day 1. Fire in the hold.");
+        }
+
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(0), "Log. Day 1. Fire in the hold.");
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn shipmates_that_type_at_one_place_on_their_old_copies_come_to_show_one_order() {
+    let (mut fleet, crew) = a_crew_on_its_way_back();
+    fleet.isolate(&crew);
+    fleet.settle();
+    for round in ["abc", "def", "ghi", "jkl"] {
+        crew.into_iter().zip(round.chars()).for_each(|(peer, letter)| fleet.append(peer, &letter.to_string()));
+        fleet.run_for(Duration::from_secs(2));
+    }
+    fleet.run_for(A_MOMENT);
+    let text = fleet.text(crew[0]);
+    assert_eq!(text.trim_start_matches("Log. ").len(), "Day 1. Ice.abcdefghijkl".len());
+    assert_eq!(crew.map(|peer| fleet.text(peer)), [text.as_str(); 3]);
+
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(0).ends_with(&text));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_member_that_was_never_away_takes_no_old_copy_and_so_its_edits_still_reach_other_sites() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.health().stranded) > Some(0));
+    fleet.isolate(&[ship, mate, camp]);
+    fleet.settle();
+    fleet.splice(mate, 0..0, "Petrel's ");
+    fleet.settle();
+    assert_eq!([fleet.text(camp), fleet.text(ship)], ["Petrel's Log. Day 1.", "Petrel's Log. Day 1. Ice."]);
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Petrel's Log. Day 1. Ice.");
+    fleet.assert_promises_kept();
 }

@@ -46,8 +46,8 @@ withdrawn. No seed had shown this. A vote now says how far its peer has *withdra
 ## What is left
 
 - Between one shipmate's admission and the next's, the two exchange nothing. If the link drops just then, that lasts for the outage.
-- A removed peer that must withdraw, because of a claim or because it typed on a thief's text, shows an old copy of that document. It sees
-  the crew's edits there, and they see its later ones only after its return.
+- A removed peer that must withdraw, because of a claim or because it typed on a thief's text, shows an old copy of that document. Its crew
+  at first saw its later edits there only after its return. [Those at its site now do at once](a-crew-in-mid-return.md).
 
 ## What it costs
 

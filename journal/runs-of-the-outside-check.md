@@ -134,13 +134,13 @@ Someone who wrote neither the program nor the check repeated it on the release b
 | `dc7f660` | 45580493–45580521 | 29 | 346,540 | 0 |
 | `32dc844` | 481715148–481715176 | 29 | 348,029 | 0 |
 
-**Seed 63894679 broke `reaches-all`, and that is not mended.** It told the story of a removed crew twice in a row. In between, the crew was admitted again,
+**Seed 63894679 broke `reaches-all`.** It told the story of a removed crew twice in a row. In between, the crew was admitted again,
 and each of the three stranded about 570 changes. They were cut off and removed again before any had claimed. So all their later edits were stranded
 from birth: in half an hour on their clocks, none of 10,292 characters showed on a shipmate. The edit that the check had waited for
 showed on both within six real seconds of the link's return. Nothing was lost, and no other promise was broken.
 
-That is [a stated limit](../docs/limits.md#absence), and follows from [not exchanging stranded changes](retiring-and-revoking.md#a-removed-crew).
-But it is also an exception to "delivery waits for nobody", and it lasts as long as the outage. So the story has not been eased, and may fail this way again.
+That was a stated limit, but also an exception to "delivery waits for nobody" that lasted as long as the outage. The story was not eased, and
+[shipmates now merge their old copies](a-crew-in-mid-return.md).
 
 ## A damaged ship
 

@@ -27,12 +27,13 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    /// The stranded ids that nobody else can issue: claimed, or never sent.
+    /// The stranded ids that nobody else can issue: claimed, or made here on an old copy.
     pub(super) fn may_issue(&self) -> &Version {
         &self.may_issue
     }
 
-    /// For a change that was stranded from birth. No other copy of it can exist, so it needs no claim.
+    /// For a change that was stranded from birth. It needs no claim, since a shipmate that is sent it can issue it
+    /// only after one, and reading that ends this right.
     pub(super) fn allow(&mut self, ids: Span) {
         self.may_issue.insert(ids);
     }

@@ -144,9 +144,9 @@ impl Fleet {
             match observation {
                 Observation::Issued { doc, change, .. } => {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
-                    self.versions.add(doc, &change.edits, false);
+                    self.versions.add(doc, &change.edits, None);
                 }
-                Observation::Reissued { doc, change, .. } => self.versions.add(doc, &change.edits, true),
+                Observation::Reissued { doc, change, claim } => self.versions.add(doc, &change.edits, Some(*claim)),
                 Observation::Grew { doc } | Observation::Discarded { doc, .. } => _ = changed.insert(doc),
                 Observation::Withdrawn { doc, ids } => {
                     changed.insert(doc);

@@ -40,3 +40,12 @@ pub fn has_moved(
     }
     passage.iter().any(has_turned)
 }
+
+/// Whether some character stands after the edit in one text, and before it in a later one.
+pub fn has_passed(report: &Report, earlier: &str, later: &str) -> bool {
+    report
+        .text
+        .chars()
+        .filter_map(|own| earlier.split_once(own).zip(later.split_once(own)))
+        .any(|((_, was_right), (is_left, _))| was_right.chars().any(|other| is_left.contains(other)))
+}

@@ -2,7 +2,7 @@
 //!
 //! The replica that never purges cannot tell: it is fed the peers' own re-issued edits, so it agrees with their order.
 
-use super::moves::has_moved;
+use super::moves::{has_moved, has_passed};
 use crate::fleet::Fleet;
 use driftline_protocol::api::Outcome;
 use driftline_protocol::change::Index;
@@ -89,8 +89,11 @@ impl Places {
             && fleet.counts().keys().any(|&it| it == "patchwork" || it == "stranded with no old copy");
         let idle = moved.iter().filter(|_| !has_patchwork).filter(|report| {
             let mut texts = fleet.texts[&*report.doc].clone();
-            texts.insert(fleet.versions.text_on_arrival(&report.doc, report.ids));
-            !has_moved(report, fleet.versions.passage_of(&report.doc, report.ids), &texts, is_gone)
+            let arrival = fleet.versions.text_on_arrival(&report.doc, report.ids);
+            texts.insert(arrival.clone());
+            let glimpse = fleet.versions.text_before_later_deletes(&report.doc, report.ids);
+            let passage = fleet.versions.passage_of(&report.doc, report.ids);
+            !has_moved(report, passage, &texts, is_gone) && !has_passed(report, &glimpse, &arrival)
         });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
         for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| it.leads_in || !has_patchwork) {

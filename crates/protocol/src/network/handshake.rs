@@ -64,6 +64,19 @@ impl Handshake {
         }
     }
 
+    /// Takes what a member's packet says of its starts and of ours.
+    pub fn note_starts(&mut self, member: Key, control: &Control) {
+        if let Control::Join(Join { start, .. })
+        | Control::Welcome(Welcome { start, .. })
+        | Control::Answer { welcome: Some(Welcome { start, .. }), .. } = *control
+        {
+            self.twins.note_start_of(member, start);
+        }
+        if let Control::Join(Join { your_last, .. }) | Control::Answer { your_last, .. } = *control {
+            self.twins.note_told(member, your_last);
+        }
+    }
+
     pub fn joining(&self) -> Option<&Joining> {
         self.joining.as_ref()
     }

@@ -4,7 +4,6 @@
 //! each what the other last said of itself, which includes the start that it has heard of in this way. A process that
 //! learns that another has heard of *it* knows that the two have run at the same time, however late or often packets come.
 
-use super::wire::{Control, Join, Welcome};
 use crate::identity::Key;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -57,24 +56,13 @@ impl Twins {
         self.neighbours.get(key)?.start
     }
 
-    /// Takes what a member's packet says of its starts and of ours.
-    pub fn hear(&mut self, member: Key, control: &Control) {
-        if let Control::Join(Join { start, .. })
-        | Control::Welcome(Welcome { start, .. })
-        | Control::Answer { welcome: Some(Welcome { start, .. }), .. } = *control
-        {
-            self.note_start_of(member, start);
-        }
-        if let Control::Join(Join { your_last, .. }) | Control::Answer { your_last, .. } = *control {
-            self.note_told(member, your_last);
-        }
-    }
-
-    fn note_start_of(&mut self, member: Key, start: Start) {
+    /// A member has said this of itself.
+    pub fn note_start_of(&mut self, member: Key, start: Start) {
         self.neighbours.entry(member).or_default().start = Some(start);
     }
 
-    fn note_told(&mut self, member: Key, start: Option<Start>) {
+    /// A member has told this of our key.
+    pub fn note_told(&mut self, member: Key, start: Option<Start>) {
         if let Some(other) = start.filter(|start| start.id != self.id) {
             self.neighbours.entry(member).or_default().told_of = Some(other.id);
             self.is_noticed |= other.heard_of == Some(self.id);

@@ -103,7 +103,7 @@ impl Upkeep {
 
     pub fn handle_control(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, control: Control) {
         if neighbours.topology.member(&from).is_some() {
-            self.handshake.twins.hear(from, &control);
+            self.handshake.note_starts(from, &control);
         }
         match control {
             Control::Solicit { sent_micros, tree, epoch, orphaned, invitation, join } => {
@@ -194,7 +194,7 @@ impl Upkeep {
             let welcome = join.filter(|_| is_taken_at_once).and_then(|early| {
                 let welcome = self.handshake.welcome(now, neighbours, from, &early.join, &mut self.rng)?;
                 neighbours.counts.bump("welcomed early");
-                self.handshake.twins.hear(from, &Control::Join(early.join));
+                self.handshake.note_starts(from, &Control::Join(early.join));
                 Some(welcome)
             });
             neighbours.send_control(from, &Control::Answer { sent_micros, offer, your_last, welcome });

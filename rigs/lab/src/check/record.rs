@@ -409,9 +409,11 @@ impl Record {
     }
 
     /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
-    pub fn has_read(&mut self, read: Index, stable: Index) {
-        // Cleanup has passed such a return without it, so it was removed again before it had caught up.
-        let acknowledged = self.newest_acknowledged();
+    pub fn has_read(&mut self, now: Time, read: Index, stable: Index) {
+        // Cleanup has passed such a return without it, so it was removed again before it had caught up. It may have read
+        // of that and caught up in one poll.
+        let earlier = self.acknowledged.iter().rfind(|&&(at, _)| at < now);
+        let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
         let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
         passed.for_each(|back| back.cut = Version::default());
         for back in self.returns.iter_mut().filter(|back| back.at > read) {

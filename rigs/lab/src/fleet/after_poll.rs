@@ -181,7 +181,7 @@ impl Fleet {
         if !std::mem::replace(&mut client.has_seen_a_poll, true) || !outputs.is_empty() {
             host.entrust_all();
             let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().index)));
-            read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(read, stable));
+            read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(self.now, read, stable));
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

@@ -621,3 +621,29 @@ fn a_claim_that_forecasts_a_move_is_made_again_if_nothing_is_left_to_pass() {
     assert_eq!((fleet.text(base), outcomes(&mut fleet, ship)), ("AWS".into(), vec![("S".into(), Exact)]));
     fleet.assert_promises_kept();
 }
+
+/// A stated limit, which the checker must know when it sees it: the mate's base has no markers to say who deleted what.
+#[test]
+fn a_delete_is_exact_if_cleanup_passes_its_author_again_before_that_has_caught_up() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.delete(ship, " Fog.");
+    remove_and_delete(&mut fleet, &[ship, mate], " Fog.");
+    fleet.isolate(&[mate]);
+    call_ashore(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| fleet.standing(base, ship) == Some(Standing::Member));
+    fleet.isolate(&[ship]);
+    fleet.keep_away(None);
+    fleet.connect(&[0, 1, 2, mate, camp]);
+    fleet.settle();
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.isolate(&[mate]);
+    fleet.agree(base, Order::Remove(vec![mate]));
+    hear_from(&mut fleet, camp, &[mate]);
+    fleet.isolate(&[mate]);
+    fleet.connect(&[ship, mate]);
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact)]);
+    fleet.assert_promises_kept();
+}

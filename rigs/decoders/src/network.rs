@@ -3,6 +3,7 @@
 use crate::fleet::{Machine, PAST, Running, step_together};
 use crate::{Target, parts};
 use driftline_protocol::fuzzing::Heard;
+use driftline_protocol::network::Channel;
 
 /// Which meeting, and then packets, each after the number of steps that pass before it.
 pub const PACKETS: Target = Target { name: "packets", run: hear_packets, seeds: packets };
@@ -13,6 +14,7 @@ pub const MESSAGES: Target = Target { name: "messages", run: hear_messages, seed
 /// How long the real exchanges are that become seeds.
 const SEED_STEPS: [usize; 3] = [12, 60, 400];
 const MOST_STEPS: usize = 600;
+const WAYS: [Heard; 3] = [Heard::OnLink(Channel::Live), Heard::FromCouncil, Heard::OnLink(Channel::Bulk)];
 
 /// Each is a listener and a speaker.
 fn meetings() -> [[&'static Machine; 2]; 6] {
@@ -99,7 +101,7 @@ fn hear_messages(input: &[u8]) -> bool {
     let (meeting, messages) = parts::choose(&meetings, input);
     let [listener, _] = linked(meeting);
     replay(listener, messages, |listener, bytes| {
-        let (kind, bytes) = parts::choose(&[Heard::OnLink, Heard::FromCouncil], bytes);
+        let (kind, bytes) = parts::choose(&WAYS, bytes);
         listener.peer.inject(*kind, bytes);
     })
 }
@@ -107,6 +109,7 @@ fn hear_messages(input: &[u8]) -> bool {
 fn messages() -> Vec<Vec<u8>> {
     record(linked, |peers, packets| {
         deliver(peers, packets);
-        peers[0].peer.overhear().into_iter().map(|(kind, bytes)| parts::chosen(kind as usize, &bytes)).collect()
+        let number = |kind| WAYS.iter().position(|&way| way == kind).expect("all are listed");
+        peers[0].peer.overhear().into_iter().map(|(kind, bytes)| parts::chosen(number(kind), &bytes)).collect()
     })
 }

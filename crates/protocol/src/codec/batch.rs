@@ -28,6 +28,7 @@ pub enum Coding {
 }
 
 /// The sending end of one link's changes.
+#[derive(Clone)]
 pub struct ChangeEncoder {
     form: BatchWriter,
     has_begun: bool,
@@ -39,6 +40,7 @@ pub struct ChangeEncoder {
     mentioned: u32,
 }
 
+#[derive(Clone)]
 enum BatchWriter {
     Plain(Vec<u8>),
     Coded(Writer, Box<CodingContext>),
@@ -135,6 +137,7 @@ impl ChangeEncoder {
 }
 
 /// The receiving end of one link's changes.
+#[derive(Clone)]
 pub struct ChangeDecoder {
     limit: Allowance,
     has_begun: bool,

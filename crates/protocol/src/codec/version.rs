@@ -26,7 +26,7 @@ pub fn decode_version(bytes: &[u8], against: &Version) -> Result<Version, Malfor
 }
 
 /// Sends versions along one link, each against the closest of the last few. A repeat costs one byte.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct VersionEncoder(RecentVersions);
 
 impl VersionEncoder {
@@ -54,7 +54,7 @@ impl VersionEncoder {
 }
 
 /// The receiving end of a [`VersionEncoder`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct VersionDecoder(RecentVersions);
 
 impl VersionDecoder {
@@ -78,6 +78,7 @@ impl VersionDecoder {
 }
 
 /// What both ends of a link remember, oldest first.
+#[derive(Clone)]
 struct RecentVersions {
     versions: VecDeque<Arc<Version>>,
     /// The last to be repeated is never forgotten: the stable cut is sent again and again while a member is silent.

@@ -27,6 +27,11 @@ const INTERVAL: Duration = Duration::from_secs(30);
 const TIME_PER_HOLE: Duration = Duration::from_millis(5);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
 
+/// A voter whose link is too thin for the load holds the open documents' edits and not the rest, which makes a gap for each
+/// keystroke. Were those in a cut, every link would have to carry them too. So with more new gaps than this it votes for
+/// nothing new, until it has caught up or [`LONGEST_INTERVAL`] has passed.
+const MOST_NEW_HOLES: usize = 500;
+
 /// The first edits after a pause wait this long, so that others can share their checkpoint.
 const GATHER: Duration = Duration::from_secs(10);
 
@@ -58,6 +63,11 @@ impl Poll {
         }
         let mut have = turn.cx.have.clone();
         have.merge(&newest.cut);
+        let is_ragged = have.holes() > newest.cut.holes() + MOST_NEW_HOLES;
+        if is_ragged && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
+            turn.counts.bump("ragged vote held back");
+            have = Version::clone(&newest.cut);
+        }
         let vote = Vote { poll: self, read: turn.cx.read, have: encode_version(&have, &newest.cut) };
         turn.send(leader, Message::Vote(vote));
         true

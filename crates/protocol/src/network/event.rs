@@ -1,5 +1,6 @@
 //! What the network tells its caller: events, the state of each link, and where the bytes went.
 
+use super::session::Channel;
 use crate::identity::{Key, PeerId};
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub enum Event {
     Message {
         /// That it came by.
         link: LinkId,
+        /// Which of its streams.
+        channel: Channel,
         /// As they were sent.
         bytes: Vec<u8>,
     },

@@ -4,7 +4,7 @@
 use super::event::{LinkId, Traffic};
 use super::overlay::{Advice, News, NewsSent};
 use super::queued::QueuedMail;
-use super::session::{Lane, Pacer, ReadAccess, Session, TurnLength};
+use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
 use super::wire::SessionId;
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;
@@ -36,10 +36,15 @@ pub struct Link {
     pub advice: Option<Advice>,
     pub mail: QueuedMail,
     pub told_lag: Duration,
-    pub wants_room: bool,
+    /// The caller is to be woken when this channel has room.
+    pub wants_room: Option<Channel>,
 }
 
 impl Link {
+    pub fn has_wanted_room(&self) -> bool {
+        self.wants_room.is_some_and(|channel| self.session.has_room(channel))
+    }
+
     pub fn is_guest(&self) -> bool {
         !self.upward && self.peer.is_none()
     }
@@ -96,8 +101,8 @@ pub struct Links {
     uplink: Pacer,
     /// Each backlogged session's part of the uplink.
     share_bytes_per_second: u64,
-    /// Where the next round of sending starts, so that a busy uplink is shared fairly.
-    first: usize,
+    /// Where the next round of sending starts for each channel, so that a busy uplink is shared fairly.
+    first: [usize; 2],
     /// When the sessions are next told how many of them wait in queues.
     counts_queueing_at: Time,
 }
@@ -112,7 +117,7 @@ impl Links {
             due_at: Time::NEVER,
             uplink,
             share_bytes_per_second,
-            first: 0,
+            first: [0; 2],
             counts_queueing_at: Time::default(),
         }
     }
@@ -178,8 +183,8 @@ impl Links {
         self.due_at
     }
 
-    pub fn room(&self, link: &Link) -> usize {
-        link.session.room(self.share_bytes_per_second)
+    pub fn room(&self, link: &Link, channel: Channel) -> usize {
+        link.session.room(channel, self.share_bytes_per_second)
     }
 
     /// Panics unless the table can be searched as it is, and each key has one link.
@@ -198,13 +203,33 @@ impl Links {
             let sessions = self.iter().filter(|link| link.session.is_queueing(now)).count() as u32;
             self.slots.iter_mut().for_each(|slot| slot.link.session.set_queueing_sessions(sessions));
         }
-        // One packet from each link in turn, until none has more.
+        // One neighbour's catch-up gets only what the others' live messages leave of the uplink.
+        for channel in [Channel::Live, Channel::Bulk] {
+            self.take_turns(now, channel, turn, traffic, out);
+        }
+        self.due_at = self.slots.iter().map(|slot| slot.due_at).min().unwrap_or(Time::NEVER);
+        self.share_bytes_per_second = self.uplink.bytes_per_second();
+        if now < self.uplink.free_at() {
+            let is_waiting = |link: &&Link| !link.session.is_local() && link.session.is_backlogged();
+            self.share_bytes_per_second /= self.iter().filter(is_waiting).count().max(1) as u64;
+        }
+    }
+
+    /// One packet from each link in turn, until none has more. Bulk goes only in its own channel's turn.
+    fn take_turns(
+        &mut self,
+        now: Time,
+        channel: Channel,
+        turn: TurnLength,
+        traffic: &mut Traffic,
+        out: &mut impl FnMut(Key, Vec<u8>),
+    ) {
         let mut has_more = true;
         while std::mem::take(&mut has_more) {
-            let first = self.first.min(self.slots.len());
+            let first = self.first[channel as usize].min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
                 let Slot { due_at, link, .. } = &mut self.slots[at];
-                if now < *due_at {
+                if now < *due_at || (channel == Channel::Live && link.session.ready_channel() == Some(Channel::Bulk)) {
                     continue;
                 }
                 link.session.set_turn(turn);
@@ -213,21 +238,15 @@ impl Links {
                     out(link.key, packet);
                 }
                 if was_free && now < self.uplink.free_at() {
-                    self.first = at + 1;
+                    self.first[channel as usize] = at + 1;
                 }
                 let packet_at = link.session.packet_at(&self.uplink);
                 has_more |= now >= packet_at;
                 *due_at = packet_at.min(link.session.deadline());
-                if link.wants_room && link.session.has_room() {
+                if link.has_wanted_room() {
                     *due_at = now;
                 }
             }
-        }
-        self.due_at = self.slots.iter().map(|slot| slot.due_at).min().unwrap_or(Time::NEVER);
-        self.share_bytes_per_second = self.uplink.bytes_per_second();
-        if now < self.uplink.free_at() {
-            let is_waiting = |link: &&Link| !link.session.is_local() && link.session.is_backlogged();
-            self.share_bytes_per_second /= self.iter().filter(is_waiting).count().max(1) as u64;
         }
     }
 }

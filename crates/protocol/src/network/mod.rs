@@ -1,8 +1,8 @@
 //! Links between neighbours, and the tree that they form. `docs/network.md` explains both.
 //!
 //! The driver carries packets between keys, and may lose, repeat or reorder them. [`Network`] makes of that one
-//! reliable, ordered, paced link for each edge of the tree. Between [`Event::Up`] and [`Event::Down`], both ends of a
-//! link see the same two streams of messages from their start.
+//! reliable, paced link for each edge of the tree. Between [`Event::Up`] and [`Event::Down`], both ends of a
+//! link see the same messages from their start, in order within each [`Channel`].
 //!
 //! Call it in this order: any inputs, [`Network::advance`], [`Network::next_event`] until there is none, any sends,
 //! [`Network::transmit`]. Do so again after the next input, or at [`Network::deadline`].
@@ -33,6 +33,7 @@ mod wire;
 
 pub use event::{Event, LinkId, LinkStatus, Traffic};
 pub use gauge::Uplink;
+pub use session::Channel;
 pub use upkeep::CatchUp;
 pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
@@ -44,6 +45,7 @@ use lag::Lag;
 use neighbours::Neighbours;
 use session::{Lane, ReadAccess, Reader, TurnLength};
 use smallvec::SmallVec;
+use std::ops::Range;
 use std::time::Duration;
 use upkeep::Upkeep;
 use wire::{Control, Packet, Parity, Segment, SessionId};
@@ -122,9 +124,9 @@ impl Network {
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
         let mut meter = self.upkeep.watch.as_mut().map(|(meter, _)| meter).filter(|_| !link.session.is_local());
         let deliver = &mut |lane, bytes: Vec<u8>| match lane {
-            Lane::Payload => {
+            Lane::Payload(channel) => {
                 meter.iter_mut().for_each(|meter| meter.count_received(bytes.len()));
-                self.neighbours.events.push_back(Event::Message { link: id, bytes });
+                self.neighbours.events.push_back(Event::Message { link: id, channel, bytes });
             }
             Lane::Routed | Lane::Tree if access == ReadAccess::Full => for_us.push((lane, bytes)),
             Lane::Routed | Lane::Tree => {}
@@ -190,7 +192,9 @@ impl Network {
                 let health = link.health();
                 link.session.advance(now, &mut self.neighbours.counts);
                 has_changed |= link.health() != health;
-                link.wants_room &= !link.session.has_room();
+                if link.has_wanted_room() {
+                    link.wants_room = None;
+                }
             }
             if has_changed {
                 self.neighbours.note_reshaped();
@@ -209,15 +213,15 @@ impl Network {
 
     /// Reliable and ordered. Any message is accepted, so it is the caller that keeps the queue short, by heeding
     /// [`Self::room`] or [`Self::is_congested`]. A link that is down swallows it.
-    pub fn send(&mut self, link: LinkId, bytes: Vec<u8>) {
+    pub fn send(&mut self, link: LinkId, channel: Channel, bytes: Vec<u8>) {
         if let Some(link) = self.neighbours.links.get_mut(link) {
-            link.session.send(Lane::Payload, &bytes, &mut self.neighbours.traffic);
+            link.session.send(Lane::Payload(channel), &bytes, &mut self.neighbours.traffic);
         }
     }
 
     /// Bytes worth queueing now: none while a fifth of a second's worth is waiting, or the other end is silent.
-    pub fn room(&self, link: LinkId) -> usize {
-        self.neighbours.links.get(link).map_or(0, |link| self.neighbours.links.room(link))
+    pub fn room(&self, link: LinkId, channel: Channel) -> usize {
+        self.neighbours.links.get(link).map_or(0, |link| self.neighbours.links.room(link, channel))
     }
 
     /// So much is waiting that a message which can be sent later should not join it.
@@ -233,10 +237,10 @@ impl Network {
         }
     }
 
-    /// Makes the deadline come, once, when the link has room.
-    pub fn wake_on_room(&mut self, link: LinkId) {
-        if self.neighbours.links.get(link).is_some_and(|link| !link.wants_room) {
-            self.neighbours.links.get_mut(link).expect("it was just found").wants_room = true;
+    /// Makes the deadline come, once, when that channel has room. The live one has whenever the other has.
+    pub fn wake_on_room(&mut self, link: LinkId, channel: Channel) {
+        if self.neighbours.links.get(link).is_some_and(|link| link.wants_room != Some(channel)) {
+            self.neighbours.links.get_mut(link).expect("it was just found").wants_room = Some(channel);
         }
     }
 
@@ -261,9 +265,10 @@ impl Network {
         self.upkeep.gauge.finding
     }
 
-    /// Whether all that was sent has been acknowledged.
-    pub fn is_delivered(&self, link: LinkId) -> bool {
-        self.neighbours.links.get(link).is_some_and(|link| link.session.is_delivered())
+    /// The stretch of that channel's bytes that is not known to have arrived. Whatever has is ahead of all that is sent
+    /// from now on.
+    pub fn undelivered(&self, link: LinkId, channel: Channel) -> Range<u64> {
+        self.neighbours.links.get(link).map_or(0..0, |link| link.session.undelivered(channel))
     }
 
     /// The next hop towards the root. `None` at the root, for a guest, and while the parent is silent.

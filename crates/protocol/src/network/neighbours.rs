@@ -135,7 +135,7 @@ impl Neighbours {
             advice: None,
             mail: QueuedMail::default(),
             told_lag: Duration::ZERO,
-            wants_room: false,
+            wants_room: None,
         });
         if upward {
             assert!(self.parent.replace(id).is_none(), "a peer has one parent");

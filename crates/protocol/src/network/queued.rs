@@ -5,7 +5,7 @@
 //! queues no message twice, and is congested for each sender and receiver apart.
 
 use super::event::Traffic;
-use super::session::{Lane, Session};
+use super::session::{Channel, Lane, Session};
 use crate::identity::PeerId;
 use std::collections::VecDeque;
 
@@ -17,7 +17,7 @@ struct Queued {
     route: (PeerId, PeerId),
     hash: blake3::Hash,
     bytes: u64,
-    /// Where it ends in the session's stream.
+    /// Where it ends in the session's live stream.
     end: u64,
 }
 
@@ -41,7 +41,12 @@ impl QueuedMail {
         let is_taken = has_room && !same_route.any(|queued| queued.hash == hash);
         if is_taken {
             session.send(Lane::Routed, message, traffic);
-            self.0.push_back(Queued { route, hash, bytes: message.len() as u64, end: session.stream_end() });
+            self.0.push_back(Queued {
+                route,
+                hash,
+                bytes: message.len() as u64,
+                end: session.undelivered(Channel::Live).end,
+            });
         }
         is_taken
     }

@@ -25,11 +25,16 @@ pub const MAX_ISLANDS: usize = 48;
 const VERSION: u8 = 4;
 const CONTROL: u8 = 0;
 const ACK_ONLY: u8 = 1;
-const PARITY: u8 = 5;
+const PARITY: u8 = 2;
+/// The kinds of a segment with data, to which its [`Urgency`] is added.
+const LIVE: u8 = 4;
+const LIVE_BESIDE_BULK: u8 = 8;
+const BULK: u8 = 12;
 const ACK_DELAY_UNIT_MICROS: u64 = 4_000;
 const CLOCK_UNIT_MICROS: u64 = 2_000;
 const COUNTER_UNIT_BYTES: u64 = 32;
 const REORDERED: u8 = 0x80;
+const REPORTS_BULK: u8 = 0x40;
 
 /// Drawn at random by the end that accepts a session, so that no packet outlives a restart of either end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,11 +63,43 @@ pub struct Ack {
     /// How long ago that packet arrived.
     pub delay_micros: u64,
     pub arrival: Arrival,
-    /// Every byte before this offset has arrived.
-    pub through: u64,
-    pub islands: SmallVec<[Range<u64>; 2]>,
+    pub live: Held,
+    /// Left out unless the other end is waiting to hear of it.
+    pub bulk: Option<Held>,
     /// Packets have lately overtaken each other, so a gap may not be a loss.
     pub reordered: bool,
+}
+
+/// What has arrived of one stream.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Held {
+    /// Every byte before this offset has been read.
+    pub through: u64,
+    pub islands: SmallVec<[Range<u64>; 2]>,
+}
+
+impl Held {
+    /// Without the number of its islands.
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.through);
+        let mut at = self.through;
+        for island in &self.islands {
+            put_varint(out, island.start - at);
+            put_varint(out, island.end - island.start);
+            at = island.end;
+        }
+    }
+
+    fn decode(bytes: &mut &[u8], islands: u8) -> Option<Held> {
+        let mut held = Held { through: take_number(bytes)?, islands: SmallVec::new() };
+        let mut at = held.through;
+        for _ in 0..islands {
+            let start = at.checked_add(take_number(bytes)?)?;
+            at = start.checked_add(take_number(bytes)?)?;
+            held.islands.push(start..at);
+        }
+        Some(held)
+    }
 }
 
 /// The receiver's clock, and its count of bytes, when the highest packet arrived. Both wrap round.
@@ -96,6 +133,7 @@ impl Arrival {
 #[derive(Debug, PartialEq)]
 pub struct Data<'a> {
     pub urgency: Urgency,
+    pub content: Content,
     /// Never used twice, even for the same bytes.
     pub number: u64,
     pub offset: u64,
@@ -103,17 +141,29 @@ pub struct Data<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Which stream a packet's bytes belong to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    Live,
+    /// The sender is also waiting to hear of some bulk.
+    LiveBesideBulk,
+    /// It is not to be read until the live stream has been, as far as this offset.
+    Bulk {
+        after: u64,
+    },
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     /// The acknowledgement may wait for company.
-    Ordinary = 2,
+    Ordinary,
     /// Acknowledge at once.
-    Probe = 3,
+    Probe,
     /// The sender hears no acknowledgements. The receiver should find out whether it is heard itself.
-    Stalled = 4,
+    Stalled,
 }
 
-/// Stands in for any one packet of a stretch of the stream. Its header is shorter than theirs, so it always fits.
+/// Stands in for any one packet of a stretch of the live stream. Its header is shorter than theirs, so it always fits.
 #[derive(Debug, PartialEq)]
 pub struct Parity<'a> {
     pub session: SessionId,
@@ -218,24 +268,49 @@ impl Segment<'_> {
     /// The caller may go on appending data, which runs to the end of the packet.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Segment { session, ack, data } = self;
-        out.push(VERSION << 4 | data.as_ref().map_or(ACK_ONLY, |data| data.urgency as u8));
+        out.push(VERSION << 4 | data.as_ref().map_or(ACK_ONLY, Data::kind));
         out.extend_from_slice(&session.0.to_le_bytes());
         out.push((ack.delay_micros / ACK_DELAY_UNIT_MICROS).min(u8::MAX.into()) as u8);
-        out.push(ack.islands.len() as u8 | if ack.reordered { REORDERED } else { 0 });
+        let flags = if ack.reordered { REORDERED } else { 0 } | if ack.bulk.is_some() { REPORTS_BULK } else { 0 };
+        out.push(ack.live.islands.len() as u8 | flags);
         out.extend([ack.arrival.clock, ack.arrival.counter].map(u16::to_le_bytes).as_flattened());
         put_varint(out, ack.number);
-        put_varint(out, ack.through);
-        let mut at = ack.through;
-        for island in &ack.islands {
-            put_varint(out, island.start - at);
-            put_varint(out, island.end - island.start);
-            at = island.end;
+        ack.live.encode(out);
+        if let Some(bulk) = &ack.bulk {
+            out.push(bulk.islands.len() as u8);
+            bulk.encode(out);
         }
         if let Some(data) = data {
             put_varint(out, data.number);
             put_varint(out, data.offset);
+            if let Content::Bulk { after } = data.content {
+                put_varint(out, after);
+            }
             out.extend_from_slice(data.bytes);
         }
+    }
+}
+
+impl Data<'_> {
+    fn kind(&self) -> u8 {
+        let content = match self.content {
+            Content::Live => LIVE,
+            Content::LiveBesideBulk => LIVE_BESIDE_BULK,
+            Content::Bulk { .. } => BULK,
+        };
+        content + self.urgency as u8
+    }
+
+    fn decode(kind: u8, mut bytes: &[u8]) -> Option<Data<'_>> {
+        let urgency = *[Urgency::Ordinary, Urgency::Probe, Urgency::Stalled].get(usize::from(kind % 4))?;
+        let (number, offset) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
+        let content = match kind - kind % 4 {
+            LIVE => Content::Live,
+            LIVE_BESIDE_BULK => Content::LiveBesideBulk,
+            BULK => Content::Bulk { after: take_number(&mut bytes)? },
+            _ => return None,
+        };
+        Some(Data { urgency, content, number, offset, bytes })
     }
 }
 
@@ -262,38 +337,27 @@ impl Packet<'_> {
     /// `None` for garbage, and for another version of the protocol.
     pub fn decode(bytes: &[u8]) -> Option<Packet<'_>> {
         let (&first, rest) = bytes.split_first().filter(|_| bytes.len() <= MAX_PACKET_BYTES)?;
-        let urgency = match (first >> 4, first & 0xf) {
+        let kind = match (first >> 4, first & 0xf) {
             (VERSION, CONTROL) => return postcard::from_bytes(rest).ok().map(Packet::Control),
             (VERSION, PARITY) => return Parity::decode(rest).map(Packet::Parity),
-            (VERSION, ACK_ONLY) => None,
-            (VERSION, 2) => Some(Urgency::Ordinary),
-            (VERSION, 3) => Some(Urgency::Probe),
-            (VERSION, 4) => Some(Urgency::Stalled),
+            (VERSION, kind) => kind,
             _ => return None,
         };
-        let (&[a, b, c, d, delay, islands], rest) = rest.split_first_chunk()?;
+        let (&[a, b, c, d, delay, flags], rest) = rest.split_first_chunk()?;
         let (&clock, rest) = rest.split_first_chunk()?;
         let (&counter, mut rest) = rest.split_first_chunk()?;
-        let mut ack = Ack {
+        let ack = Ack {
             number: take_number(&mut rest)?,
             delay_micros: u64::from(delay) * ACK_DELAY_UNIT_MICROS,
             arrival: Arrival { clock: u16::from_le_bytes(clock), counter: u16::from_le_bytes(counter) },
-            through: take_number(&mut rest)?,
-            islands: SmallVec::new(),
-            reordered: islands & REORDERED != 0,
+            live: Held::decode(&mut rest, flags & !(REORDERED | REPORTS_BULK))?,
+            bulk: match flags & REPORTS_BULK {
+                0 => None,
+                _ => Some(rest.split_off_first().and_then(|&islands| Held::decode(&mut rest, islands))?),
+            },
+            reordered: flags & REORDERED != 0,
         };
-        let mut at = ack.through;
-        for _ in 0..islands & !REORDERED {
-            let start = at.checked_add(take_number(&mut rest)?)?;
-            at = start.checked_add(take_number(&mut rest)?)?;
-            ack.islands.push(start..at);
-        }
-        let data = match urgency {
-            Some(urgency) => {
-                Some(Data { urgency, number: take_number(&mut rest)?, offset: take_number(&mut rest)?, bytes: rest })
-            }
-            None => None,
-        };
+        let data = if kind == ACK_ONLY { None } else { Some(Data::decode(kind, rest)?) };
         Some(Packet::Segment(Segment { session: SessionId(u32::from_le_bytes([a, b, c, d])), ack, data }))
     }
 }

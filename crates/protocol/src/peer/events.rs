@@ -5,7 +5,7 @@ use super::replica::Replica;
 use crate::change::Index;
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Ledger, Member};
-use crate::network::{Event, LinkId};
+use crate::network::{Channel, Event, LinkId};
 use crate::replication::{ForPeer, Garbage, Link, LinkContext, NewLink};
 
 impl Peer {
@@ -22,9 +22,9 @@ impl Peer {
                 }
             }
             Event::Down { link } => self.close_link(link),
-            Event::Message { link, bytes } => {
+            Event::Message { link, channel, bytes } => {
                 if let Some(link) = self.links.get_mut(link) {
-                    link.intake.push_message(bytes);
+                    link.intake.push_message(channel, bytes);
                 }
                 self.hear_all(link);
             }
@@ -47,10 +47,10 @@ impl Peer {
                 let result = self.replica.install(&mut self.env, base);
                 link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
             }
-            let bytes = link.intake.next_message();
+            let message = link.intake.next_message();
             self.spread_events();
-            let Some(bytes) = bytes else { return };
-            if self.hear(id, &bytes).is_err() {
+            let Some((channel, bytes)) = message else { return };
+            if self.hear(id, channel, &bytes).is_err() {
                 self.env.counts.bump("garbage on a link");
                 self.network.drop_link(self.env.now, id);
                 self.close_link(id);
@@ -67,10 +67,10 @@ impl Peer {
         }
     }
 
-    fn hear(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Garbage> {
+    fn hear(&mut self, id: LinkId, channel: Channel, bytes: &[u8]) -> Result<(), Garbage> {
         let Some(link) = self.links.get_mut(id) else { return Ok(()) };
         let key = link.key;
-        match link.hear(bytes, &mut self.replica.access(&mut self.env))? {
+        match link.hear(channel, bytes, &mut self.replica.access(&mut self.env))? {
             // Two ledgers that are equally long never meet in an update.
             Some(ForPeer::Compare(theirs)) => {
                 let ours = self.council.ledger().map(Ledger::position);

@@ -1,13 +1,13 @@
 //! Listening in on the messages that the network hands to a peer, and handing it made-up ones.
 
 use super::Peer;
-use crate::network::Event;
+use crate::network::{Channel, Event};
 
 /// By which way a message came.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Heard {
     /// From a neighbour's replication.
-    OnLink,
+    OnLink(Channel),
     /// Routed from some member's council.
     FromCouncil,
 }
@@ -32,7 +32,7 @@ impl Peer {
         let mut heard = Vec::new();
         while let Some(event) = self.network.next_event() {
             match &event {
-                Event::Message { bytes, .. } => heard.push((Heard::OnLink, bytes.clone())),
+                Event::Message { channel, bytes, .. } => heard.push((Heard::OnLink(*channel), bytes.clone())),
                 Event::Routed { bytes, .. } => heard.push((Heard::FromCouncil, bytes.clone())),
                 _ => {}
             }
@@ -46,7 +46,7 @@ impl Peer {
         let Some((link, key)) = self.links.iter().next().map(|link| (link.id(), link.key)) else { return };
         let member = self.council.ledger().and_then(|ledger| ledger.roster().by_key(&key)).map(|member| member.id);
         match (kind, member) {
-            (Heard::OnLink, _) => self.handle_event(Event::Message { link, bytes: bytes.to_vec() }),
+            (Heard::OnLink(channel), _) => self.handle_event(Event::Message { link, channel, bytes: bytes.to_vec() }),
             (Heard::FromCouncil, Some(from)) => self.handle_event(Event::Routed { from, bytes: bytes.to_vec() }),
             (Heard::FromCouncil, None) => {}
         }

@@ -1,8 +1,9 @@
 //! Warning a neighbour that more is on its way than it can see.
 //!
-//! A feed says what it owes in order with the changes, since a document is fresh only once they have come. So that word
-//! waits behind the very backlog that it speaks of. This one goes ahead of it, and is only ever shown to people.
+//! A feed says what it owes, but a change that is queued or on its way is no debt, however long it takes. This warning goes
+//! ahead of such a backlog, and is only ever shown to people.
 
+use super::low_priority::Place;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct Backlog {
 pub struct BacklogWarning {
     /// The documents that this link's own queue holds, while that is over a second long.
     pub queued: u32,
+    /// The warning stands until the low-priority queue has arrived so far.
+    pub until: Place,
     /// What this peer's other neighbours have warned it of.
     pub relayed: Backlog,
     told: Backlog,

@@ -1,23 +1,24 @@
-//! The sending end of a link: it gathers changes into batches, and holds the codecs.
+//! The sending end of a link: it decides when a batch leaves, and by which channel.
 //!
-//! Any other message is sent after the changes that were gathered before it, so the neighbour sees all in the order
-//! given.
+//! What someone is waiting for goes live, and so does all else while the link keeps up. When it does not, the rest is
+//! **deferred** to the low-priority queue. A short queue fills up live batches. A long one goes as bulk, which live messages
+//! overtake even after it has set out.
 
 use super::backlog::{Backlog, BacklogWarning};
+use super::channel::ChannelWriter;
 use super::context::LinkContext;
-use super::dates::{CLOSELY, DateWriter, ROUGHLY};
-use super::low_priority::LowPriorityQueue;
-use super::message::{CHANGES, CheckpointRef, Message};
+use super::dates::{CLOSELY, ROUGHLY};
+use super::low_priority::{LowPriorityQueue, Place};
+use super::message::{CheckpointRef, Message};
 use super::repeat::LastSent;
 use crate::change::{Change, DocId, Index};
-use crate::codec::{ChangeEncoder, Coding, VersionEncoder};
+use crate::codec::Coding;
 use crate::config::Thresholds;
 use crate::ledger::Checkpoint;
-use crate::network::{LinkId, MAX_PACKET_BYTES, Network};
+use crate::network::{Channel, LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
@@ -40,6 +41,8 @@ const MOST_THIN_BATCHES: u32 = 8;
 const LOW_PRIORITY_BYTES_PER_BYTE_SENT: usize = 3;
 /// Some three seconds' worth of keystrokes.
 const LOW_PRIORITY_CAPACITIES: usize = 10;
+/// A change that is this many times what may gather would hold up the other open documents for seconds.
+const HUGE_CHANGE_CAPACITIES: usize = 4;
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// A thin link becomes fast at the first rate, and a fast one thin under the second.
 const FAST_LINK_KBIT: u32 = 5_000;
@@ -66,14 +69,18 @@ pub struct Batcher {
     pub link: LinkId,
     pub medium: Medium,
     thresholds: Thresholds,
-    changes: ChangeEncoder,
+    live: ChannelWriter,
+    /// None while no bulk is on its way.
+    bulk: Option<Box<ChannelWriter>>,
+    pub low_priority: LowPriorityQueue,
+    /// Of those that went as bulk.
     last_large: LastSent,
-    /// None while it is empty.
-    low_priority: Option<Box<LowPriorityQueue>>,
-    cuts: VersionEncoder,
+    /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
+    holds: VecDeque<(Place, Checkpoint)>,
     shared: VecDeque<Checkpoint>,
-    dates: DateWriter,
     warning: BacklogWarning,
+    /// The later entries of the low-priority queue may rest on the live batch.
+    batch_began: Place,
     last_batch: Time,
     /// Someone is likely to be waiting for what has gathered.
     is_hurried: bool,
@@ -81,21 +88,18 @@ pub struct Batcher {
 
 impl Batcher {
     pub fn new(now: Time, link: LinkId, medium: Medium, thresholds: Thresholds) -> Batcher {
-        let (changes, cuts) = (
-            ChangeEncoder::new(if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
-            VersionEncoder::new(),
-        );
         Batcher {
             link,
             medium,
             thresholds,
-            changes,
+            live: ChannelWriter::live(now, link, if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
+            bulk: None,
+            low_priority: LowPriorityQueue::default(),
             last_large: LastSent::default(),
-            low_priority: None,
-            cuts,
+            holds: VecDeque::new(),
             shared: VecDeque::new(),
-            dates: DateWriter::new(now),
             warning: BacklogWarning::default(),
+            batch_began: Place::default(),
             last_batch: Time::default(),
             is_hurried: false,
         }
@@ -109,18 +113,6 @@ impl Batcher {
         }
     }
 
-    /// Must come before any change or base of this document, so that the neighbour can tell when it was edited.
-    pub fn date(&mut self, doc: DocId, cx: &mut LinkContext) {
-        if self.dates.is_tick_overdue(cx.now) {
-            self.drain_low_priority(cx.now, cx.network);
-            self.send_batch(cx.now, cx.network);
-        }
-        if self.changes.is_empty() && self.low_priority.is_none() {
-            self.dates.tick_if_due(cx.now);
-        }
-        self.dates.note(doc, &cx.docs, if self.is_thin() { ROUGHLY } else { CLOSELY });
-    }
-
     /// On a busy link it leaves with the next batch, since a packet of its own would cost thirty times as much.
     pub fn relay(&mut self, now: Time, backlog: Backlog, network: &mut Network) {
         self.warning.relayed = backlog;
@@ -131,53 +123,29 @@ impl Batcher {
 
     fn warn(&mut self, network: &mut Network) {
         if let Some(backlog) = self.warning.news() {
-            network.send(self.link, store::encode(&Message::Backlog(backlog)));
+            network.send(self.link, Channel::Live, store::encode(&Message::Backlog(backlog)));
         }
-    }
-
-    fn transmit(&mut self, bytes: Vec<u8>, network: &mut Network) {
-        std::mem::take(&mut self.dates.unsent).into_iter().for_each(|note| network.send(self.link, note));
-        network.send(self.link, bytes);
-    }
-
-    /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
-    pub fn push(&mut self, network: &mut Network, doc: DocId, name: &str, change: &Change) {
-        if self.last_large.is_repeated_by(doc, change, &self.thresholds.limits) {
-            self.end_batch(network);
-            return self.transmit(store::encode(&Message::Repeat), network);
-        }
-        if self.changes.unpacked_bytes() + change.unpacked_bytes() > self.thresholds.limits.unpacked_batch_bytes {
-            self.end_batch(network);
-        }
-        self.changes.push(doc, name, change);
     }
 
     pub fn is_thin(&self) -> bool {
         self.medium == Medium::Thin
     }
 
-    /// Whether so much has gathered that changes which nobody is waiting for should let the others pass.
-    pub fn is_deferring(&self) -> bool {
-        self.low_priority.is_some() || (self.is_thin() && self.batch_bytes() >= self.thresholds.low_priority_bytes)
+    pub fn has_room(&self, channel: Channel, network: &Network) -> bool {
+        network.room(self.link, channel) > 0
     }
 
-    /// Whether a change to this document has been put aside, so that its next must follow the same way.
-    pub fn has_deferred(&self, doc: DocId) -> bool {
-        self.low_priority.as_ref().is_some_and(|low_priority| low_priority.has_had(doc))
-    }
-
-    pub fn has_room_in_low_priority(&self, network: &Network) -> bool {
-        self.low_priority
-            .as_ref()
-            .is_none_or(|low_priority| low_priority.bytes() < LOW_PRIORITY_CAPACITIES * self.capacity(network))
-    }
-
-    pub fn defer(&mut self, doc: DocId, name: &Arc<str>, change: &Change) {
-        self.low_priority.get_or_insert_default().push(doc, name, change);
+    /// Adds it to the live batch. Its document must not be in transit.
+    pub fn push(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
+        self.date(Channel::Live, doc, cx);
+        if self.batch_bytes() == 0 {
+            self.batch_began = self.low_priority.end();
+        }
+        self.live.push(doc, change, cx);
     }
 
     pub fn batch_bytes(&self) -> usize {
-        if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
+        self.live.batch_bytes()
     }
 
     /// The size at which a batch leaves without waiting for its time.
@@ -201,8 +169,7 @@ impl Batcher {
     pub fn batch_due(&self) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match self.medium {
-            _ if self.low_priority.is_some() => self.last_batch,
-            _ if self.changes.is_empty() => Time::NEVER,
+            _ if self.batch_bytes() == 0 => Time::NEVER,
             Medium::Thin if self.is_hurried && fills_a_packet => self.last_batch,
             Medium::Thin => self.last_batch + THIN_LINK_PACE,
             _ if self.is_hurried => self.last_batch + HURRIED_PACE,
@@ -211,70 +178,50 @@ impl Batcher {
         }
     }
 
-    /// Whether the neighbour has been warned of this link's own queue.
-    pub fn is_warning(&self) -> bool {
-        self.warning.queued > 0
-    }
-
-    /// Fills it up from the low-priority queue first.
     pub fn send_batch(&mut self, now: Time, network: &mut Network) {
-        self.send_changes(now, network);
+        self.warn_if_behind(network);
+        if self.batch_bytes() > 0 {
+            self.live.flush(network);
+            (self.last_batch, self.is_hurried) = (now, false);
+        }
         self.end_warning(network);
     }
 
-    fn send_changes(&mut self, now: Time, network: &mut Network) {
-        let (documents, bytes) =
-            self.low_priority.as_ref().map_or((1, 0), |low_priority| (low_priority.documents(), low_priority.bytes()));
-        let waiting_bytes = self.batch_bytes() + bytes / LOW_PRIORITY_BYTES_PER_BYTE_SENT;
-        if self.warning.queued == 0 && waiting_bytes > self.capacity(network) + self.full_batch() {
-            self.warning.queued = documents as u32;
-            self.warn(network);
-        }
-        while self.batch_bytes() < self.thresholds.piece_bytes
-            && let Some(low_priority) = &mut self.low_priority
-        {
-            if let Some((doc, name, change)) = low_priority.take() {
-                self.push(network, doc, &name, &change);
+    fn warn_if_behind(&mut self, network: &mut Network) {
+        let waiting_bytes = self.batch_bytes() + self.deferred_bytes();
+        if waiting_bytes > self.full_batch() && waiting_bytes > self.capacity(network) + self.full_batch() {
+            self.warning.until = self.low_priority.end();
+            if self.warning.queued == 0 {
+                self.warning.queued = self.low_priority.in_transit().len().max(1) as u32;
+                self.warn(network);
             }
-            self.low_priority.take_if(|low_priority| low_priority.is_empty());
-        }
-        if !self.changes.is_empty() {
-            self.end_batch(network);
-            (self.last_batch, self.is_hurried) = (now, false);
         }
     }
 
     fn end_warning(&mut self, network: &mut Network) {
-        if self.low_priority.is_none() {
+        if self.low_priority.has_arrived(self.warning.until) {
             self.warning.queued = 0;
-            self.warn(network);
         }
+        self.warn(network);
     }
 
-    fn end_batch(&mut self, network: &mut Network) {
-        if !self.changes.is_empty() {
-            let batch = [&[CHANGES][..], &self.changes.finish()].concat();
-            self.transmit(batch, network);
-        }
-    }
-
-    pub fn drain_low_priority(&mut self, now: Time, network: &mut Network) {
-        while self.low_priority.is_some() {
-            self.send_batch(now, network);
-        }
-    }
-
-    /// Sends it after the changes that came before it. Returns its size.
+    /// Sends it live, after the live changes that came before it. Returns its size.
     pub fn send(&mut self, now: Time, network: &mut Network, message: &Message) -> usize {
-        while self.low_priority.is_some() || !self.changes.is_empty() {
-            self.send_changes(now, network);
+        self.send_batch(now, network);
+        self.live.send(message, network)
+    }
+
+    /// Must come before a base of this document, on the same channel.
+    pub fn date(&mut self, channel: Channel, doc: DocId, cx: &mut LinkContext) {
+        let tolerance = if self.is_thin() { ROUGHLY } else { CLOSELY };
+        self.writer(channel, cx.network).date(doc, tolerance, cx);
+    }
+
+    fn writer(&mut self, channel: Channel, network: &mut Network) -> &mut ChannelWriter {
+        match channel {
+            Channel::Live => &mut self.live,
+            Channel::Bulk => self.bulk.get_or_insert_with(|| Box::new(self.live.begin_bulk(network))),
         }
-        let bytes = store::encode(message);
-        let len = bytes.len();
-        self.transmit(bytes, network);
-        // Only now, since the message may say that there is more to come.
-        self.end_warning(network);
-        len
     }
 
     /// How to name a checkpoint to the neighbour. These must be sent in the order that they are made.
@@ -282,7 +229,17 @@ impl Batcher {
         if self.shared.iter().rev().take(SHARED_MENTIONED).any(|shared| shared.index == checkpoint.index) {
             CheckpointRef::Shared(checkpoint.index)
         } else {
-            CheckpointRef::Coded(checkpoint.index, self.cuts.encode(&checkpoint.cut))
+            CheckpointRef::Coded(checkpoint.index, self.live.cuts.encode(&checkpoint.cut))
+        }
+    }
+
+    /// The same for either channel. Bulk may be overtaken by any number of ledger updates, so it counts on none.
+    pub fn mention_on(&mut self, channel: Channel, checkpoint: &Checkpoint, network: &mut Network) -> CheckpointRef {
+        match channel {
+            Channel::Live => self.mention(checkpoint),
+            Channel::Bulk => {
+                CheckpointRef::Coded(checkpoint.index, self.writer(channel, network).cuts.encode(&checkpoint.cut))
+            }
         }
     }
 
@@ -296,5 +253,156 @@ impl Batcher {
 
     pub fn shared(&self, index: Index) -> Option<&Checkpoint> {
         self.shared.iter().find(|shared| shared.index == index)
+    }
+}
+
+/// What nobody is waiting for.
+impl Batcher {
+    /// The channel for it. A site's own network is too quick to need a second.
+    pub fn low_channel(&self) -> Channel {
+        if self.medium == Medium::Local { Channel::Live } else { Channel::Bulk }
+    }
+
+    /// Whether the link is behind, or would be with this change, so that it should let the others pass.
+    pub fn is_deferring(&self, change: &Change) -> bool {
+        let most_bytes = self.thresholds.low_priority_bytes * if self.is_thin() { 1 } else { FAST_LINK_BATCHES };
+        let is_large = change.unpacked_bytes() > self.thresholds.limits.small_change_bytes;
+        is_large || self.batch_bytes() >= most_bytes || self.has_any_in_transit()
+    }
+
+    /// Whether it must let others pass even if someone is waiting for it.
+    pub fn is_huge(&self, change: &Change, network: &Network) -> bool {
+        change.unpacked_bytes() > self.thresholds.limits.small_change_bytes
+            && change.unpacked_bytes() > (HUGE_CHANGE_CAPACITIES * self.capacity(network)) as u64
+            && self.low_channel() == Channel::Bulk
+    }
+
+    pub fn has_any_in_transit(&self) -> bool {
+        !self.low_priority.has_arrived(self.low_priority.end())
+    }
+
+    pub fn has_room_in_low_priority(&self, network: &Network) -> bool {
+        self.low_priority.bytes() < LOW_PRIORITY_CAPACITIES * self.capacity(network)
+    }
+
+    /// Roughly what the queue will take on the link.
+    fn deferred_bytes(&self) -> usize {
+        self.low_priority.bytes() / LOW_PRIORITY_BYTES_PER_BYTE_SENT
+    }
+
+    /// Whether the queue is too long to go live.
+    pub fn has_bulk(&self) -> bool {
+        self.deferred_bytes() > self.thresholds.batch_bytes
+    }
+
+    /// Sends pieces of the queue as bulk, while it is long and the link has room.
+    pub fn send_bulk(&mut self, cx: &mut LinkContext) {
+        self.warn_if_behind(cx.network);
+        while self.has_bulk() && self.has_room(Channel::Bulk, cx.network) {
+            self.send_bulk_batch(cx);
+        }
+    }
+
+    fn send_bulk_batch(&mut self, cx: &mut LinkContext) {
+        while self.writer(Channel::Bulk, cx.network).batch_bytes() < self.thresholds.piece_bytes
+            && let Some((doc, change)) = self.low_priority.take()
+        {
+            if self.low_priority.taken() > self.batch_began {
+                self.live.flush(cx.network);
+            }
+            self.date(Channel::Bulk, doc, cx);
+            if self.last_large.is_repeated_by(doc, &change, &self.thresholds.limits) {
+                self.writer(Channel::Bulk, cx.network).send(&Message::Repeat, cx.network);
+            } else {
+                self.writer(Channel::Bulk, cx.network).push(doc, &change, cx);
+            }
+        }
+        self.writer(Channel::Bulk, cx.network).flush(cx.network);
+        self.low_priority.note_sent(cx.network.undelivered(self.link, Channel::Bulk).end);
+    }
+
+    /// Hands all of the queue to the link as bulk, since a base is to follow. It must be short.
+    pub fn make_way(&mut self, channel: Channel, cx: &mut LinkContext) {
+        while channel == Channel::Bulk && self.low_priority.bytes() > 0 {
+            self.send_bulk_batch(cx);
+        }
+    }
+
+    /// Sends part of a base, and says whose if it is the last.
+    pub fn send_base(&mut self, channel: Channel, message: &Message, ends: Option<DocId>, cx: &mut LinkContext) {
+        if channel == Channel::Live {
+            self.send(cx.now, cx.network, message);
+            return;
+        }
+        self.make_way(channel, cx);
+        if ends.is_some() {
+            self.live.flush(cx.network);
+        }
+        self.writer(channel, cx.network).send(message, cx.network);
+        if let Some(doc) = ends {
+            self.low_priority.pass_base(doc);
+            self.low_priority.note_sent(cx.network.undelivered(self.link, channel).end);
+        }
+    }
+
+    /// Whether the queue is short, and could go live without overtaking any bulk.
+    pub fn has_remainder(&self, network: &Network) -> bool {
+        self.low_priority.bytes() > 0 && self.is_bulk_over(network)
+    }
+
+    fn is_bulk_over(&self, network: &Network) -> bool {
+        !self.has_bulk() && (self.bulk.is_none() || network.undelivered(self.link, Channel::Bulk).is_empty())
+    }
+
+    /// Goes back to one channel, if the bulk has arrived and little is left. Returns whether any of that went.
+    pub fn send_remainder(&mut self, cx: &mut LinkContext) -> bool {
+        if !self.is_bulk_over(cx.network) {
+            return false;
+        }
+        let before = self.low_priority.bytes();
+        if self.bulk.take().is_some() {
+            self.send(cx.now, cx.network, &Message::EndBulk);
+        }
+        while self.low_priority.bytes() > 0 && self.has_room(Channel::Live, cx.network) {
+            while self.batch_bytes() < self.thresholds.piece_bytes
+                && let Some((doc, change)) = self.low_priority.take()
+            {
+                self.push(doc, &change, cx);
+            }
+            self.low_priority.note_live();
+            self.send_batch(cx.now, cx.network);
+        }
+        self.low_priority.bytes() < before
+    }
+
+    /// Tells the neighbour that it holds this checkpoint, once all that is in transit now has arrived.
+    pub fn tell_holds(&mut self, checkpoint: Checkpoint) {
+        self.holds.truncate(1);
+        self.holds.push_back((self.low_priority.end(), checkpoint));
+    }
+
+    /// Takes note of the bulk that has arrived, and says what was waiting for that.
+    pub fn follow_delivery(&mut self, now: Time, network: &mut Network) {
+        if self.has_any_in_transit() {
+            self.low_priority.note_delivered(network.undelivered(self.link, Channel::Bulk).start);
+        }
+        while let Some((_, checkpoint)) = self.holds.pop_front_if(|(place, _)| self.low_priority.has_arrived(*place)) {
+            let message = Message::Holds(self.mention(&checkpoint));
+            self.send(now, network, &message);
+        }
+        if self.warning.queued > 0 {
+            self.end_warning(network);
+        }
+    }
+
+    /// The neighbour has subscribed afresh, and ignores what was in transit.
+    pub fn forget_feed(&mut self) {
+        (self.low_priority, self.holds, self.batch_began, self.warning.until) = Default::default();
+    }
+
+    /// What follows on either channel answers this subscription.
+    pub fn begin_feed(&mut self, serial: u32, now: Time, network: &mut Network) {
+        self.send(now, network, &Message::Feeding { serial });
+        self.bulk.iter_mut().for_each(|bulk| _ = bulk.send(&Message::Feeding { serial }, network));
     }
 }

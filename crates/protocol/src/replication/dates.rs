@@ -28,6 +28,7 @@ const DRIFT: f64 = 1.001;
 pub const ROUGHLY: Duration = Duration::from_secs(300);
 pub const CLOSELY: Duration = Duration::from_secs(3);
 
+#[derive(Clone)]
 pub struct DateWriter {
     ticked: Time,
     /// What the notes since the last tick have said.
@@ -70,6 +71,7 @@ impl DateWriter {
     }
 }
 
+#[derive(Clone)]
 pub struct DateReader {
     /// When the last tick was sent, on this peer's clock.
     ticked: Time,

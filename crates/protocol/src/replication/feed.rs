@@ -7,7 +7,8 @@
 use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::freshness::Freshness;
-use super::message::Message;
+use super::low_priority::Place;
+use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
@@ -61,6 +62,10 @@ pub struct ProgressSent {
     pub looked: Index,
     pub owed: Option<(u32, bool, Vec<DocId>)>,
     pub progress_at: Time,
+    /// Something was owed when it last looked, here or further up.
+    pub was_in_debt: bool,
+    /// That debt is paid once the low-priority queue has arrived so far.
+    pub paid_at: Place,
 }
 
 /// The sending end of the documents that pass one way over a link.
@@ -96,6 +101,11 @@ pub struct FeedContext<'a, 'b> {
 }
 
 impl FeedContext<'_, '_> {
+    /// Whether the neighbour has said that it wants this document. A parent never does.
+    pub fn is_asked_for(&self, doc: DocId) -> bool {
+        !self.upward && self.wanted.contains(&doc)
+    }
+
     pub fn send(&mut self, message: &Message) {
         self.batcher.send(self.cx.now, self.cx.network, message);
     }
@@ -172,6 +182,11 @@ impl Feed {
         if let Some(at) = self.owed.get(&doc).and_then(|_| self.queue.iter().position(|&queued| queued == doc)) {
             self.wanted_queue.extend(self.queue.remove(at));
         }
+        let is_its_replay =
+            |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
+        if self.transfers[TransferLane::Ordinary as usize].take_if(is_its_replay).is_some() {
+            self.wanted_queue.push(doc);
+        }
     }
 
     /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
@@ -227,7 +242,7 @@ impl Feed {
     /// will do: its cut has those changes, or else it keeps the markers that they name.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
         let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
-        turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
+        turn.is_asked_for(doc) && self.hiding.contains(&doc) && is_newer()
     }
 
     pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {

@@ -4,6 +4,7 @@
 //! take long to decode, so of any other only the greeting and the request to join or return are.
 
 use super::access::DocAccess;
+use super::channel::ChannelReader;
 use super::feed::{Feed, Holdings, TheirPreview};
 use super::intake::Stage;
 use super::link::Link;
@@ -17,6 +18,7 @@ use crate::documents::Arrival;
 use crate::documents::stranded::{Precedence, ShipmatesCopy};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
+use crate::network::Channel;
 
 const MAX_WANTED: usize = 20_000;
 
@@ -35,15 +37,20 @@ pub(crate) enum ForPeer {
 }
 
 impl Link {
-    pub(crate) fn hear(&mut self, bytes: &[u8], docs: &mut DocAccess) -> Result<Option<ForPeer>, Garbage> {
+    pub(crate) fn hear(
+        &mut self,
+        channel: Channel,
+        bytes: &[u8],
+        docs: &mut DocAccess,
+    ) -> Result<Option<ForPeer>, Garbage> {
         if (!self.trust.is_believed() || self.is_out_of_step) && !Message::is_introduction(bytes) {
             self.is_out_of_step = true;
             return Ok(None);
         }
+        let fed = self.reader(channel)?.serial == self.intake.serial && self.intake.is_fed();
         if let [CHANGES, batch @ ..] = bytes {
-            return self.hear_changes(batch, docs).map(|()| None);
+            return self.hear_changes(channel, batch, docs).map(|()| None);
         }
-        let fed = self.intake.stage == Stage::Fed;
         match postcard::from_bytes(bytes).map_err(|_| Garbage)? {
             Message::Hello { read, term } => {
                 self.first_read = Some(read);
@@ -76,16 +83,18 @@ impl Link {
                 .for_each(|doc| docs.unwant(doc)),
             Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(docs.catalog.find(doc))),
             Message::Feeding { serial } => {
+                self.reader(channel)?.serial = serial;
                 if (serial, Stage::Asked) == (self.intake.serial, self.intake.stage) {
                     self.intake.stage = Stage::Fed;
                 }
             }
             Message::Base { lane, doc, since, at, purged, form, len, resumable } => {
-                let (since, at, purged) = (self.resolve(since)?, self.resolve(at)?, self.resolve(purged)?);
+                let [since, at, purged] = [since, at, purged].map(|mention| self.resolve_on(channel, mention));
+                let (since, at, purged) = (since?, at?, purged?);
                 if fed {
                     let change = NetChange { since, at, purged, form, bytes: Default::default() };
                     let doc = intern(docs, doc)?;
-                    docs.note_edited(doc, self.dates.edited(doc, docs));
+                    docs.note_edited(doc, self.reader(channel)?.dates.edited(doc, docs));
                     self.intake.begin_base(lane, doc, change, len, resumable, docs)?;
                 }
             }
@@ -96,7 +105,7 @@ impl Link {
                 self.custody.note_arrival();
                 return Ok(fed.then_some(ForPeer::Hold(checkpoint)));
             }
-            Message::Repeat if fed => self.hear_repeat(docs)?,
+            Message::Repeat if fed => self.hear_repeat(channel, docs)?,
             Message::Owed { count, is_stuck, fresh } if fed => {
                 if count == 0 {
                     self.intake.last_large = LastIgnored::default();
@@ -113,8 +122,13 @@ impl Link {
                 self.custody.hear(docs.me(), &docs.have().intersection(&ids.into_iter().collect()))
             }
             Message::Backlog(backlog) => self.backlog = backlog,
-            Message::Tick { seconds } => self.dates.hear_tick(docs.now(), seconds),
-            Message::Age { doc, seconds } => self.dates.hear_age(intern(docs, doc)?, seconds, docs),
+            Message::Tick { seconds } => self.reader(channel)?.dates.hear_tick(docs.now(), seconds),
+            Message::Age { doc, seconds } => self.reader(channel)?.dates.hear_age(intern(docs, doc)?, seconds, docs),
+            Message::BeginBulk => {
+                docs.counts().bump("bulk begun");
+                self.bulk = Some(Box::new(self.live.clone()));
+            }
+            Message::EndBulk => self.bulk = None,
             Message::OldCopy { doc, copy } if fed => {
                 let (doc, precedence) = (intern(docs, doc)?, self.precedence(docs));
                 let copy = copy.decode(docs.progress.read())?;
@@ -136,7 +150,14 @@ impl Link {
         if is_nearer { Precedence::Theirs } else { Precedence::Ours }
     }
 
-    fn hear_changes(&mut self, batch: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
+    fn reader(&mut self, channel: Channel) -> Result<&mut ChannelReader, Garbage> {
+        match channel {
+            Channel::Live => Ok(&mut self.live),
+            Channel::Bulk => self.bulk.as_deref_mut().ok_or(Garbage),
+        }
+    }
+
+    fn hear_changes(&mut self, channel: Channel, batch: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
         // Only a peer that has subscribed is sent changes, and it subscribes only to members.
         if self.intake.serial == 0 {
             return Err(Garbage);
@@ -144,20 +165,23 @@ impl Link {
         let mut names = Ok(());
         let doc_of = |name: &str| intern(docs, name).map_err(|garbage| names = Err(garbage)).unwrap_or(DocId(0));
         let mut decoded = Vec::new();
-        self.changes.decode(batch, doc_of, &mut decoded)?;
+        self.reader(channel)?.changes.decode(batch, doc_of, &mut decoded)?;
         names?;
+        let (is_current, limits) = (self.reader(channel)?.serial == self.intake.serial, docs.thresholds().limits);
         for (doc, change) in decoded {
-            if self.intake.stage == Stage::Fed {
-                self.intake.last_large.note_taken(&change, &docs.thresholds().limits);
-                self.hear_change(doc, change, docs)?;
-            } else {
-                self.intake.last_large.note_ignored(doc, change, &docs.thresholds().limits);
+            if is_current && self.intake.is_fed() {
+                if channel == Channel::Bulk {
+                    self.intake.last_large.note_taken(&change, &limits);
+                }
+                self.hear_change(channel, doc, change, docs)?;
+            } else if channel == Channel::Bulk {
+                self.intake.last_large.note_ignored(doc, change, &limits);
             }
         }
         Ok(())
     }
 
-    fn hear_repeat(&mut self, docs: &mut DocAccess) -> Result<(), Garbage> {
+    fn hear_repeat(&mut self, channel: Channel, docs: &mut DocAccess) -> Result<(), Garbage> {
         let Some((doc, change)) = self.intake.last_large.take() else {
             // The next feed sends it in full.
             docs.counts().bump("large change asked for again");
@@ -165,10 +189,16 @@ impl Link {
             return Ok(());
         };
         docs.counts().bump("large change spared a second crossing");
-        self.hear_change(doc, change, docs)
+        self.hear_change(channel, doc, change, docs)
     }
 
-    fn hear_change(&mut self, doc: DocId, change: Change, docs: &mut DocAccess) -> Result<(), Garbage> {
+    fn hear_change(
+        &mut self,
+        channel: Channel,
+        doc: DocId,
+        change: Change,
+        docs: &mut DocAccess,
+    ) -> Result<(), Garbage> {
         if change.clock() > highest_clock(docs.progress.read()) {
             return Err(Garbage);
         }
@@ -178,7 +208,7 @@ impl Link {
         }
         match docs.receive(doc, change) {
             Arrival::New => {
-                docs.note_edited(doc, self.dates.edited(doc, docs));
+                docs.note_edited(doc, self.reader(channel)?.dates.edited(doc, docs));
                 if self.upward {
                     docs.warm(doc);
                 }
@@ -230,6 +260,7 @@ impl Link {
         self.custody.forget();
         self.custody.hear(docs.me(), &theirs.have);
         self.feed.take().into_iter().for_each(|feed| feed.end(docs));
+        self.batcher.forget_feed();
         self.feed = Some(Feed::new(serial, read, theirs, docs, &self.wanted));
         Ok(())
     }
@@ -237,18 +268,24 @@ impl Link {
     fn hear_wanted(&mut self, name: &str, docs: &mut DocAccess) -> Result<(), Garbage> {
         if self.wanted.len() < MAX_WANTED {
             let doc = intern(docs, name)?;
-            if self.wanted.insert(doc) {
+            if !self.wanted.contains(&doc) {
                 docs.want(doc);
-                self.feed.iter_mut().for_each(|feed| feed.promote(doc));
+                self.want(doc);
             }
         }
         Ok(())
     }
 
     fn resolve(&mut self, mention: CheckpointRef) -> Result<Checkpoint, Garbage> {
+        self.resolve_on(Channel::Live, mention)
+    }
+
+    fn resolve_on(&mut self, channel: Channel, mention: CheckpointRef) -> Result<Checkpoint, Garbage> {
         match mention {
             CheckpointRef::Shared(index) => self.batcher.shared(index).cloned().ok_or(Garbage),
-            CheckpointRef::Coded(index, bytes) => Ok(Checkpoint { index, cut: self.cuts.decode(&bytes)? }),
+            CheckpointRef::Coded(index, bytes) => {
+                Ok(Checkpoint { index, cut: self.reader(channel)?.cuts.decode(&bytes)? })
+            }
         }
     }
 

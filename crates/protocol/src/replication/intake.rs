@@ -9,6 +9,7 @@ use super::message::{Garbage, Resumable, TransferLane};
 use super::repeat::LastIgnored;
 use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
 use crate::change::DocId;
+use crate::network::Channel;
 use crate::time::Time;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,7 +57,7 @@ pub struct Intake {
     arriving: [Option<Arriving>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
-    unheard: VecDeque<Vec<u8>>,
+    unheard: VecDeque<(Channel, Vec<u8>)>,
     unheard_bytes: usize,
 }
 
@@ -76,9 +77,9 @@ impl Intake {
         self.is_fed() && self.installing.is_none() && self.arriving.iter().all(Option::is_none)
     }
 
-    pub fn push_message(&mut self, bytes: Vec<u8>) {
+    pub fn push_message(&mut self, channel: Channel, bytes: Vec<u8>) {
         self.unheard_bytes += bytes.len();
-        self.unheard.push_back(bytes);
+        self.unheard.push_back((channel, bytes));
     }
 
     pub fn can_resume(&self) -> bool {
@@ -99,10 +100,10 @@ impl Intake {
     }
 
     /// None while a base is being decoded.
-    pub fn next_message(&mut self) -> Option<Vec<u8>> {
-        let bytes = self.unheard.pop_front_if(|_| self.installing.is_none())?;
+    pub fn next_message(&mut self) -> Option<(Channel, Vec<u8>)> {
+        let (channel, bytes) = self.unheard.pop_front_if(|_| self.installing.is_none())?;
         self.unheard_bytes -= bytes.len();
-        Some(bytes)
+        Some((channel, bytes))
     }
 
     pub fn install(&mut self, doc: DocId, change: NetChange, docs: &mut DocAccess) {
@@ -117,7 +118,11 @@ impl Intake {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.unheard.iter().map(Vec::len).sum::<usize>(), self.unheard_bytes, "what waits is counted");
+        assert_eq!(
+            self.unheard.iter().map(|(_, bytes)| bytes.len()).sum::<usize>(),
+            self.unheard_bytes,
+            "what waits is counted"
+        );
         let has_base = self.installing.is_some() || self.arriving.iter().any(Option::is_some);
         assert!(self.is_fed() || !has_base, "a base is taken only in answer to the current subscription");
         assert!(self.stage == Stage::Unsubscribed || self.serial > 0, "a subscription has a number");

@@ -3,9 +3,9 @@
 use super::access::DocAccess;
 use super::backlog::Backlog;
 use super::batcher::{Batcher, Medium};
+use super::channel::ChannelReader;
 use super::context::LinkContext;
 use super::custody::Custody;
-use super::dates::DateReader;
 use super::feed::Feed;
 use super::freshness::Freshness;
 use super::intake::Intake;
@@ -13,7 +13,6 @@ use super::message::{Message, Wish};
 use super::presumption::Presumption;
 use super::trust::Trust;
 use crate::change::{DocId, Index};
-use crate::codec::{ChangeDecoder, VersionDecoder};
 use crate::config::Config;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger, Standing};
@@ -52,16 +51,17 @@ pub struct Link {
     pub(super) first_read: Option<Index>,
     /// Where in the ledger this peer was last admitted.
     admitted: Index,
+    /// The documents that go first: those that a child wants, and towards the root those that are wanted here.
     pub(super) wanted: BTreeSet<DocId>,
 
     pub(super) batcher: Batcher,
     pub(super) feed: Option<Feed>,
     pub intake: Intake,
     pub(super) custody: Custody,
-    pub(super) changes: ChangeDecoder,
-    pub(super) cuts: VersionDecoder,
+    pub(super) live: ChannelReader,
+    /// None while no bulk is on its way here.
+    pub(super) bulk: Option<Box<ChannelReader>>,
     pub(super) presumption: Presumption,
-    pub(super) dates: DateReader,
     /// What the neighbour last warned of.
     pub(super) backlog: Backlog,
 }
@@ -86,10 +86,9 @@ impl Link {
             feed: None,
             intake: Intake::default(),
             custody: Custody::default(),
-            changes: ChangeDecoder::new(cx.docs.thresholds().limits.unpacked_batch_bytes),
-            cuts: VersionDecoder::new(),
+            live: ChannelReader::new(&cx.docs),
+            bulk: None,
             presumption: Presumption::default(),
-            dates: DateReader::new(cx.now),
             backlog: Backlog::default(),
         };
         link.send(&Message::Hello { read: cx.docs.progress.read(), term }, cx);
@@ -98,7 +97,7 @@ impl Link {
 
     pub fn close(self, docs: &mut DocAccess) {
         self.feed.into_iter().for_each(|feed| feed.end(docs));
-        self.wanted.into_iter().for_each(|doc| docs.unwant(doc));
+        self.wanted.into_iter().filter(|_| !self.upward).for_each(|doc| docs.unwant(doc));
     }
 
     pub fn id(&self) -> LinkId {
@@ -143,7 +142,9 @@ impl Link {
 
     /// Whether both feeds run, and neither has anything to send that it can.
     pub fn is_idle(&self) -> bool {
-        self.intake.is_idle() && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
+        self.intake.is_idle()
+            && !self.batcher.has_any_in_transit()
+            && self.feed.as_ref().is_some_and(|feed| feed.announced && !feed.has_backlog())
     }
 
     pub fn deny(&mut self, denial: Denial, cx: &mut LinkContext) {
@@ -211,9 +212,18 @@ impl Link {
     /// Only the parent is told, since most edits come from that side.
     pub(super) fn tell_wanted(&mut self, doc: DocId, wish: Wish, cx: &mut LinkContext) {
         if self.upward && self.is_listed {
+            match wish {
+                Wish::Wanted => self.want(doc),
+                Wish::Unwanted => _ = self.wanted.remove(&doc),
+            }
             let name = cx.docs.name(doc).clone();
             self.send(&Message::Want { doc: &name, wish }, cx);
         }
+    }
+
+    pub(super) fn want(&mut self, doc: DocId) {
+        self.wanted.insert(doc);
+        self.feed.iter_mut().for_each(|feed| feed.promote(doc));
     }
 
     pub fn check_invariants(&self) {
@@ -228,7 +238,6 @@ impl Link {
             "a link that cannot be decoded passes no document"
         );
         assert!(self.first_read <= self.their_read, "a neighbour's ledger never goes back");
-        assert!(!self.upward || self.wanted.is_empty(), "wishes travel only towards the root");
     }
 
     pub(super) fn send(&mut self, message: &Message, cx: &mut LinkContext) {

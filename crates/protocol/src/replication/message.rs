@@ -1,4 +1,6 @@
-//! The messages of one link. They arrive in order and exactly once, so later ones may refer to earlier ones.
+//! The messages of one link. They arrive exactly once, and in order within a channel, so later ones may refer to earlier ones.
+//!
+//! Changes and bases may go as bulk. All else goes live.
 
 use super::backlog::Backlog;
 use crate::catch_up::{Fingerprint, Form};
@@ -116,7 +118,7 @@ pub enum Message<'a> {
         lane: TransferLane,
         bytes: &'a [u8],
     },
-    /// Stands for the last large change on this link, once more.
+    /// Stands for the last large change that went as bulk, once more.
     Repeat,
     /// The receiver has now been sent all of this checkpoint.
     Holds(CheckpointRef),
@@ -146,6 +148,11 @@ pub enum Message<'a> {
         doc: &'a str,
         copy: EncodedCopy,
     },
+
+    /// Bulk follows, coded as if it came next on the live channel.
+    BeginBulk,
+    /// It has all arrived, and its codecs can go.
+    EndBulk,
 }
 
 impl Message<'_> {

@@ -8,18 +8,22 @@ use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
 use super::intake::Stage;
 use super::link::Link;
-use super::message::{CheckpointRef, Held, Message, Subscription, Wish};
+use super::message::{CheckpointRef, Held, Message, Subscription, TransferLane, Wish};
 use super::trust::Trust;
 use crate::change::{Change, DocId};
 use crate::codec::encode_version;
 use crate::documents::{Documents, Fetch};
 use crate::env::DocEvent;
 use crate::ledger::{Checkpoint, Ledger};
-use crate::network::Network;
+use crate::network::{Channel, Network};
 use crate::store;
 use crate::time::Time;
 use driftline_rules::Rule;
 use std::collections::BTreeMap;
+
+/// Unpacked, with room for a few sentences. Towards the root, nobody says what is open, and such a change is taken to be
+/// typing that someone is waiting for.
+const TYPED_BYTES: u64 = 1024;
 
 impl Link {
     /// Tells the neighbour what has happened to the documents, or notes that it is owed.
@@ -47,11 +51,14 @@ impl Link {
             return;
         }
         let is_wanted = self.wanted.contains(&doc);
-        let may_wait = !is_wanted && !self.upward && self.feed.as_ref().is_some_and(|feed| !feed.has_backlog());
-        let defers = self.batcher.has_deferred(doc) || (may_wait && self.batcher.is_deferring());
+        let is_in_transit = self.batcher.low_priority.is_in_transit(doc);
+        let defers = self.batcher.is_huge(change, cx.network) || (!is_wanted && (is_in_transit || self.defers(change)));
         let (batched, full) = (self.batcher.batch_bytes(), self.batcher.full_batch());
         let has_room = if defers {
             self.batcher.has_room_in_low_priority(cx.network)
+        } else if is_in_transit {
+            // Were it to follow its document's bulk, so would the next, for as long as anyone types.
+            false
         } else {
             batched < full || batched < self.batcher.capacity(cx.network) + if is_wanted { full } else { 0 }
         };
@@ -61,18 +68,23 @@ impl Link {
             return feed.owe(doc, cx.docs.shown(doc), &self.wanted);
         }
         feed.note_change(span);
-        self.batcher.date(doc, cx);
         if defers {
             cx.docs.counts().bump("change deferred");
-            return self.batcher.defer(doc, cx.docs.name(doc), change);
+            return self.batcher.low_priority.push(doc, change);
         }
-        self.batcher.push(cx.network, doc, cx.docs.name(doc), change);
+        self.batcher.push(doc, change, cx);
         if self.upward || is_wanted {
             self.batcher.hurry();
         }
-        if self.batcher.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
+        if self.batcher.batch_bytes() >= full && self.batcher.has_room(Channel::Live, cx.network) {
             self.batcher.send_batch(cx.now, cx.network);
         }
+    }
+
+    /// Whether a change that is not wanted should let others pass.
+    fn defers(&self, change: &Change) -> bool {
+        let may_wait = !self.local && (!self.upward || change.unpacked_bytes() > TYPED_BYTES);
+        may_wait && (self.batcher.is_deferring(change) || self.feed.as_ref().is_some_and(Feed::has_backlog))
     }
 
     /// `ledger-first`: each end has read as far as the other before a change is sent.
@@ -91,6 +103,11 @@ impl Link {
     pub fn tell_ledger(&mut self, ledger: &Ledger, cx: &mut LinkContext) {
         let behind = self.their_read.filter(|&read| read < ledger.index() && self.trust != Trust::Stranger);
         let Some(read) = behind.filter(|_| self.is_listening(cx.network)) else { return };
+        self.batcher.follow_delivery(cx.now, cx.network);
+        // The neighbour goes on with the feed that brings it a claim, so no change from before the claim may follow.
+        if read < ledger.newest_claim() && self.batcher.has_any_in_transit() {
+            return;
+        }
         let update = ledger.update_since(read);
         let [newest, stable] = [&update.newest, &update.stable].map(|checkpoint| self.batcher.mention(checkpoint));
         let bytes = self.batcher.send(cx.now, cx.network, &Message::Ledger { newest, stable, rest: &update.rest });
@@ -102,15 +119,16 @@ impl Link {
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
         self.batcher.follow_rate(cx.network);
+        self.batcher.follow_delivery(cx.now, cx.network);
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
-        while self.batcher.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
+        if self.batcher.batch_due() <= cx.now && self.batcher.has_room(Channel::Live, cx.network) {
             self.batcher.send_batch(cx.now, cx.network);
         }
-        let (mut deadline, mut backlog) = (self.tell_custody(cx).min(ask_at), false);
+        let (mut deadline, mut lane) = (self.tell_custody(cx).min(ask_at), None);
         if self.may_feed(cx)
             && let Some(feed) = &mut self.feed
         {
@@ -121,23 +139,37 @@ impl Link {
                 upward: self.upward,
                 upstream,
             });
-            (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
+            (deadline, lane) = (deadline.min(feed.deadline()), feed.next_lane(&self.batcher));
             if self.local && feed.announced {
                 let is_owed = |doc| feed.owed.contains_key(&doc);
                 deadline = deadline.min(feed.old_copies.send(is_owed, &mut self.batcher, cx));
             }
         }
+        self.batcher.send_bulk(cx);
+        if lane.is_none() && self.batcher.send_remainder(cx) {
+            // Much may have been waiting for that.
+            deadline = cx.now;
+        }
         let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
         cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());
+        deadline.min(self.next_sending(lane, cx))
+    }
+
+    /// When there is more to send, and room for it. If room is all that is lacking, the network says when.
+    fn next_sending(&self, lane: Option<TransferLane>, cx: &mut LinkContext) -> Time {
         let batch_due = self.batcher.batch_due();
-        if !backlog && batch_due > cx.now {
-            deadline.min(batch_due)
-        } else if cx.network.room(self.id()) > 0 {
-            cx.now
-        } else {
-            cx.network.wake_on_room(self.id());
-            deadline
+        let channel = match lane {
+            _ if batch_due <= cx.now => Channel::Live,
+            Some(lane) => self.batcher.channel_of(lane),
+            None if self.batcher.has_bulk() => Channel::Bulk,
+            None if self.batcher.has_remainder(cx.network) => Channel::Live,
+            None => return batch_due,
+        };
+        if self.batcher.has_room(channel, cx.network) {
+            return cx.now;
         }
+        cx.network.wake_on_room(self.id(), channel);
+        if channel == Channel::Live { Time::NEVER } else { batch_due }
     }
 
     /// Tells the neighbour which of its own edits are on this disk. That depends on no other message, so it skips the
@@ -147,7 +179,7 @@ impl Link {
             return Time::NEVER;
         }
         if let Some(ids) = self.custody.news(cx.now, self.neighbour, cx.docs.have()) {
-            cx.network.send(self.id(), store::encode(&Message::Custody(ids)));
+            cx.network.send(self.id(), Channel::Live, store::encode(&Message::Custody(ids)));
         }
         self.custody.deadline()
     }

@@ -30,29 +30,39 @@ impl Feed {
         // From before a write-off, this peer may not even know of all the documents that the checkpoint had.
         let is_written_off = !turn.cx.docs.progress.write_offs(least.index, held.index).is_empty();
         if least.index > self.theirs.held.index && !is_written_off {
-            let mention = turn.batcher.mention(&least);
-            turn.send(&Message::Holds(mention));
             self.note_held(&least);
+            turn.batcher.tell_holds(least);
+            turn.batcher.follow_delivery(turn.cx.now, turn.cx.network);
         }
     }
 
     pub(super) fn tell_progress(&mut self, turn: &mut FeedContext) {
         // A peer that has not joined yet is nobody to be caught up with.
         let joining = !turn.cx.docs.progress.has_caught_up();
-        let count = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
-        // Paying the debt ends the warning, so this word must take its place at once.
-        let is_urgent = !self.owed.is_empty() && turn.batcher.is_warning();
-        if count > 0 && turn.cx.now < self.told.progress_at && !is_urgent {
+        let debt = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
+        // This word overtakes bulk, so a debt counts until what paid it has arrived.
+        let queue = &turn.batcher.low_priority;
+        if std::mem::replace(&mut self.told.was_in_debt, debt > 0) || debt > 0 {
+            self.told.paid_at = queue.end();
+        }
+        let is_arriving = !queue.has_arrived(self.told.paid_at);
+        if (debt > 0 || is_arriving) && turn.cx.now < self.told.progress_at {
             return;
         }
         // While nothing is owed this is put off again and again, so the neighbour hears only of a debt that lasts a
         // second.
         self.told.progress_at = turn.cx.now + PROGRESS_PACE;
+        let arriving = queue.in_transit().filter(|doc| is_arriving && !self.owed.contains_key(doc)).count();
+        let count = debt + arriving as u32;
         let is_fresh = |doc: &DocId| {
-            !self.owed.contains_key(doc) && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))
+            !self.owed.contains_key(doc)
+                && !queue.is_in_transit(*doc)
+                && turn.upstream.map_or(!joining, |upstream| upstream.is_fresh(*doc))
         };
-        let fresh = if count > 0 { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
-        let is_stuck = count > 0 && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
+        let fresh =
+            if count > 0 && !turn.upward { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
+        let is_stuck =
+            count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
         if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
             turn.send(&Message::Owed { count, is_stuck, fresh: names });

@@ -1,12 +1,13 @@
 //! Sending owed documents, a piece at a time: which goes next, and whether as its changes or as a base.
 
 use super::access::DocAccess;
-use super::batcher::Medium;
+use super::batcher::{Batcher, Medium};
 use super::feed::{Feed, FeedContext, Payload, Transfer};
 use super::message::{Message, Resumable, TransferLane};
 use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
+use crate::network::Channel;
 use crate::time::Time;
 use std::cmp::Reverse;
 
@@ -31,11 +32,17 @@ impl FeedContext<'_, '_> {
     }
 }
 
+impl Batcher {
+    pub fn channel_of(&self, lane: TransferLane) -> Channel {
+        if lane == TransferLane::Wanted { Channel::Live } else { self.low_channel() }
+    }
+}
+
 impl Feed {
     /// Sends what the link has room for, and tells the neighbour how far that has brought it.
     pub fn take_turn(&mut self, turn: &mut FeedContext) {
         if !std::mem::replace(&mut self.announced, true) {
-            turn.send(&Message::Feeding { serial: self.serial });
+            turn.batcher.begin_feed(self.serial, turn.cx.now, turn.cx.network);
         }
         self.hiding.retain(|doc| self.theirs.previews.contains_key(doc));
         for doc in self.hiding.iter().copied().filter(|&doc| self.can_unhide(doc, turn)).collect::<Vec<_>>() {
@@ -89,12 +96,18 @@ impl Feed {
 
     /// Sends owed documents while the link has room.
     fn pay_off(&mut self, turn: &mut FeedContext) {
-        // A document's replay must not pass its earlier changes.
-        turn.batcher.drain_low_priority(turn.cx.now, turn.cx.network);
         let (mut looked_at, batched) = (0, turn.batcher.batch_bytes());
-        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.batcher.link) > 0 {
-            let urgent = self.transfers[TransferLane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
-            let lane = if urgent { TransferLane::Wanted } else { self.ordinary_lane() };
+        while looked_at < DOCS_PER_TURN
+            && let Some(lane) = self.next_lane(turn.batcher)
+        {
+            let channel = turn.batcher.channel_of(lane);
+            if channel == Channel::Bulk {
+                // What was deferred goes before what is owed, which costs more to send.
+                turn.batcher.send_bulk(turn.cx);
+            }
+            if !turn.batcher.has_room(channel, turn.cx.network) {
+                break;
+            }
             let doc = match self.transfers[lane as usize].take() {
                 Some(transfer) => {
                     let is_base = matches!(transfer.payload, Payload::Base { .. });
@@ -106,11 +119,15 @@ impl Feed {
                     self.wanted_queue.extend(waiting);
                     next
                 }
-                None => self.next_doc(turn),
+                None => self.next_doc(lane, turn),
             };
             if let Some(doc) = doc {
                 looked_at += 1;
-                self.transfers[lane as usize] = self.begin_transfer(lane, doc, turn);
+                if channel == Channel::Live && turn.batcher.low_priority.is_in_transit(doc) {
+                    self.wanted_queue.push(doc);
+                } else {
+                    self.transfers[lane as usize] = self.begin_transfer(lane, doc, turn);
+                }
             }
         }
         if turn.batcher.batch_bytes() > batched {
@@ -118,33 +135,43 @@ impl Feed {
         }
     }
 
-    /// Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
-    fn ordinary_lane(&self) -> TransferLane {
-        let under_way = self.transfers[TransferLane::Ordinary as usize].as_ref();
-        let only_markers = under_way.is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
-        if only_markers && !self.queue.is_empty() { TransferLane::Wanted } else { TransferLane::Ordinary }
+    /// The lane that has something to send. A wanted document that is in transit has to wait until that has arrived.
+    pub fn next_lane(&self, batcher: &Batcher) -> Option<TransferLane> {
+        let [wanted, ordinary] = &self.transfers;
+        // Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
+        let only_markers = ordinary.as_ref().is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
+        if wanted.is_some()
+            || self.wanted_queue.iter().any(|&doc| !batcher.low_priority.is_in_transit(doc))
+            || (only_markers && !self.queue.is_empty())
+        {
+            return Some(TransferLane::Wanted);
+        }
+        (ordinary.is_some() || !self.queue.is_empty() || !self.marker_queue.is_empty())
+            .then_some(TransferLane::Ordinary)
     }
 
-    /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest.
-    fn next_doc(&mut self, turn: &FeedContext) -> Option<DocId> {
+    /// Of the wanted documents, the one that shows the most edits for its bytes goes first, and then the cheapest. But a
+    /// parent never says which it wants. So towards the root the busiest go first, as most people have those open.
+    fn next_doc(&mut self, lane: TransferLane, turn: &FeedContext) -> Option<DocId> {
         let docs = &turn.cx.docs;
+        let heat = |doc| Reverse(if turn.upward { docs.demand.heat(doc) } else { 0 });
         let rank = |doc| {
             let level = self.level(doc).index;
             let turnover = if level < docs.shown(doc).index { cost::turnover(docs, doc) } else { 0 };
-            (Reverse(turnover), cost::bytes_from(docs, doc, level))
+            (heat(doc), Reverse(turnover), cost::bytes_from(docs, doc, level))
         };
-        if let Some(at) = (0..self.wanted_queue.len()).min_by_key(|&at| rank(self.wanted_queue[at])) {
+        let is_free = |doc| lane == TransferLane::Wanted && !turn.batcher.low_priority.is_in_transit(doc);
+        let wanted = self.wanted_queue.iter().enumerate().filter(|&(_, &doc)| is_free(doc));
+        if let Some((at, _)) = wanted.min_by_key(|&(_, &doc)| rank(doc)) {
             return Some(self.wanted_queue.swap_remove(at));
         }
-        // A parent never says which documents it wants. So towards the root the busiest go first, as most people have
-        // those open.
-        let busiest =
-            (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| Reverse(docs.demand.heat(self.queue[at])));
+        let busiest = (0..self.queue.len()).filter(|_| turn.upward).min_by_key(|&at| heat(self.queue[at]));
         self.queue.remove(busiest.unwrap_or(0)).or_else(|| self.marker_queue.pop_front())
     }
 
     fn begin_transfer(&mut self, lane: TransferLane, doc: DocId, turn: &mut FeedContext) -> Option<Transfer> {
-        let (unhides, docs) = (self.can_unhide(doc, turn), &mut turn.cx.docs);
+        let (unhides, is_asked_for) = (self.can_unhide(doc, turn), turn.is_asked_for(doc));
+        let docs = &mut turn.cx.docs;
         if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, docs)) {
             self.owed.remove(&doc);
             return self.begin_markers(lane, doc, turn);
@@ -163,8 +190,7 @@ impl Feed {
             let replay = docs.replay(doc, |id| self.has(id.into()) || level.cut.contains(id));
             // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
-            let is_awaited =
-                turn.batcher.is_thin() && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
+            let is_awaited = turn.batcher.is_thin() && is_asked_for && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
             let most =
                 cost::most_replayed(docs, doc, docs.thresholds()).max(patience * docs.thresholds().replay_changes);
@@ -173,7 +199,7 @@ impl Feed {
                 return Some(Transfer { doc, payload: Payload::Changes(replay), level });
             }
         }
-        let priority = match (turn.batcher.is_thin(), turn.wanted.contains(&doc)) {
+        let priority = match (turn.batcher.is_thin(), is_asked_for) {
             (false, _) => Priority::Low,
             (true, false) => Priority::Normal,
             (true, true) => Priority::High,
@@ -211,16 +237,19 @@ impl Feed {
             self.parked.push(doc);
             return None;
         };
-        turn.batcher.date(doc, turn.cx);
-        let [since, at, purged] =
-            [&change.since, &change.at, &change.purged].map(|checkpoint| turn.batcher.mention(checkpoint));
+        let channel = turn.batcher.channel_of(lane);
+        turn.batcher.make_way(channel, turn.cx);
+        turn.batcher.date(channel, doc, turn.cx);
+        let [since, at, purged] = [&change.since, &change.at, &change.purged]
+            .map(|checkpoint| turn.batcher.mention_on(channel, checkpoint, turn.cx.network));
         let name = turn.cx.docs.name(doc).clone();
         let (form, level, len) = (change.form, change.at.clone(), change.bytes.len() as u32);
         let is_long = turn.batcher.is_thin() && change.bytes.len() > turn.cx.docs.thresholds().resumable_bytes;
         let fingerprint = is_long.then(|| Fingerprint::of(&change.bytes));
         let skipped = fingerprint.and_then(|it| self.theirs.partial.remove(&it)).filter(|&it| it < len).unwrap_or(0);
         let resumable = fingerprint.map(|fingerprint| Resumable { fingerprint, skipped });
-        turn.send(&Message::Base { lane, doc: &name, since, at, purged, form, len, resumable });
+        let message = Message::Base { lane, doc: &name, since, at, purged, form, len, resumable };
+        turn.batcher.send_base(channel, &message, None, turn.cx);
         let payload =
             Payload::Base { change: Box::new(change), fingerprint, sent: skipped as usize, began: turn.cx.now };
         Some(Transfer { doc, payload, level })
@@ -234,13 +263,15 @@ impl Feed {
         turn: &mut FeedContext,
     ) -> Option<DocId> {
         let (doc, piece_bytes) = (transfer.doc, turn.cx.docs.thresholds().piece_bytes);
+        let channel = turn.batcher.channel_of(lane);
         match &mut transfer.payload {
             Payload::Base { change, sent, .. } => {
                 let bytes = &change.bytes;
                 let piece = &bytes[*sent..bytes.len().min(*sent + piece_bytes)];
-                turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();
-                if *sent == bytes.len() {
+                let ends = (*sent == bytes.len()).then_some(doc);
+                turn.batcher.send_base(channel, &Message::Piece { lane, bytes: piece }, ends, turn.cx);
+                if ends.is_some() {
                     if change.form != Form::Missing {
                         self.theirs.lost.remove(&doc);
                     }
@@ -249,14 +280,21 @@ impl Feed {
                 }
             }
             Payload::Changes(replay) => {
-                turn.batcher.date(doc, turn.cx);
-                while turn.batcher.batch_bytes() < piece_bytes
-                    && let Some(change) = replay.take()
-                {
+                let is_full = |batcher: &Batcher| match channel {
+                    Channel::Live => batcher.batch_bytes() >= piece_bytes,
+                    Channel::Bulk => batcher.has_bulk(),
+                };
+                while !is_full(turn.batcher) && !replay.is_done() {
+                    if channel == Channel::Live && turn.batcher.low_priority.is_in_transit(doc) {
+                        return Some(doc);
+                    }
                     // The other lane may have been at the same document.
-                    if !self.has(change.span()) {
-                        turn.batcher.push(turn.cx.network, doc, turn.cx.docs.name(doc), &change);
-                        self.note_change(change.span());
+                    let Some(change) = replay.take().filter(|change| !self.has(change.span())) else { continue };
+                    self.note_change(change.span());
+                    if channel == Channel::Bulk || turn.batcher.is_huge(&change, turn.cx.network) {
+                        turn.batcher.low_priority.push(doc, &change);
+                    } else {
+                        turn.batcher.push(doc, &change, turn.cx);
                     }
                 }
                 if turn.batcher.batch_bytes() >= piece_bytes {

@@ -60,6 +60,8 @@ pub struct Outcome {
 
 pub const BULK: Change = Change::Load(Load::Bulk);
 
+const TYPING: Change = Change::Load(Load::BulkAndTyping);
+
 impl Case {
     /// A minute of bulk, after ten seconds for the rate to be found.
     pub const fn bulk(link: LinkSpec, told_kbit: u32) -> Case {
@@ -169,6 +171,10 @@ pub fn all() -> Vec<(&'static str, Case)> {
         ("stream behind a download", bulk(CERTUS, 0).with(&[(0, Load(PEAK)), (10, Download)], 20, 320)),
         ("stream on 88 behind a download, queue of 30 s", bulk(BACKUP, 0).queue(secs(30)).with(&[(0, Load(PEAK)), (10, Download)], 60, 960)),
         ("stream, from 352 to 10", bulk(CERTUS, 0).with(&[(0, Load(PEAK)), (30, Link(const { link(10, 10, 1500) }))], 90, 390)),
+        ("typing beside bulk, 5% loss", bulk(lossy(0.05), 0).with(&[(0, TYPING)], 10, 310)),
+        ("typing beside bulk, from 20,000 to 88", bulk(STARLINK, 0).with(&[(0, TYPING), (10, Link(BACKUP))], 10, 220)),
+        ("typing beside bulk, from 352 to 2", bulk(CERTUS, 0).with(&[(0, TYPING), (10, Link(PAGER))], 10, 900)),
+        ("typing beside bulk, from 352 to 2, queue of 10 s", bulk(CERTUS, 0).queue(secs(10)).with(&[(0, TYPING), (10, Link(PAGER))], 10, 900)),
         ("idle", bulk(lossy(0.01), 0).with(&[], 300, 7500)),
     ]
 }

@@ -2,6 +2,7 @@
 
 use crate::fleet::{BASE, Fleet, STATION, secs};
 use crate::node::Load;
+use driftline_protocol::network::Channel;
 
 #[test]
 fn little_of_what_a_stranger_sends_is_read_and_its_link_begins_again_once_it_is_trusted() {
@@ -11,7 +12,7 @@ fn little_of_what_a_stranger_sends_is_read_and_its_link_begins_again_once_it_is_
     fleet.run_until(secs(10), Fleet::is_one_tree);
     let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
     [100, 2 << 20, 100].into_iter().for_each(|length| fleet.node_mut(1).send(now, link, length));
-    fleet.run_until(secs(120), |fleet| fleet.node(1).network.is_delivered(link));
+    fleet.run_until(secs(120), |fleet| fleet.node(1).network.undelivered(link, Channel::Live).is_empty());
     assert_eq!((fleet.node(0).received_bytes, fleet.parents_taken()), (100, 1));
 
     (0..2).for_each(|peer| fleet.give_roster(peer, 2));

@@ -2,12 +2,13 @@
 
 use driftline_protocol::config::Config;
 use driftline_protocol::identity::{Key, PeerId};
-use driftline_protocol::network::{Event, LinkId, Network};
+use driftline_protocol::network::{Channel, Event, LinkId, Network};
 use driftline_protocol::time::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const BEAT: Duration = Duration::from_millis(200);
+const TYPING_BEAT: Duration = Duration::from_secs(1);
 const HEADER_BYTES: usize = 12;
 const PIECE_BYTES: usize = 2500;
 
@@ -20,14 +21,19 @@ pub enum Load {
     Bulk,
     /// The same, a piece at a time, as replication pays off a backlog.
     Backlog,
+    /// The same as bulk, and beside it a small live message every second.
+    BulkAndTyping,
 }
 
 pub struct Neighbour {
     pub key: Key,
     pub upward: bool,
     pub local: bool,
-    sent: u32,
-    received: u32,
+    /// By channel.
+    sent: [u32; 2],
+    received: [u32; 2],
+    /// When the newest bulk that has come was sent.
+    newest_bulk: Time,
 }
 
 pub struct Node {
@@ -37,7 +43,7 @@ pub struct Node {
     pub received_bytes: usize,
     /// When the newest message from the parent was sent.
     pub newest_from_above: Time,
-    /// Of each message from another site.
+    /// Of each live message from another site.
     pub delays: Vec<Duration>,
     pub routed: Vec<(PeerId, Vec<u8>)>,
     beat_at: Time,
@@ -69,34 +75,49 @@ impl Node {
         }
         let is_beat = now >= self.beat_at;
         if is_beat {
-            self.beat_at = now + BEAT;
+            self.beat_at = now + if load == Load::BulkAndTyping { TYPING_BEAT } else { BEAT };
         }
-        for (&link, child) in self.neighbours.iter_mut().filter(|(_, it)| load == Load::Backlog && !it.upward) {
-            while self.network.room(link) > 0 {
-                self.network.send(link, child.next_message(now, PIECE_BYTES));
+        let pieces = match load {
+            Load::Backlog => Some(Channel::Live),
+            Load::BulkAndTyping => Some(Channel::Bulk),
+            _ => None,
+        };
+        for (&link, child) in self.neighbours.iter_mut().filter(|(_, it)| !it.upward) {
+            let Some(channel) = pieces else { break };
+            while self.network.room(link, channel) > 0 {
+                self.network.send(link, channel, child.next_message(now, channel, PIECE_BYTES));
             }
-            self.network.wake_on_room(link);
+            self.network.wake_on_room(link, channel);
         }
         for (&link, neighbour) in self.neighbours.iter_mut().filter(|_| is_beat || load == Load::Bulk) {
-            let room = self.network.room(link);
+            let room = self.network.room(link, Channel::Live);
             let length = match load {
                 Load::Stream(bytes) if room > 0 => Some(if neighbour.upward { HEADER_BYTES } else { bytes }),
                 Load::Bulk if !neighbour.upward => Some(room).filter(|&room| room > 0),
+                Load::BulkAndTyping if !neighbour.upward => Some(HEADER_BYTES),
                 _ => None,
             };
             if let Some(length) = length {
-                self.network.send(link, neighbour.next_message(now, length));
+                self.network.send(link, Channel::Live, neighbour.next_message(now, Channel::Live, length));
             }
             if load == Load::Bulk && !neighbour.upward {
-                self.network.wake_on_room(link);
+                self.network.wake_on_room(link, Channel::Live);
             }
         }
         self.network.transmit(now, out);
-        self.network.deadline().min(if matches!(load, Load::Stream(_)) { self.beat_at } else { Time::NEVER })
+        self.network.deadline().min(if matches!(load, Load::Stream(_) | Load::BulkAndTyping) {
+            self.beat_at
+        } else {
+            Time::NEVER
+        })
     }
 
     pub fn send(&mut self, now: Time, link: LinkId, length: usize) {
-        self.network.send(link, self.neighbours.get_mut(&link).unwrap().next_message(now, length));
+        self.network.send(
+            link,
+            Channel::Live,
+            self.neighbours.get_mut(&link).unwrap().next_message(now, Channel::Live, length),
+        );
     }
 
     fn handle(&mut self, now: Time, event: Event) {
@@ -104,20 +125,28 @@ impl Node {
             Event::Up { link, key, local, upward } => {
                 assert!(!upward || self.parent().is_none(), "two parents");
                 assert!(self.neighbours.values().all(|neighbour| neighbour.key != key), "two links to one peer");
-                self.neighbours.insert(link, Neighbour { key, upward, local, sent: 0, received: 0 });
+                self.neighbours.insert(
+                    link,
+                    Neighbour { key, upward, local, sent: [0; 2], received: [0; 2], newest_bulk: Time::default() },
+                );
                 self.parents_taken += usize::from(upward);
             }
             Event::Down { link } => assert!(self.neighbours.remove(&link).is_some()),
-            Event::Message { link, bytes } => {
+            Event::Message { link, channel, bytes } => {
                 let neighbour = self.neighbours.get_mut(&link).expect("a message on a link that is not up");
                 let sent_at = Time { micros: u64::from_le_bytes(bytes[4..HEADER_BYTES].try_into().unwrap()) };
-                assert!(bytes == message(neighbour.received, sent_at, bytes.len()), "lost, repeated or damaged");
-                neighbour.received += 1;
+                let number = neighbour.received[channel as usize];
+                assert!(bytes == message(number, sent_at, bytes.len()), "lost, repeated or damaged");
+                neighbour.received[channel as usize] += 1;
+                match channel {
+                    Channel::Live => assert!(sent_at >= neighbour.newest_bulk, "bulk overtook a live message"),
+                    Channel::Bulk => neighbour.newest_bulk = sent_at,
+                }
                 self.received_bytes += bytes.len();
                 if neighbour.upward {
                     self.newest_from_above = sent_at;
                 }
-                if !neighbour.local {
+                if !neighbour.local && channel == Channel::Live {
                     self.delays.push(now - sent_at);
                 }
             }
@@ -127,9 +156,9 @@ impl Node {
 }
 
 impl Neighbour {
-    fn next_message(&mut self, now: Time, length: usize) -> Vec<u8> {
-        self.sent += 1;
-        message(self.sent - 1, now, length)
+    fn next_message(&mut self, now: Time, channel: Channel, length: usize) -> Vec<u8> {
+        self.sent[channel as usize] += 1;
+        message(self.sent[channel as usize] - 1, now, length)
     }
 }
 

@@ -65,12 +65,25 @@ fn a_backup_with_a_long_route_is_not_overfilled_again_and_again() {
     }
 }
 
-/// The stream is in order, so what had set out when the link failed over has to cross the slow one first.
+/// A stream is in order, so what had set out when the link failed over has to cross the slow one first.
 #[test]
 fn late_answers_do_not_put_ever_more_ahead_of_an_edit() {
     check("from 20,000 to 88", |outcome| outcome.longest_delay < secs(110));
     check("from 352 to 2", |outcome| outcome.longest_delay < secs(660));
     check("from 352 to 2, queue of 10 s", |outcome| outcome.longest_delay < secs(480));
+}
+
+#[test]
+fn typing_overtakes_bulk_that_had_set_out_before_a_failover() {
+    check("typing beside bulk, from 20,000 to 88", |outcome| outcome.kbit > 60.0 && outcome.longest_delay < secs(15));
+    for name in ["typing beside bulk, from 352 to 2", "typing beside bulk, from 352 to 2, queue of 10 s"] {
+        check(name, |outcome| outcome.longest_delay < secs(60));
+    }
+}
+
+#[test]
+fn bulk_fills_a_lossy_link_and_holds_up_no_typing() {
+    check("typing beside bulk, 5% loss", |outcome| fills(352.0)(outcome) && outcome.median_delay < ms(600));
 }
 
 #[test]

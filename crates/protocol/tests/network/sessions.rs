@@ -4,6 +4,7 @@ use crate::figures::{PEAK, quantile, resumption, transfer};
 use crate::fleet::{BASE, Fleet, SHIP, STATION, Site, key, ms, secs};
 use crate::node::Load;
 use driftline_protocol::identity::PeerId;
+use driftline_protocol::network::Channel;
 use rand::Rng;
 
 fn base_and_ship(load: Load) -> Fleet {
@@ -49,7 +50,7 @@ fn a_huge_message_survives_loss_reordering_and_repeats() {
     fleet.jitter = ms(20);
     let (now, (link, _)) = (fleet.now, fleet.node(1).parent().unwrap());
     fleet.node_mut(1).send(now, link, BYTES);
-    fleet.run_until(secs(300), |fleet| fleet.node(1).network.is_delivered(link));
+    fleet.run_until(secs(300), |fleet| fleet.node(1).network.undelivered(link, Channel::Live).is_empty());
     assert_eq!(fleet.node(0).received_bytes, BYTES);
 }
 
@@ -120,7 +121,7 @@ fn a_silent_link_has_no_room_and_holds_little() {
         assert!(payload(&fleet) - before < 20_000);
         for network in [0, 1].map(|peer| &fleet.node(peer).network) {
             let link = network.links(fleet.now)[0].link;
-            assert!(!network.is_alive(link) && network.room(link) == 0);
+            assert!(!network.is_alive(link) && network.room(link, Channel::Live) == 0);
             assert_eq!(network.contact().len(), 1);
         }
     }
@@ -170,7 +171,7 @@ fn damaged_packets_never_panic() {
         let (now, from) = (fleet.now, round % 4);
         let mut packets = Vec::new();
         let network = &mut fleet.node_mut(from).network;
-        network.links(now).iter().for_each(|status| network.send(status.link, vec![round as u8; 40]));
+        network.links(now).iter().for_each(|status| network.send(status.link, Channel::Live, vec![round as u8; 40]));
         network.advance(now + secs(60));
         network.transmit(now + secs(60), |to, bytes| packets.push((crate::fleet::peer_of(to), bytes)));
         for (to, packet) in packets {

@@ -7,6 +7,7 @@ use super::Coder;
 const NARROWEST: u64 = 1 << 32;
 
 /// The writing end of a range coder.
+#[derive(Clone)]
 pub struct Writer {
     bytes: Vec<u8>,
     low: u64,

@@ -14,6 +14,7 @@ mod limits;
 mod lost_council;
 mod lost_cut;
 mod mending;
+mod priority;
 mod promises;
 mod reach;
 mod reports;

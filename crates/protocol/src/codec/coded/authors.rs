@@ -34,7 +34,7 @@ pub struct Author {
     pub skipped: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Authors {
     /// Each with the number of changes that there had been at its last.
     authors: Vec<(Author, u32)>,

@@ -7,7 +7,7 @@ use super::places::{Landmarks, Places};
 use super::streams::StreamTable;
 use crate::codec::Allowance;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct CodingContext {
     /// The memory that a reader may still fill from this batch. A change can cost less than a bit, so the bytes alone
     /// are no bound.
@@ -31,7 +31,7 @@ pub struct Doc {
     pub(super) landmarks: Landmarks,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ChangeOdds {
     pub(super) doc: Table<3>,
     pub(super) doc_number: Magnitudes,
@@ -44,7 +44,7 @@ pub struct ChangeOdds {
     pub(super) more_edits: Magnitudes,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct EditOdds {
     pub(super) moves: [[Table<6>; 8]; 8],
     pub(super) anchored: Odds,

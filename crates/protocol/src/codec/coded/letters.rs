@@ -26,6 +26,7 @@ impl Typed {
     }
 }
 
+#[derive(Clone)]
 pub struct Letters {
     /// A byte (8 bits), how sure it is (2), and more of its context's hash (6).
     guesses: Box<[u16; 1 << GUESS_BITS]>,

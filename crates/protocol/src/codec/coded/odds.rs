@@ -68,7 +68,7 @@ impl<const N: usize> Table<N> {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Magnitudes {
     short: Table<16>,
     leading: [Table<4>; 16],
@@ -94,7 +94,7 @@ impl NumberModel for Magnitudes {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Offsets {
     below: Odds,
     down: Magnitudes,

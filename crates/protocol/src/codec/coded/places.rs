@@ -44,7 +44,7 @@ pub enum PlaceKind {
     RestOfRange,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Places {
     how: [[Table<6>; 4]; 5],
     near_caret: [Offsets; 2],

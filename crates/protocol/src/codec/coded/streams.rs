@@ -18,7 +18,7 @@ pub struct KnownStream {
     pub doc: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StreamTable {
     pub slots: Vec<KnownStream>,
     slot_of: FxHashMap<StreamId, u16>,

@@ -1,4 +1,4 @@
-//! A session gives two neighbours one reliable, ordered stream of messages each way.
+//! A session gives two neighbours two reliable, ordered streams of messages each way: the [`Channel`]s.
 //!
 //! It survives any outage: nothing times out, and since [`Session::room`] closes when acknowledgements stop, little is
 //! held meanwhile. It ends only when one end says so, or restarts.
@@ -7,18 +7,20 @@ mod collapse;
 mod congestion;
 mod growth;
 mod inbox;
+mod incoming;
 mod lane;
 mod liveness;
 mod mtu;
 mod outbox;
+mod outgoing;
 mod pace;
 mod parity;
 mod path;
 mod rtt;
 mod terms;
 
-pub use inbox::{Garbled, ReadAccess, Reader};
-pub use lane::Lane;
+pub use incoming::{Garbled, ReadAccess, Reader};
+pub use lane::{Channel, Lane};
 pub use pace::{Pacer, TurnLength};
 pub use terms::Terms;
 
@@ -33,6 +35,7 @@ use mtu::Mtu;
 use outbox::{Feedback, Outbox};
 use parity::{Guard, even_share};
 use rtt::Rtt;
+use std::ops::Range;
 use std::time::Duration;
 
 /// An acknowledgement of its own costs as much as some twenty edits, so it waits for a packet to ride on.
@@ -151,8 +154,9 @@ impl Session {
         self.liveness.is_suspect() && self.liveness.is_overdue()
     }
 
-    pub fn is_delivered(&self) -> bool {
-        self.outbox.is_delivered()
+    /// The stretch of that stream which the other end has yet to read.
+    pub fn undelivered(&self, channel: Channel) -> Range<u64> {
+        self.outbox.stream(channel).undelivered()
     }
 
     /// Whether some of what the other end sent was thrown away unread, as all that follows it will be.
@@ -222,33 +226,33 @@ impl Session {
     }
 
     pub fn is_backlogged(&self) -> bool {
-        !self.liveness.is_stalled() && self.outbox.is_ready(self.window_bytes)
+        self.ready_channel().is_some()
+    }
+
+    /// That of the next packet of data, if only the pace holds it back.
+    pub fn ready_channel(&self) -> Option<Channel> {
+        self.outbox.ready_channel(self.window_bytes).filter(|_| !self.liveness.is_stalled())
     }
 
     /// So much is waiting that messages which can be repeated later should not join it.
     pub fn is_congested(&self) -> bool {
-        self.outbox.queued_bytes() > self.congestion_bytes()
+        self.outbox.stream(Channel::Live).queued_bytes() > self.congestion_bytes()
     }
 
     pub fn congestion_bytes(&self) -> u64 {
         CONGESTED_BYTES.min(CONGESTED_SECONDS * self.bytes_per_second())
     }
 
-    /// Where the last message ends in the outgoing stream.
-    pub fn stream_end(&self) -> u64 {
-        self.outbox.end()
-    }
-
-    /// Whether the stream has set out as far as that.
+    /// Whether the live stream has set out as far as that.
     pub fn has_sent(&self, offset: u64) -> bool {
-        offset <= self.outbox.fresh_offset()
+        offset <= self.outbox.stream(Channel::Live).fresh_offset()
     }
 
     pub fn send(&mut self, lane: Lane, message: &[u8], traffic: &mut Traffic) {
         let framed_bytes = self.outbox.push(lane, message);
         if !self.local {
             *match lane {
-                Lane::Payload => &mut traffic.payload,
+                Lane::Payload(_) => &mut traffic.payload,
                 Lane::Routed => &mut traffic.routed,
                 Lane::Tree => &mut traffic.tree,
             } += framed_bytes;
@@ -269,18 +273,23 @@ impl Session {
     }
 
     /// It opens only when the queue is down to its last packet and a turn's worth, so that messages are not cut small.
-    pub fn has_room(&self) -> bool {
+    /// Bulk that waits takes no room from what is live.
+    pub fn has_room(&self, channel: Channel) -> bool {
+        let queued_bytes = match channel {
+            Channel::Live => self.outbox.stream(channel).queued_bytes(),
+            Channel::Bulk => self.outbox.queued_bytes(),
+        };
         let is_doubtful = self.liveness.is_overdue() && self.outbox.flight_bytes() > 2 * TAIL_BYTES;
         let enough_bytes =
             MAX_PACKET_BYTES as u64 + self.congestion.pacer.bytes_in(self.congestion.turn).min(self.window_bytes / 2);
-        !self.liveness.is_suspect() && !is_doubtful && self.outbox.queued_bytes() < enough_bytes
+        !self.liveness.is_suspect() && !is_doubtful && queued_bytes < enough_bytes
     }
 
     /// Bytes worth queueing, given this session's share of the site's link.
-    pub fn room(&self, share_bytes_per_second: u64) -> usize {
+    pub fn room(&self, channel: Channel, share_bytes_per_second: u64) -> usize {
         let rate =
             if self.local { self.bytes_per_second() } else { self.bytes_per_second().min(share_bytes_per_second) };
-        if self.has_room() {
+        if self.has_room(channel) {
             (rate / 5).min(self.window_bytes / 2).clamp(QUEUE_BYTES.0, QUEUE_BYTES.1) as usize
         } else {
             0
@@ -396,12 +405,14 @@ impl Session {
         // Parities spare a lost packet its round trip, but a long transfer is better off with their share of the link.
         let is_hurried = self.guard.is_hurried(now);
         let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
-        let is_guarded = has_data && !self.local && is_worth_it;
+        let channel = self.ready_channel().filter(|_| has_data).unwrap_or(Channel::Live);
+        let is_guarded = has_data && channel == Channel::Live && !self.local && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };
-        let fresh = self.outbox.fresh_offset();
-        let offset = if has_data { self.outbox.next_offset() - repeated } else { fresh };
-        let data = is_numbered.then(|| Data { urgency, number: self.outbox.next_number(), offset, bytes: &[] });
-        let waiting = if has_data { self.outbox.queued_bytes() + repeated } else { 0 };
+        let (fresh, next) = (self.outbox.stream(channel).fresh_offset(), self.outbox.stream(channel).next_offset());
+        let (content, offset) = (self.outbox.content(channel), if has_data { next - repeated } else { fresh });
+        let data =
+            is_numbered.then(|| Data { urgency, content, number: self.outbox.next_number(), offset, bytes: &[] });
+        let waiting = if has_data { self.outbox.stream(channel).queued_bytes() + repeated } else { 0 };
         let mut packet = Vec::with_capacity(MAX_PACKET_BYTES.min(HEADER_ROOM_BYTES + waiting as usize));
         Segment { session: self.id, ack: self.inbox.acknowledge(now), data }.encode(&mut packet);
         *if has_data { &mut traffic.headers } else { &mut traffic.keepalive } += (packet.len() + OVERHEAD_BYTES) as u64;
@@ -410,7 +421,7 @@ impl Session {
             // Whether the other end is there must not hang on how wide the path is.
             let mut packet_bytes = if urgency != Urgency::Ordinary || self.liveness.is_overdue() {
                 NARROW_PACKET_BYTES
-            } else if self.outbox.next_offset() < fresh {
+            } else if next < fresh {
                 self.mtu.resent_packet_bytes()
             } else {
                 self.mtu.packet_bytes(now)
@@ -419,12 +430,12 @@ impl Session {
             if is_guarded && !self.congestion.has_backlog(now) {
                 packet_bytes = packet.len() + even_share(waiting as usize, packet_bytes.saturating_sub(packet.len()));
             }
-            let carried = self.outbox.fill(now, &mut packet, packet_bytes, repeated);
+            let carried = self.outbox.fill(now, channel, &mut packet, packet_bytes, repeated);
             traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;
             let covered = if is_hurried { carried } else { fresh..carried.end };
             if is_guarded && !covered.is_empty() {
-                self.guard.cover(now, covered, self.outbox.queued_bytes() == 0);
+                self.guard.cover(now, covered, self.outbox.stream(channel).queued_bytes() == 0);
             }
         } else if is_numbered {
             self.outbox.record_ping(now);

@@ -1,0 +1,98 @@
+//! The two ends of one of a link's channels: its codecs, which lean on all that the channel has carried.
+//!
+//! Live messages overtake bulk, so each channel needs its own. Those for bulk begin as copies of the live ones, which spares
+//! them learning names and habits again, and are dropped when there is no more bulk.
+
+use super::access::DocAccess;
+use super::context::LinkContext;
+use super::dates::{DateReader, DateWriter};
+use super::message::{CHANGES, Message};
+use crate::change::{Change, DocId};
+use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, VersionDecoder, VersionEncoder};
+use crate::network::{Channel, LinkId, Network};
+
+use crate::store;
+use crate::time::Time;
+use std::time::Duration;
+
+/// Gathers changes into a batch. Any other message goes after that, so the neighbour hears all in the order given.
+#[derive(Clone)]
+pub struct ChannelWriter {
+    link: LinkId,
+    channel: Channel,
+    changes: ChangeEncoder,
+    pub cuts: VersionEncoder,
+    dates: DateWriter,
+}
+
+impl ChannelWriter {
+    pub fn live(now: Time, link: LinkId, coding: Coding) -> ChannelWriter {
+        let (changes, cuts, dates) = (ChangeEncoder::new(coding), VersionEncoder::new(), DateWriter::new(now));
+        ChannelWriter { link, channel: Channel::Live, changes, cuts, dates }
+    }
+
+    /// Has the neighbour copy its reader at the same point.
+    pub fn begin_bulk(&mut self, network: &mut Network) -> ChannelWriter {
+        self.send(&Message::BeginBulk, network);
+        ChannelWriter { channel: Channel::Bulk, ..self.clone() }
+    }
+
+    /// Must come before any change or base of this document, so that the neighbour can tell when it was edited.
+    pub fn date(&mut self, doc: DocId, tolerance: Duration, cx: &mut LinkContext) {
+        if self.dates.is_tick_overdue(cx.now) {
+            self.flush(cx.network);
+        }
+        if self.changes.is_empty() {
+            self.dates.tick_if_due(cx.now);
+        }
+        self.dates.note(doc, &cx.docs, tolerance);
+    }
+
+    /// If the batch would unpack to more than the neighbour takes, what it has so far leaves first.
+    pub fn push(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
+        if self.changes.unpacked_bytes() + change.unpacked_bytes() > cx.docs.thresholds().limits.unpacked_batch_bytes {
+            self.flush(cx.network);
+        }
+        self.changes.push(doc, cx.docs.name(doc), change);
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
+    }
+
+    /// Sends the batch, if there is one.
+    pub fn flush(&mut self, network: &mut Network) {
+        if !self.changes.is_empty() {
+            let batch = [&[CHANGES][..], &self.changes.finish()].concat();
+            self.transmit(batch, network);
+        }
+    }
+
+    /// Returns its size.
+    pub fn send(&mut self, message: &Message, network: &mut Network) -> usize {
+        self.flush(network);
+        self.transmit(store::encode(message), network)
+    }
+
+    fn transmit(&mut self, bytes: Vec<u8>, network: &mut Network) -> usize {
+        let len = bytes.len();
+        self.dates.unsent.drain(..).chain([bytes]).for_each(|bytes| network.send(self.link, self.channel, bytes));
+        len
+    }
+}
+
+#[derive(Clone)]
+pub struct ChannelReader {
+    pub changes: ChangeDecoder,
+    pub cuts: VersionDecoder,
+    pub dates: DateReader,
+    /// The subscription that its documents answer. Bulk for an old one may still come after the next has begun.
+    pub serial: u32,
+}
+
+impl ChannelReader {
+    pub fn new(docs: &DocAccess) -> ChannelReader {
+        let changes = ChangeDecoder::new(docs.thresholds().limits.unpacked_batch_bytes);
+        ChannelReader { changes, cuts: VersionDecoder::new(), dates: DateReader::new(docs.now()), serial: 0 }
+    }
+}

@@ -1,0 +1,104 @@
+//! What someone is waiting for passes whatever else a link has to carry.
+
+use driftline_lab::fleet::{Crowding, Fleet, Plan};
+use driftline_protocol::config::Thresholds;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
+
+const SHORE: usize = 0;
+const SHIP: usize = 3;
+
+/// Three bases, and a ship on a link of 352 kbit/s.
+fn fleet() -> Fleet {
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], "Day 1.") });
+    set_rate(&mut fleet, 352);
+    fleet.settle();
+    fleet
+}
+
+fn set_rate(fleet: &mut Fleet, kbit: u32) {
+    fleet.crowd(SHIP, Crowding { kbit, queue: Duration::from_secs(10), transfers: [false; 2] });
+}
+
+/// Text that does not compress, in documents of their own.
+fn import(fleet: &mut Fleet, peer: usize, documents: usize, bytes: usize) {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for number in 0..documents {
+        let (doc, text) = (number.to_string(), String::from_iter((0..bytes).map(|_| rng.random_range('!'..='~'))));
+        fleet.create(peer, &doc);
+        let empty = fleet.read(peer, &doc).unwrap();
+        fleet.append_to(peer, &empty, &text);
+        // As long as the two syncs take. An import waits for each answer.
+        fleet.run_for(Duration::from_millis(4));
+    }
+}
+
+#[track_caller]
+fn assert_typing_shows_within(fleet: &mut Fleet, [author, reader]: [usize; 2], limit: Duration) {
+    let words = format!(" Man overboard at {:?}.", fleet.elapsed());
+    fleet.append(author, &words);
+    fleet.run_for(limit);
+    assert!(fleet.text(reader).contains(&words), "it takes over {limit:?}");
+}
+
+/// Again and again, for the first ten seconds.
+fn typing_passes_an_import(documents: usize, bytes: usize, [author, reader]: [usize; 2]) {
+    let mut fleet = fleet();
+    fleet.toggle_watch(reader, Fleet::LOG, true);
+    fleet.run_for(Duration::from_secs(3));
+    import(&mut fleet, author, documents, bytes);
+    for _ in 0..10 {
+        assert_typing_shows_within(&mut fleet, [author, reader], Duration::from_secs(1));
+    }
+    let last = fleet.read(reader, &(documents - 1).to_string());
+    assert!(last.is_none_or(|it| it.text.is_empty()), "the import was over too soon");
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_to_a_document_that_a_ship_has_open_passes_an_import() {
+    typing_passes_an_import(500, 4000, [SHORE, SHIP]);
+}
+
+#[test]
+fn typing_on_a_ship_passes_its_own_import() {
+    typing_passes_an_import(500, 4000, [SHIP, SHORE]);
+}
+
+#[test]
+fn typing_passes_one_huge_change() {
+    typing_passes_an_import(1, 1_000_000, [SHORE, SHIP]);
+    typing_passes_an_import(1, 1_000_000, [SHIP, SHORE]);
+}
+
+#[test]
+fn an_edit_passes_what_had_set_out_before_a_steep_failover() {
+    let mut fleet = fleet();
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(Duration::from_secs(60));
+    import(&mut fleet, SHORE, 500, 4000);
+    fleet.run_for(Duration::from_secs(15));
+    set_rate(&mut fleet, 2);
+    for _ in 0..10 {
+        assert_typing_shows_within(&mut fleet, [SHORE, SHIP], Duration::from_secs(60));
+    }
+    set_rate(&mut fleet, 352);
+    fleet.settle();
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_paste_that_goes_as_bulk_does_not_pass_the_keystroke_that_it_follows() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3], "Day 1.") });
+    fleet.settle();
+    for _ in 0..20 {
+        // The first paste opens the bulk channel. The keystroke then waits for its batch, and the second paste does not.
+        import(&mut fleet, SHIP, 1, 900);
+        fleet.append(SHIP, "!");
+        fleet.append(SHIP, &"paste ".repeat(150));
+        fleet.run_for(Duration::from_secs(5));
+    }
+    fleet.settle();
+    fleet.assert_promises_kept();
+}

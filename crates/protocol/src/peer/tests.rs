@@ -8,6 +8,7 @@ use crate::api::{Request, RequestId};
 use crate::identity::{Invitation, PeerId};
 use crate::ledger::tests::{profile, remove, revoke};
 use crate::ledger::{Founder, Motion, Policy, Position};
+use crate::network::Channel;
 use crate::store::MemoryDisk;
 use crate::store::Store;
 use crate::time::Wall;
@@ -84,7 +85,7 @@ impl Site {
                 let kind = if rng.random_bool(0.2) { 0xff } else { rng.random_range(0..13) };
                 let (len, most) = (rng.random_range(0..40), [1, 3, 0x7f, 0xff][rng.random_range(0..4)]);
                 let body = (0..len).map(|_| rng.random_range(0..=most));
-                network.send(link.id(), std::iter::once(kind).chain(body).collect());
+                network.send(link.id(), Channel::Live, std::iter::once(kind).chain(body).collect());
             }
             self.run_for(Duration::from_secs(3));
         }
@@ -156,7 +157,7 @@ fn a_strangers_subscription_is_never_decoded() {
     let Peer { links, network, .. } = &mut site.peers[stranger];
     // Decoding this would show that it is garbage, and end the link.
     let (link, subscription) = (links.iter().next().unwrap().id(), vec![5, 0xff, 0xff, 0xff]);
-    network.send(link, subscription);
+    network.send(link, Channel::Live, subscription);
     site.run_for(Duration::from_secs(5));
     assert_eq!(site.peers[stranger].links.iter().next().unwrap().id(), link);
 }
@@ -195,7 +196,7 @@ fn a_revoked_key_that_keeps_asking_to_return_adds_nothing_to_the_ledger() {
     for _ in 0..20 {
         let Peer { links, network, .. } = &mut site.peers[ROGUE];
         let request_to_return = vec![2];
-        network.send(links.iter().next().unwrap().id(), request_to_return);
+        network.send(links.iter().next().unwrap().id(), Channel::Live, request_to_return);
         site.run_for(Duration::from_secs(1));
     }
     assert_eq!(site.peers[0].replica.documents.progress.read(), before);

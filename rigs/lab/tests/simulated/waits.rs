@@ -198,8 +198,8 @@ fn a_last_member_that_cannot_admit_those_who_hold_the_cut_does_not_ask_for_them(
     }
 }
 
-#[test]
-fn a_motion_that_is_behind_a_long_transfer_says_so() {
+/// The base, and a ship that has made a motion while a paste is crossing its link.
+fn motion_during_a_long_transfer(is_open: bool) -> (Fleet, [usize; 2]) {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 2], ..Plan::new(&[0, 1], "wind 40 kn") });
     let [base, ship] = [0, 1];
     fleet.agree(base, Order::SetVoters(vec![base]));
@@ -208,10 +208,24 @@ fn a_motion_that_is_behind_a_long_transfer_says_so() {
     let noise = (0..8000u32).filter_map(|at| char::from_u32(0x4e00 + at * at % 19_997));
     fleet.append(base, &String::from_iter(noise));
     fleet.start(ship);
+    fleet.toggle_watch(ship, Fleet::LOG, is_open);
     fleet.run_for(LONG_WAIT / 30);
     fleet.order(ship, Order::Invite(ship));
     fleet.run_for(LONG_WAIT / 30);
+    assert_eq!(fleet.text(ship), "wind 40 kn");
+    (fleet, [base, ship])
+}
+
+#[test]
+fn a_motion_that_is_behind_a_long_transfer_says_so() {
+    let (mut fleet, [base, ship]) = motion_during_a_long_transfer(true);
     assert_eq!(fleet.waits(ship, Work::Motion), [(Cause::CatchingUp { documents: 1 }, vec![base])]);
+}
+
+#[test]
+fn a_motion_passes_a_long_transfer_that_nobody_is_waiting_for() {
+    let (fleet, [_, ship]) = motion_during_a_long_transfer(false);
+    assert!(!fleet.has_pending_orders(ship));
 }
 
 #[test]

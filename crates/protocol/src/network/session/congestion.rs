@@ -35,6 +35,8 @@ const CLOCK_NOISE: Duration = Duration::from_millis(20);
 const PACKETS_PER_TALLY: u32 = 24;
 /// In thousandths: how much more than usual must be lost, in two tallies in a row, to reduce the rate.
 const HEAVY_LOSS: u32 = 125;
+/// More than this is never taken for usual. Else a session that sends three times what its link carries would get used to that.
+const MOST_USUAL_LOSS: u32 = 150;
 
 /// What happens during about one round trip.
 #[derive(Default)]
@@ -290,7 +292,7 @@ impl Congestion {
             return Some((Signal::Overflow, self.last_round.sent_from, self.last_round.delivery_rate));
         }
         let share = self.loss.tally(feedback)?;
-        if share <= self.loss.usual * 3 / 2 + HEAVY_LOSS {
+        if share <= self.loss.usual.min(MOST_USUAL_LOSS) * 3 / 2 + HEAVY_LOSS {
             (self.loss.usual, self.loss.heavy_since) = ((7 * self.loss.usual + share) / 8, None);
             return None;
         }

@@ -426,6 +426,10 @@ impl Session {
             } else {
                 self.mtu.packet_bytes(now)
             };
+            // A live message may have to wait for this packet, which on a trickle should not take many seconds.
+            if channel == Channel::Bulk {
+                packet_bytes = packet_bytes.min((self.capacity() as usize).max(NARROW_PACKET_BYTES));
+            }
             // Behind a backlog more keeps coming, and fills them all.
             if is_guarded && !self.congestion.has_backlog(now) {
                 packet_bytes = packet.len() + even_share(waiting as usize, packet_bytes.saturating_sub(packet.len()));

@@ -96,7 +96,7 @@ impl Network {
 
     /// A peer that is catching up is a poor parent, and says so to those that ask.
     pub fn set_catch_up(&mut self, catch_up: CatchUp) {
-        self.upkeep.catch_up = catch_up;
+        self.neighbours.is_behind = catch_up == CatchUp::FarBehind;
     }
 
     /// Takes a packet that the transport has proved to be from that key.

@@ -34,6 +34,8 @@ pub struct Neighbours {
     pub topology: Topology,
     pub links: Links,
     pub branch: Branch,
+    /// Edits would wait at this peer, until it has caught up.
+    pub is_behind: bool,
     parent: Option<LinkId>,
     /// The branch is out of date.
     is_reshaped: bool,
@@ -59,6 +61,7 @@ impl Neighbours {
             branch: Branch::new(now, &topology),
             topology,
             links: Links::new(config.profile.caps()[0]),
+            is_behind: false,
             parent: None,
             is_reshaped: true,
             upkeep_at: now,
@@ -84,7 +87,7 @@ impl Neighbours {
             session: &link.session,
             is_crowded: link.advice.as_ref().is_some_and(|advice| advice.should_leave),
         });
-        Place { topology: &self.topology, branch: &self.branch, parent }
+        Place { topology: &self.topology, branch: &self.branch, parent, is_behind: self.is_behind }
     }
 
     pub fn remote_children(&self) -> usize {

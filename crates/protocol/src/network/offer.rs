@@ -50,8 +50,10 @@ pub struct Offer {
     pub lineage: Lineage,
     /// Of its roster.
     pub epoch: u64,
-    /// It has been in the fleet for a while and has caught up, so edits would not wait at it.
+    /// It has been in the fleet for a while, so it is likely to stay.
     pub is_settled: bool,
+    /// Edits would wait at it, until it has caught up.
+    pub is_behind: bool,
     /// How much later than a sound peer it may answer.
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.
@@ -63,6 +65,6 @@ pub struct Offer {
 impl Offer {
     /// Whether edits would pass its maker without waiting.
     pub fn keeps_up(&self) -> bool {
-        self.is_settled && self.lag <= ON_TIME
+        self.is_settled && !self.is_behind && self.lag <= ON_TIME
     }
 }

@@ -56,7 +56,6 @@ pub struct Upkeep {
     pub gauge: Gauge,
     /// While this peer is the root of a tree of several sites.
     pub watch: Option<(LoadMeter, Surveyor)>,
-    pub catch_up: CatchUp,
     rng: SmallRng,
 }
 
@@ -70,7 +69,6 @@ impl Upkeep {
             crew: Crew::default(),
             gauge: Gauge::new(now),
             watch: None,
-            catch_up: CatchUp::Done,
             rng,
         }
     }
@@ -184,7 +182,8 @@ impl Upkeep {
             let offer = Offer {
                 lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
-                is_settled: neighbours.branch.is_settled(now, &neighbours.topology) && self.catch_up == CatchUp::Done,
+                is_settled: neighbours.branch.is_settled(now, &neighbours.topology),
+                is_behind: neighbours.is_behind,
                 lag: neighbours.own_lag(),
                 is_full: neighbours.is_full_for(&from),
                 mates_served: place.is_gateway().then(|| place.mates_served()),

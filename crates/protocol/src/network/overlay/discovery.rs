@@ -18,6 +18,7 @@ const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 /// Keeps the transport's connection to the spare open.
 const SPARE_GAP_MILLIS: u64 = 100_000;
 const SECOND_TRY: Duration = Duration::from_millis(100);
+const ROLL_CALL_SITES: usize = 3;
 const SWEEP_GAP: Duration = Duration::from_millis(2500);
 /// For this long into the outage of a busy link, people are likely to be waiting for its end.
 const AWAITED_FOR: Duration = Duration::from_secs(3600);
@@ -71,6 +72,7 @@ pub struct Discovery {
     /// The first candidate has not answered, so more may have failed than the parent. Asks one peer of each site.
     sweep: Retry,
     candidates: Retry,
+    roll_call: Retry,
     spare: Retry,
     search: Retry,
     /// Asks again after an offer that waits to be taken.
@@ -119,6 +121,7 @@ impl Discovery {
             Some(since) => {
                 self.ask_mates(&mut round, since);
                 self.ask_candidates(&mut round, since, offers.has_senior_mate(place));
+                self.call_roll(&mut round, since);
             }
             None if place.topology.me().is_some() => {
                 self.find_other_gateways(&mut round);
@@ -189,6 +192,23 @@ impl Discovery {
         let others = candidates.filter(|&key| key != first);
         if others.clone().next().is_some() && round.is_due(&mut self.candidates, in_turn) {
             round.solicit_in_turn(others, 1, self.candidates.turn);
+        }
+    }
+
+    /// The site's link works, yet no candidate will do, as when the fleet has split. So each site is asked once, best first.
+    /// The fragments then gather under the same few, and sites that are alone hear of them.
+    fn call_roll(&mut self, round: &mut Round<'_>, since: Time) {
+        let (place, topology) = (round.place, round.place.topology);
+        if !place.branch.spans_sites() {
+            return;
+        }
+        let mut sites = Vec::from_iter(topology.members().iter().filter(|it| it.has_address && !topology.is_mate(it)));
+        sites.dedup_by_key(|member| member.site);
+        let is_begun = self.roll_call.last_at.is_some_and(|at| at >= since);
+        let is_done = is_begun && (self.roll_call.turn + 1) * ROLL_CALL_SITES >= sites.len();
+        if !is_done && round.is_due(&mut self.roll_call, backoff(since, 2500, 400, 400)) {
+            let next = sites.iter().skip(self.roll_call.turn * ROLL_CALL_SITES).take(ROLL_CALL_SITES);
+            round.targets.extend(next.filter(|member| is_outside(place, member)).map(|member| member.key));
         }
     }
 

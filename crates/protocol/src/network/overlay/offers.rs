@@ -203,7 +203,7 @@ impl Offers {
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
         } else {
-            return (lineage.tree.root == ours.root && is_better_place(now, place, heard))
+            return (lineage.tree.root == ours.root && is_better_place(place, heard))
                 .then(|| MATE + detour(place, heard));
         };
         Some(wait + self.flaws(place, heard) + detour(place, heard))
@@ -232,7 +232,7 @@ fn flaw(applies: bool, wait: Duration) -> Duration {
 
 /// Within one tree only a gateway moves: beneath another gateway of its site, to a site that the plan prefers, or away
 /// from a slow parent.
-fn is_better_place(now: Time, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
+fn is_better_place(place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> bool {
     let topology = place.topology;
     let parent = place.parent.filter(|_| place.is_gateway());
     let (Some(parent), Some(member)) = (parent, topology.member(key)) else { return false };
@@ -250,9 +250,10 @@ fn is_better_place(now: Time, place: &Place<'_>, HeardOffer { key, offer, .. }: 
     // If all are slow the plan still holds, or the hubs that had never failed would end up with every child.
     let lag = parent.session.their_lag();
     let is_better = if is_preferred { offer.lag <= lag.max(ON_TIME) } else { lag > TOO_SLOW && offer.lag <= ON_TIME };
-    // A hub that has been found slow, or a relay with too many children, is worse than any that is still catching up.
+    // A hub that has been found slow is worse than any that is still catching up.
     let is_too_thin =
         topology.member(&parent.key).is_some_and(|it| it.found_kbit.is_some()) && topology.is_at_top(member);
-    let are_settled = offer.is_settled && place.branch.is_settled(now, topology);
-    (are_settled || is_too_thin || parent.is_crowded) && !offer.is_full && is_better
+    let is_ready =
+        if parent.is_crowded { place.is_behind || !offer.is_behind } else { offer.is_settled && !offer.is_behind };
+    (is_ready || is_too_thin) && !offer.is_full && is_better
 }

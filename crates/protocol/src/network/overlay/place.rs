@@ -10,6 +10,8 @@ pub struct Place<'a> {
     pub topology: &'a Topology,
     pub branch: &'a Branch,
     pub parent: Option<Parent<'a>>,
+    /// Whether this peer has much to catch up on.
+    pub is_behind: bool,
 }
 
 #[derive(Clone, Copy)]

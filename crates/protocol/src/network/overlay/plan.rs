@@ -153,21 +153,27 @@ impl Plan {
         self.seats[self.seat_of[site]].parent.map(|seat| self.seats[seat].site)
     }
 
-    /// How many children this site's uplink can feed, which is often more than the plan gives it.
-    pub fn most_children(&self, site: usize) -> usize {
-        let seat = self.seat_of[site];
-        let copies = (self.seats[seat].up / self.need).clamp(1, MAX_CHILDREN * 3 / 2) as usize;
-        (copies + usize::from(seat == 0)).max(self.seats[seat].children)
+    pub fn planned_children(&self, site: usize) -> usize {
+        self.seats[self.seat_of[site]].children
     }
 
-    /// Whether it is worth moving everyone to the other plan, which is for the sites that are here now.
-    pub fn should_yield_to(&self, other: &Plan) -> bool {
+    /// How many children a site with this uplink can feed, which is often more than the plan gives it.
+    pub fn most_children(&self, site: usize, up: u64) -> usize {
+        let copies = (up / self.need).min(MAX_CHILDREN * 3 / 2) as usize;
+        (copies + usize::from(self.seat_of[site] == 0)).max(self.planned_children(site))
+    }
+
+    /// Whether the other plan, which is for the sites that are here now, is needed at once.
+    pub fn must_yield_to(&self, other: &Plan) -> bool {
         let is_missed = |seat: &Seat| seat.children > 0 && other.seats[other.seat_of[seat.site]].up == 0;
         // The other hubs take in the children of one that has gone, unless there are too many.
         let hubs_cope = other.hubs > 0 && other.layers.len() <= self.layers.len();
-        self.seats[if hubs_cope { self.hubs } else { 0 }..].iter().any(is_missed)
-            || other.hubs > self.hubs
-            || (other.layers.len() < self.layers.len() && other.share >= other.need)
+        self.seats[if hubs_cope { self.hubs } else { 0 }..].iter().any(is_missed) || other.hubs > self.hubs
+    }
+
+    /// Whether the other plan is worth moving everyone for.
+    pub fn is_far_worse_than(&self, other: &Plan) -> bool {
+        (other.layers.len() < self.layers.len() && other.share >= other.need)
             || (self.share < self.need && is_much_more(other.share, self.share))
     }
 
@@ -186,7 +192,9 @@ impl Plan {
 
     /// The eldest child takes its parent's place. The others go to the parent's equals, to the eldest, or to leaves.
     fn relay_and_alternatives(&self, seat: usize, relay: usize) -> Vec<usize> {
-        let has_space = |&other: &usize| self.seats[other].children < self.most_children(self.seats[other].site);
+        let has_space = |&other: &usize| {
+            self.seats[other].children < self.most_children(self.seats[other].site, self.seats[other].up)
+        };
         let eldest = self.children(relay).next().expect("it has this child");
         let grandparent = self.seats[relay].parent;
         let heir = if seat == eldest { grandparent } else { Some(eldest).filter(|&it| self.seats[it].up > 0) };

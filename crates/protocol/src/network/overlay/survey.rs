@@ -20,6 +20,10 @@ const RECENT_SAMPLES: usize = 7;
 const EASING: [(usize, u32); 2] = [(10, 2), (150, 3)];
 /// Longer than a stall.
 const AWAY_AFTER: Duration = Duration::from_secs(90);
+/// When a third of the sites have lost their parents, the places that they find for themselves are poor.
+const MANY_AWAY_AFTER: Duration = Duration::from_secs(15);
+/// By then a site that is back has settled, and will be taken as a parent.
+const BACK_AFTER: Duration = Duration::from_secs(60);
 
 /// A site is named by the first peer that it ever had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +44,8 @@ pub struct Surveyor {
     /// What the samples have made the load, newest first.
     loads: VecDeque<u32>,
     absent_since: BTreeMap<PeerId, Time>,
+    /// Since when sites that are back would have made a better plan.
+    tempted_since: Option<Time>,
 }
 
 impl Surveyor {
@@ -49,6 +55,7 @@ impl Surveyor {
             samples: VecDeque::from([0; SAMPLES]),
             loads: VecDeque::new(),
             absent_since: BTreeMap::new(),
+            tempted_since: None,
         }
     }
 
@@ -64,9 +71,14 @@ impl Surveyor {
         let old = topology.survey();
         let kept = Survey { load_kbit: self.load_kbit(old.load_kbit), ..old.clone() };
         let fresh = Survey { away: self.away(now, topology, branch), root: Some(topology.site_name()), ..kept };
-        let is_worth_it =
-            fresh.away != kept.away && topology.plan_for(&kept).should_yield_to(&topology.plan_for(&fresh));
-        if is_worth_it { fresh } else { kept }
+        let tempted_since = self.tempted_since.take().unwrap_or(now);
+        if fresh.away == kept.away {
+            return kept;
+        }
+        let [plan, other] = [&kept, &fresh].map(|survey| topology.plan_for(survey));
+        self.tempted_since = plan.is_far_worse_than(&other).then_some(tempted_since);
+        let has_lasted = self.tempted_since.is_some_and(|since| now - since >= BACK_AFTER);
+        if has_lasted || plan.must_yield_to(&other) { fresh } else { kept }
     }
 
     fn note(&mut self, kbit: u32) {
@@ -91,8 +103,11 @@ impl Surveyor {
 
     fn away(&mut self, now: Time, topology: &Topology, branch: &Branch) -> PeerSet {
         let absent = topology.absent_relays(branch.contact());
-        self.absent_since = absent.map(|site| (site, self.absent_since.get(&site).copied().unwrap_or(now))).collect();
-        let is_away = |site, since| now - since >= AWAY_AFTER || topology.survey().away.contains(site);
+        let since = |site| self.absent_since.get(&site).copied().unwrap_or(now);
+        self.absent_since = absent.iter().map(|&(site, _)| (site, since(site))).collect();
+        let orphans: usize = absent.iter().map(|&(_, children)| children).sum();
+        let patience = if 3 * orphans > topology.site_count() { MANY_AWAY_AFTER } else { AWAY_AFTER };
+        let is_away = |site, since| now - since >= patience || topology.survey().away.contains(site);
         self.absent_since.iter().filter(|&(&site, &since)| is_away(site, since)).map(|(&site, _)| site).collect()
     }
 }

@@ -176,8 +176,10 @@ impl Topology {
         let away = hubs.chain(self.survey.away.iter()).collect();
         let without_hubs = self.plan_for(&Survey { away, ..self.survey.clone() });
         let with_all = self.plan_for(&Survey { load_kbit: self.survey.load_kbit, ..Survey::default() });
-        let mut all = self.plan.candidates(self.site);
-        if self.plan.is_at_top(self.site) {
+        // A hub that is back from being away is about to be one again, so its place as a leaf is not worth a move.
+        let is_hub_again = with_all.is_hub(self.site) && !self.plan.is_hub(self.site);
+        let mut all = if is_hub_again { Vec::new() } else { self.plan.candidates(self.site) };
+        if self.plan.is_at_top(self.site) || is_hub_again {
             all.extend(with_all.candidates(self.site));
             all.extend(without_hubs.ways_back());
         } else {
@@ -274,12 +276,18 @@ impl Topology {
         self.sites[self.site].0
     }
 
-    /// The names of the sites that the roster would let relay, but where none of these peers could.
-    pub fn absent_relays(&self, contact: &PeerSet) -> impl Iterator<Item = PeerId> {
+    pub fn site_count(&self) -> usize {
+        self.sites.len()
+    }
+
+    /// The sites that the roster would let relay, but where none of these peers could. Each comes as its name, and the
+    /// number of children that the plan gives it.
+    pub fn absent_relays(&self, contact: &PeerSet) -> Vec<(PeerId, usize)> {
         let mut is_absent = Vec::from_iter(self.sites.iter().map(|(_, site)| site.can_relay));
         let present = self.members.iter().filter(|member| member.has_address && contact.contains(member.id));
         present.for_each(|member| is_absent[member.site] = false);
-        self.sites.iter().zip(is_absent).filter(|&(_, is_absent)| is_absent).map(|(&(name, _), _)| name)
+        let absent = (0..self.sites.len()).filter(|&site| is_absent[site]);
+        absent.map(|site| (self.sites[site].0, self.plan.planned_children(site))).collect()
     }
 
     pub fn mates(&self) -> &[RankedMember] {
@@ -371,7 +379,7 @@ impl Topology {
 
     /// How many children at other sites this peer takes before it sends callers elsewhere.
     pub fn max_remote_children(&self) -> usize {
-        if self.sites.is_empty() { 0 } else { self.plan.most_children(self.site) }
+        self.sites.get(self.site).map_or(0, |(_, site)| self.plan.most_children(self.site, site.up))
     }
 }
 

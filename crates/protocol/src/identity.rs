@@ -49,7 +49,7 @@ pub struct Profile {
     pub up_kbit: u32,
     /// The same link, the other way.
     pub down_kbit: u32,
-    /// What its uplink was found to carry, if that is far less than is configured.
+    /// What its uplink was found to carry, if that is far less than is configured, or if nothing is, far more than usual.
     pub found_kbit: Option<u32>,
 }
 
@@ -70,10 +70,12 @@ impl Profile {
     }
 
     /// The rates that relays and voters are chosen by: up, then down. A site whose claim was found wrong
-    /// counts as no better than an ordinary one.
+    /// counts as no better than an ordinary one, and a site that claims nothing counts as what it was found to be.
     pub fn planned_kbit(&self) -> [u32; 2] {
-        self.caps().map(|cap| {
-            cap.unwrap_or(ASSUMED_KBIT).min(self.found_kbit.map_or(u32::MAX, |found| found.min(ASSUMED_KBIT)))
+        self.caps().map(|cap| match (self.up_kbit, self.found_kbit) {
+            (0, Some(found)) => cap.unwrap_or(found),
+            (_, Some(found)) => cap.unwrap_or(ASSUMED_KBIT).min(found).min(ASSUMED_KBIT),
+            (_, None) => cap.unwrap_or(ASSUMED_KBIT),
         })
     }
 }

@@ -145,7 +145,7 @@ impl Upkeep {
                 neighbours.send_control(from, &Control::Marked { train, place, arrived_micros: now.micros });
             }
             Control::Marked { train, place, arrived_micros } => {
-                self.gauge.hear(now, neighbours, from, (train, place), arrived_micros);
+                self.gauge.hear(from, (train, place), arrived_micros);
             }
             Control::Mark { .. } | Control::Filler(_) => {}
             Control::Reset { session } => {

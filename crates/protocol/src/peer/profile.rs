@@ -26,8 +26,8 @@ impl OwnProfile {
         // Two copies that each put their own profile back would never stop.
         self.has_clone |= self.agreed.as_ref().is_some_and(|agreed| *agreed != me.profile);
         let found_kbit = match self.uplink {
-            Some(Uplink::Slow(kbit)) => Some(kbit),
-            Some(Uplink::Fast) => None,
+            Some(Uplink::Found(kbit)) => Some(kbit),
+            Some(Uplink::AsConfigured) => None,
             // What was found holds only for the link that it was found on.
             None => me
                 .profile

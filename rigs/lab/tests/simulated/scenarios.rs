@@ -147,6 +147,33 @@ fn sites_that_are_told_nothing_or_far_too_much_are_as_live_as_those_told_the_tru
 }
 
 #[test]
+fn a_fast_site_that_is_told_nothing_becomes_a_hub_while_it_is_fast() {
+    let run_with = |told: &str, duration: &str, events: &str| {
+        let scenario = format!(
+            r#"
+            duration = "{duration}"
+            events = [{events}]
+            sites = [
+              {{ name = "station", count = 20, peers = 1, loss = 0.005{told} }},
+              {{ name = "base", count = 2, peers = 1, up_kbit = 10000, down_kbit = 10000, rtt = "100ms"{told} }},
+            ]
+            documents = {{ count = 4 }}
+            load = {{ rate = 5 }}
+            "#
+        );
+        let report = run(&scenario, 2);
+        assert!(report.passed, "{report}");
+        let count = |name| report.notes["counts"][name].as_u64().unwrap_or(0);
+        (report.figures.delay_p50.unwrap(), ["uplink found fast", "uplink found slow again"].map(count))
+    };
+    let (truth, _) = run_with("", "5m", "");
+    let (delay, found) = run_with(", told_kbit = 0", "5m", "");
+    assert!(delay < 1.2 * truth && found == [2, 0], "{delay} against {truth}, {found:?}");
+    let backup = r#"{ at = "1m", do = "link", who = ["base.0"], up_kbit = 352, down_kbit = 352 }"#;
+    assert_eq!(run_with(", told_kbit = 0", "15m", backup).1, [2, 1]);
+}
+
+#[test]
 fn a_hub_on_its_backup_is_found_slow_and_then_fast_again() {
     let scenario = r#"
         duration = "25m"

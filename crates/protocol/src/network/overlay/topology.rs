@@ -107,7 +107,7 @@ impl Topology {
             if peer.standing == Standing::Member {
                 if group.members.is_empty() || profile.found_kbit.is_some() {
                     group.kbit = profile.planned_kbit();
-                    group.found_kbit = profile.found_kbit;
+                    group.found_kbit = profile.found_kbit.filter(|_| profile.caps()[0].is_some());
                 }
                 group.members.push((peer.id, profile));
             }
@@ -230,9 +230,9 @@ impl Topology {
         self.me.map_or(self.profile.address.is_some(), |me| me.has_address)
     }
 
-    /// Whether this peer's uplink is configured as at least this fast.
-    pub fn claims(&self, kbit: u32) -> bool {
-        self.profile.up_kbit >= kbit
+    /// What this peer's uplink is configured to carry.
+    pub fn configured_kbit(&self) -> Option<u32> {
+        self.profile.caps()[0]
     }
 
     /// What the roster says that this peer has found its uplink to carry.

@@ -12,11 +12,13 @@ mod offers;
 mod place;
 mod plan;
 mod survey;
+mod surveyor;
 mod topology;
 
 pub use branch::{Advice, Branch, Listener, News, NewsSent};
 pub use discovery::Discovery;
 pub use offers::Offers;
 pub use place::{Parent, Place};
-pub use survey::{Survey, Surveyor};
+pub use survey::Survey;
+pub use surveyor::Surveyor;
 pub use topology::Topology;

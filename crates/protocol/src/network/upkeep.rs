@@ -305,7 +305,8 @@ impl Upkeep {
             self.watch = None;
             return;
         }
-        let (meter, surveyor) = self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now)));
+        let (meter, surveyor) =
+            self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey())));
         if surveyor.is_due(now) {
             let bytes = meter.take_bytes(&neighbours.links);
             let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 /// The load is the median of so many samples, so that a burst does not count.
-const SAMPLES: usize = 15;
-/// A load that is far too heavy shows in fewer, though they are less exact.
-const RECENT_SAMPLES: usize = 7;
+const SAMPLES: usize = 21;
+/// A load that is far too heavy shows sooner, in all but one of so many. Catching up after a failure takes fewer.
+const RECENT_SAMPLES: usize = 9;
 /// A load counts as lighter once it has been under half for the first so many samples, or under three quarters for the
 /// second. A tree that is too deep costs a few hops, and one that is too shallow falls behind.
 const EASING: [(usize, u32); 2] = [(10, 2), (150, 3)];
@@ -36,10 +36,10 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn new(now: Time) -> Surveyor {
+    pub fn new(now: Time, survey: &Survey) -> Surveyor {
         Surveyor {
             sampled_at: now,
-            samples: VecDeque::from([0; SAMPLES]),
+            samples: VecDeque::from([survey.load_kbit; SAMPLES]),
             loads: VecDeque::new(),
             absent_since: BTreeMap::new(),
             tempted_since: None,
@@ -71,11 +71,11 @@ impl Surveyor {
     fn note(&mut self, kbit: u32) {
         self.samples.pop_back();
         self.samples.push_front(kbit);
-        let median = |count: usize| {
+        let nth_lowest = |nth: usize, count: usize| {
             let mut samples = Vec::from_iter(self.samples.iter().take(count).copied());
-            *samples.select_nth_unstable(count / 2).1
+            *samples.select_nth_unstable(nth).1
         };
-        self.loads.push_front(median(SAMPLES).max(median(RECENT_SAMPLES) / 4 * 3));
+        self.loads.push_front(nth_lowest(SAMPLES / 2, SAMPLES).max(nth_lowest(1, RECENT_SAMPLES)));
         self.loads.truncate(EASING[1].0);
     }
 

@@ -22,6 +22,12 @@ then skipped an edit, and sent a later one of the same stream. Nothing downstrea
 Two places, one for each direction, would have mended it. Instead the subscription now carries the fingerprint itself, so it cannot be
 read against anything else, and there is one message less. A child's first subscription is 16 bytes longer.
 
+## Deletes that were too large together
+
+In seed 4128983593 (at `3cc427f`) a ship lost a passage from which it had deleted in many places. When that came back, the peer tried to
+finish all those deletes in one change, which was beyond the fuzzer's shrunken limit, and then forgot them all the same. Now each stretch is a change
+of its own, halved until it fits, and targets are forgotten only once they are deleted.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

@@ -6,13 +6,13 @@
 
 use super::claims::Claims;
 use super::strand::issue;
+use crate::api::Rejection;
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Edit, Splice, Version};
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -58,13 +58,11 @@ impl UnfinishedDeletes {
                 continue;
             }
             let Ok(view) = documents.view(env, doc) else { continue };
-            let mut live = Vec::from_iter(arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
-            live.sort_by_key(|stretch| Reverse(stretch.start));
-            let delete = |it: Range<usize>| Splice { position: it.start, deleted: it.len(), inserted: "".into() };
-            let splices = Vec::from_iter(live.into_iter().map(delete));
-            if !splices.is_empty() && issue(env, documents, reports, claims, doc, splices, None).is_ok() {
-                env.counts.bump("delete finished");
+            let live = Vec::from_iter(arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            if delete_each(live, |splice| issue(env, documents, reports, claims, doc, vec![splice], None)).is_err() {
+                continue;
             }
+            env.counts.bump("delete finished");
             match documents.renames.all_original(missing) {
                 rest if rest.is_empty() => self.0.remove(&name),
                 rest => self.0.insert(name, rest),
@@ -72,4 +70,20 @@ impl UnfinishedDeletes {
             env.store.save(SLOT, &self.0);
         }
     }
+}
+
+/// Deletes these stretches of a text. They gather from many deletes, so even one of them may be too large for a change.
+fn delete_each<T>(
+    mut stretches: Vec<Range<usize>>,
+    mut issue: impl FnMut(Splice) -> Result<T, Rejection>,
+) -> Result<(), Rejection> {
+    stretches.sort_by_key(|stretch| stretch.start);
+    while let Some(Range { start, end }) = stretches.pop() {
+        let middle = start.midpoint(end);
+        match issue(Splice { position: start, deleted: end - start, inserted: "".into() }) {
+            Err(Rejection::TooLarge) if middle > start => stretches.extend([start..middle, middle..end]),
+            result => _ = result?,
+        }
+    }
+    Ok(())
 }

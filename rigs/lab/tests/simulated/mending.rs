@@ -328,3 +328,23 @@ fn a_peer_that_runs_on_without_its_head_loses_nothing_and_hands_back_what_a_thie
     assert_eq!(Vec::from_iter(fleet.reports(MATE).into_iter().map(|report| report.text)), ["Mutiny.\n", "Rum.\n"]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn unfinished_deletes_that_are_too_large_for_one_change_are_all_finished() {
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1.\n") });
+    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+    fleet.settle();
+    fleet.isolate(&[SHIP, MATE]);
+    let line = "The route past the second cairn is safe.\n";
+    fleet.append(MATE, &line.repeat(4));
+    fleet.run_for(MOMENT);
+    fleet.stop(MATE);
+    for _ in 0..4 {
+        fleet.splice(SHIP, 7..7 + line.len(), "");
+    }
+    fleet.flip_a_bit(SHIP, "second cairn");
+    come_home(&mut fleet, SHIP);
+    come_home(&mut fleet, MATE);
+    assert_eq!(fleet.text(SHORE[0]), "Day 1.\n");
+    fleet.assert_promises_kept();
+}

@@ -214,10 +214,6 @@ impl Fleet {
         0..self.machines.len()
     }
 
-    pub fn site_of(&self, peer: usize) -> usize {
-        self.plan.sites[peer]
-    }
-
     pub fn elapsed(&self) -> Duration {
         self.now - START
     }

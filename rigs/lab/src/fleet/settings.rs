@@ -36,6 +36,12 @@ impl Fleet {
         self.plan.sites[peer] = site;
     }
 
+    /// None if it does not know: it was moved while it was paused, and has not started since.
+    pub fn site_of(&mut self, peer: usize) -> Option<usize> {
+        let listed = self.inspect(peer, |it| Some(it.ledger()?.roster().get(it.me()?)?.profile.site.clone()))??;
+        (listed == self.profile(peer).site).then_some(self.plan.sites[peer])
+    }
+
     /// From now on the policy may remove anyone.
     pub fn expect_removals(&mut self) {
         self.machines.iter_mut().for_each(|it| it.host.record.removal_asked(&self.setup.profiles[it.host.number].name));

@@ -130,7 +130,8 @@ impl<'a> RemovalRaces<'a> {
     /// All at the ship's site write at sea, are removed together, and pay a visit. If they hear of it then, however far
     /// their return gets, they go on seeing each other's edits.
     fn voyage(&mut self, ship: usize) {
-        let is_aboard = |&peer: &usize| self.fleet.site_of(peer) == self.fleet.site_of(ship);
+        let Some(site) = self.fleet.site_of(ship) else { return };
+        let is_aboard = |&peer: &usize| self.fleet.site_of(peer) == Some(site);
         let crew = Vec::from_iter(self.ships.iter().copied().filter(is_aboard));
         if crew.len() < 2 {
             return;

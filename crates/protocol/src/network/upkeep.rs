@@ -446,7 +446,7 @@ fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
 mod tests {
     use super::*;
     use crate::ledger::tests::{found, profile, remove};
-    use crate::network::Network;
+    use crate::network::{Channel, Network};
 
     #[test]
     fn a_welcome_is_turned_down_if_its_sender_was_removed_since_the_offer() {
@@ -494,5 +494,39 @@ mod tests {
         ada.upkeep.pursue_join(now, &mut ada.neighbours);
         (0..2).for_each(|_| exchange(now, &mut ada, &mut bo));
         assert_ne!(ada.neighbours.parent().is_some(), bo.neighbours.parent().is_some());
+    }
+
+    #[test]
+    fn a_member_that_is_being_told_of_its_removal_does_not_go_back_to_its_old_tree_at_a_pause_in_the_ledger() {
+        let (mut now, mut ledger) = (Time::default(), found(10));
+        let [mut host, mut mate, mut child] =
+            [4, 8, 9].map(|number| Network::new(&Config::new(profile(number)), number.into(), now));
+        [&mut child, &mut mate].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
+        assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
+        host.set_roster(now, ledger.roster());
+        let mut step = |child: &mut Network, others: &mut [(&mut Network, u16)]| {
+            now = now + Duration::from_millis(10);
+            others.iter().for_each(|other| solicit(now, &mut child.neighbours, profile(other.1).key, None));
+            child.advance(now);
+            let mut packets = Vec::new();
+            child.transmit(now, |to, bytes| packets.push((to, bytes)));
+            for (other, number) in others {
+                let [ours, theirs] = [9, *number].map(|number| profile(number).key);
+                packets.iter().filter(|it| it.0 == theirs).for_each(|it| other.handle_packet(now, ours, &it.1));
+                other.advance(now);
+                other.transmit(now, |to, bytes| _ = (to == ours).then(|| child.handle_packet(now, theirs, &bytes)));
+            }
+        };
+        while child.neighbours.parent().is_none() {
+            step(&mut child, &mut [(&mut host, 4)]);
+        }
+        let (parent, link) = (child.neighbours.parent(), host.neighbours.links.iter().next().unwrap().id);
+        for _ in 0..400 {
+            host.send(link, Channel::Live, vec![0; 10]);
+            step(&mut child, &mut [(&mut host, 4), (&mut mate, 8)]);
+        }
+        // The silence makes it suspect, until it has answered a probe.
+        (0..100).for_each(|_| step(&mut child, &mut [(&mut host, 4), (&mut mate, 8)]));
+        assert_eq!(child.neighbours.parent(), parent);
     }
 }

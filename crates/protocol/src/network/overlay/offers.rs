@@ -105,7 +105,7 @@ impl Offers {
     /// Whether the parent is doing what another would only begin again, so that none is worth asking after. The solicitations
     /// alone could fill a thin link.
     pub fn can_wait(&self, now: Time, place: &Place<'_>) -> bool {
-        let Some(parent) = place.parent.filter(|parent| !parent.session.is_suspect() && !parent.is_crowded) else {
+        let Some(parent) = place.parent.filter(|parent| !parent.session.is_stalled() && !parent.is_crowded) else {
             return false;
         };
         let is_member = place.topology.me().is_some();
@@ -113,8 +113,9 @@ impl Offers {
             // It is cut off from the fleet, and people are waiting.
             return false;
         }
+        // Such a parent may not take us for a member. Then we have been an orphan all along, and offers are ripe at once.
         let owes_us_a_roster = is_member && self.parent_epoch > place.topology.epoch() && !self.has_waited(now);
-        owes_us_a_roster || !parent.session.time_in_transfer().is_zero()
+        owes_us_a_roster || !(parent.session.is_suspect() || parent.session.time_in_transfer().is_zero())
     }
 
     fn has_waited(&self, now: Time) -> bool {

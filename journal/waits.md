@@ -99,6 +99,8 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | A leader gives up its seat and gets it back every 22 s, and is never removed. | The motion's sender was four hops away, and the new leader waited only 5 s for it. | For 30 s a new leader neither seats its predecessor nor drops a spare voter. The second half was found by the test of the first. |
 | Peers with empty disks change hosts every 20 s, and never get the ledger (two). | A host offered a guest the council's quorum, but then took it for a member, and told it that most members were away. So every other host looked better. At 2 kbit/s the ledger had hardly begun by then. | Offers and news both say whether there is a quorum, whoever listens. |
 | A removed peer goes back and forth between its old crew and the fleet, and never reads that it was removed. | On a narrow path the ledger paused for 0.8 s, always at the same place. A parent that does not take a peer for a member leaves it an orphan, so its crew's offers had stood long enough already. | A parent that owes it a roster is kept until it has stalled. |
+| Two peers can talk, and each waits for the other to be its parent. | One had restarted, and the other still probed their old link. The first sent no reset, since it was asking to join, and a new parent's packets may overtake its welcome. Joins that ride on solicitations never end. | A stalled link's probe always gets its reset. |
+| Two voters at 2 kbit/s elect nobody for an hour. | Four shipmates each repeated a claim of 3 kB every 11 s, so every vote waited behind a minute of those. | A claim waits as long as it takes to cross, and twice as long after each repeat. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

@@ -17,6 +17,9 @@ use std::time::Duration;
 const REPEAT: Duration = Duration::from_secs(8);
 /// A claim of many edits is large, and must not be repeated while it is still crossing a thin link.
 const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
+/// A whole crew's claims may share that link, and their repeats would leave no room for the council's votes. So a claim
+/// also waits as long as it takes to cross, and twice as long after each repeat.
+const MAX_DOUBLINGS: u32 = 5;
 const MOTIONS_PER_BATCH: usize = 64;
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
@@ -56,6 +59,8 @@ struct SentBatch {
     to: (Option<PeerId>, u64),
     read: Index,
     repeat_at: Time,
+    /// How many went before it with no decision.
+    repeats: u32,
 }
 
 #[derive(Default)]
@@ -117,7 +122,9 @@ impl Motions {
 
         let (to, read) =
             ((ledger.leader().filter(|&leader| turn.reaches(leader)), ledger.position().term), ledger.index());
-        if let Some(sent) = self.sent.as_ref().filter(|sent| sent.to == to && ledger.would_hear(me, sent.read)) {
+        let undecided = self.sent.as_ref().filter(|sent| ledger.would_hear(me, sent.read));
+        let repeats = undecided.map_or(0, |sent| MAX_DOUBLINGS.min(sent.repeats + 1));
+        if let Some(sent) = undecided.filter(|sent| sent.to == to) {
             if !turn.is_due(sent.repeat_at) {
                 return;
             }
@@ -132,10 +139,12 @@ impl Motions {
             let motions =
                 ready.iter().map(|pending| (pending.token, pending.on_behalf_of, pending.motion.clone())).collect();
             let batch = MotionBatch { from: me, read, motions };
-            repeat_at = repeat_at + REPEAT_PER_BYTE * encode(&batch).len() as u32;
+            let bytes = encode(&batch).len();
+            let backoff = if is_claiming { turn.time_to_cross(bytes) * (1 << repeats) } else { Duration::ZERO };
+            repeat_at = repeat_at + REPEAT_PER_BYTE * bytes as u32 + backoff;
             turn.send(leader, Message::MotionBatch(batch));
         }
-        self.sent = Some(SentBatch { to, read, repeat_at });
+        self.sent = Some(SentBatch { to, read, repeat_at, repeats });
         turn.wake(repeat_at);
     }
 

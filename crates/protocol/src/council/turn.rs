@@ -90,12 +90,20 @@ impl Turn<'_, '_> {
         usual + HOPS * self.cx.lag
     }
 
+    /// How long this much takes to cross the thinnest link of this peer's or of a voter's.
+    pub fn time_to_cross(&self, bytes: usize) -> Duration {
+        time_at(self.thinnest_voters_kbit().min(self.cx.thinnest_kbit), bytes)
+    }
+
     /// How long the thinnest of the voters' links takes to carry this much for each voter, there and back.
     pub fn time_to_spread(&self, bytes: usize) -> Duration {
+        time_at(self.thinnest_voters_kbit(), bytes * 2 * self.ledger.voters().len())
+    }
+
+    fn thinnest_voters_kbit(&self) -> u32 {
         let voters = self.ledger.voters().iter().filter_map(|&voter| self.ledger.roster().get(voter));
         let rates = voters.flat_map(|voter| voter.profile.caps()).map(|cap| cap.unwrap_or(self.cx.thinnest_kbit));
-        let kbit = rates.min().unwrap_or_default();
-        Duration::from_millis((8 * bytes * 2 * self.ledger.voters().len()) as u64) / kbit.max(THINNEST_KBIT)
+        rates.min().unwrap_or_default()
     }
 
     /// About how large this peer's vote would be, and the checkpoint after it.
@@ -131,6 +139,10 @@ impl Turn<'_, '_> {
     pub fn holds_uncut(&self) -> bool {
         !self.ledger.newest().cut.includes(self.cx.have)
     }
+}
+
+fn time_at(kbit: u32, bytes: usize) -> Duration {
+    Duration::from_millis(8 * bytes as u64) / kbit.max(THINNEST_KBIT)
 }
 
 pub(super) fn majority(voters: usize) -> usize {

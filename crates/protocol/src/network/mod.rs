@@ -48,7 +48,7 @@ use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
 use upkeep::Upkeep;
-use wire::{Control, Packet, Parity, Segment, SessionId};
+use wire::{Control, Data, Packet, Parity, Segment, SessionId, Urgency};
 
 /// One peer's end of the network.
 pub struct Network {
@@ -113,8 +113,11 @@ impl Network {
 
     fn handle_session_packet(&mut self, now: Time, from: Key, session: SessionId, packet: &Packet<'_>, length: usize) {
         let Some(link) = self.neighbours.links.by_session(&from, session) else {
-            // A new parent's first segments may overtake its welcome.
-            if !self.upkeep.handshake.has_asked(from) {
+            // A new parent's first segments may overtake its welcome. But this peer may go on asking for ever, while the
+            // other waits for it as its own parent.
+            let is_stalled =
+                matches!(packet, Packet::Segment(Segment { data: Some(Data { urgency: Urgency::Stalled, .. }), .. }));
+            if is_stalled || !self.upkeep.handshake.has_asked(from) {
                 self.neighbours.send_control(from, &Control::Reset { session });
             }
             return;

@@ -12,8 +12,8 @@ fn count(fleet: &mut Fleet, name: &str) -> u64 {
 }
 
 /// Each start that writes adds ten bytes to the next checkpoint or claim.
-fn write_in_many_starts(fleet: &mut Fleet, peer: usize) {
-    for _ in 0..1000 {
+fn write_in_many_starts(fleet: &mut Fleet, peer: usize, starts: u32) {
+    for _ in 0..starts {
         fleet.crash(peer, Crash::Kill);
         fleet.start(peer);
         let now = fleet.read(peer, Fleet::LOG).unwrap();
@@ -41,7 +41,7 @@ fn a_checkpoint_that_takes_minutes_to_cross_costs_the_leader_nothing() {
     let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 2, 3, 4], "wind 40 kn") });
     fleet.agree(1, Order::SetVoters(vec![1, 2, 3]));
     fleet.run_for(20 * MINUTE);
-    write_in_many_starts(&mut fleet, 4);
+    write_in_many_starts(&mut fleet, 4, 1000);
     fleet.delete(4, "40");
     let elections = count(&mut fleet, "leader-elected");
     fleet.run_for(10 * MINUTE);
@@ -82,7 +82,7 @@ fn a_voter_is_removed_though_the_peer_that_asks_has_a_claim_that_takes_minutes_t
     fleet.isolate(&[ship]);
     fleet.agree(base, Order::Remove(vec![ship]));
     fleet.delete(camp, "40");
-    write_in_many_starts(&mut fleet, ship);
+    write_in_many_starts(&mut fleet, ship, 1000);
     fleet.settle();
     fleet.heal();
     fleet.run_to_the_moment(|fleet| {
@@ -112,4 +112,22 @@ fn a_leader_is_removed_at_the_request_of_a_peer_that_is_many_hops_away() {
     fleet.order(ship, Order::Retire(vec![base]));
     fleet.run_for(2 * MINUTE);
     assert_eq!(fleet.state(base), Some(State::Retired));
+}
+
+#[test]
+fn claims_that_are_repeated_over_a_thin_link_leave_room_for_an_election() {
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 1, 1, 1, 1], "wind 40 kn") });
+    let (base, camp, crew) = (0, 1, [2, 3, 4, 5]);
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    crew.iter().for_each(|&peer| fleet.isolate(&[peer]));
+    fleet.agree(base, Order::Remove(crew.into()));
+    fleet.delete(base, "40");
+    crew.iter().for_each(|&peer| write_in_many_starts(&mut fleet, peer, 300));
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Rejoining)));
+    fleet.stop(base);
+    fleet.start(base);
+    assert!(fleet.run_until(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Member))));
 }

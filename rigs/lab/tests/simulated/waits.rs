@@ -1,10 +1,11 @@
 //! Whatever waits says for what or whom.
 
-use driftline_lab::fleet::{Fleet, LONG_WAIT, Plan};
+use driftline_lab::fleet::{Crash, Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::wait::{Cause, Work};
+use std::time::Duration;
 
 #[test]
 fn a_fleet_at_rest_waits_for_nothing() {
@@ -247,4 +248,25 @@ fn a_silent_parent_is_left_within_minutes_however_slow_it_once_was_and_however_m
     fleet.connect(&Vec::from_iter(camp..=ship));
     fleet.run_for(LONG_WAIT / 3);
     assert_eq!(fleet.standing(camp, ship), Some(Standing::Member));
+}
+
+#[test]
+fn a_peer_whose_parent_has_restarted_hears_of_it_though_that_is_asking_it_to_be_a_parent() {
+    for (seconds, [gateway, mate]) in [3, 30].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 0])]) {
+        let (mut fleet, base) = (Fleet::new(Plan::new(&[1, 1, 0], "wind 40 kn")), 2);
+        fleet.stop(mate);
+        fleet.settle();
+        fleet.start(mate);
+        fleet.settle();
+        fleet.cut(base, gateway);
+        fleet.crash(base, Crash::Kill);
+        fleet.start(base);
+        fleet.run_for(Duration::from_secs(seconds));
+        fleet.isolate(&[mate]);
+        fleet.settle();
+        fleet.append(gateway, ", ice");
+        fleet.connect(&[base, gateway]);
+        fleet.settle();
+        assert_eq!(fleet.text(base), "wind 40 kn, ice");
+    }
 }

@@ -76,6 +76,8 @@ pub struct Record {
     pub(super) saved: Version,
     /// The ids that its present disk is known to have had at some time, so that it answers for them.
     pub(super) entrusted: Version,
+    /// What only its old copies have shown. Some of that came from shipmates, and never was in a journal here.
+    pub in_old_copies: Version,
     /// Those of them that it saved itself on that disk, so that it knows what its clients called them.
     pub(super) remembered: Version,
     pub(super) lost_a_disk: bool,
@@ -122,6 +124,7 @@ impl Record {
             rejected_count: 0,
             saved: Version::default(),
             entrusted: Version::default(),
+            in_old_copies: Version::default(),
             remembered: Version::default(),
             lost_a_disk: false,
             on_lost_disks: Version::default(),
@@ -405,7 +408,7 @@ impl Record {
         let acknowledged = self.newest_acknowledged();
         self.returns.iter_mut().filter(|back| back.at > acknowledged).for_each(|back| back.cut = Version::default());
         let edits = self.returns.iter().fold(self.remembered.without(cut), |edits, back| edits.without(&back.edits));
-        self.returns.push(Return { at, edits, cut: cut.clone(), held: self.entrusted.clone() });
+        self.returns.push(Return { at, edits, cut: cut.clone(), held: self.had_aboard() });
     }
 
     /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
@@ -416,9 +419,14 @@ impl Record {
         let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
         let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
         passed.for_each(|back| back.cut = Version::default());
-        for back in self.returns.iter_mut().filter(|back| back.at > read) {
-            back.held.merge(&self.entrusted);
+        if self.returns.last().is_some_and(|back| back.at > read) {
+            let aboard = self.had_aboard();
+            self.returns.iter_mut().filter(|back| back.at > read).for_each(|back| back.held.merge(&aboard));
         }
+    }
+
+    fn had_aboard(&self) -> Version {
+        self.entrusted.spans().chain(self.in_old_copies.spans()).collect()
     }
 
     /// All that it is known to have had on its present disk, and on earlier ones.

@@ -127,6 +127,19 @@ impl Fleet {
         host.ask_reach(self.now);
     }
 
+    fn note_old_copies(&mut self, peer: usize, outputs: &[Output]) {
+        let host = &mut self.machines[peer].host;
+        for output in outputs {
+            let Output::Observation(Observation::Grew { doc }) = output else { continue };
+            let stranded = host.inspect(|inspector| {
+                let fleets = (inspector.health().stranded > 0).then(|| inspector.shown(doc))??;
+                let changes = self.changes.get(doc)?.iter().copied();
+                Some(Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids) && !fleets.touches(ids))))
+            });
+            host.record.in_old_copies.merge(&stranded.flatten().unwrap_or_default());
+        }
+    }
+
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Observation::{Grew, Issued, Withdrawn};
         for output in outputs {
@@ -167,6 +180,7 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_missing_documents(peer);
+        self.note_old_copies(peer, outputs);
         self.note_returns(peer);
         self.check_reach(peer, outputs);
         self.check_assurances(peer);

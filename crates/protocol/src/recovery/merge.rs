@@ -8,17 +8,15 @@
 //! all come to show the order of the root.
 
 use super::claims::Claims;
-use super::order::in_causal_order;
-use super::reanchor::{Reanchored, carrying, reanchor};
 use super::strand::{Dead, strand};
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
-use crate::documents::stranded::{self, Precedence, SharedCopy};
+use crate::documents::stranded::{self, Precedence, Provenance, SharedCopy};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Ledger, Standing};
 use crate::reports::Reports;
-use driftline_text::{Carrying, Document, Outcome, Version};
+use driftline_text::{Carrying, Outcome, Version};
 
 /// Whether to take `theirs`, less what is of no use here. An old copy strands all that is typed on it, so a peer whose
 /// edits would live takes one only if it is of their authors' crew.
@@ -63,47 +61,32 @@ pub(super) fn merge(
     theirs: SharedCopy,
     precedence: Precedence,
 ) {
-    let Some(fleets) = documents.fleet_copy(env, doc) else { return };
+    let Some(mut copy) = documents.fleet_copy(env, doc) else { return };
     documents.catalog.create(&mut env.store, doc);
-    // A refresh, since theirs may name what has come into the fleet's copy.
-    strand(env, documents, reports, claims, doc, fleets.clone(), Dead::default());
-    let (ours, mut changes) = (stranded::old_copy(&mut env.store, doc), stranded::changes(&mut env.store, doc));
-    let without = |changes: &[Change], ids: &Version| {
-        Vec::from_iter(changes.iter().filter(|change| !ids.touches(change.span())).cloned())
-    };
-    let new = without(&theirs.changes, &documents.stranded[doc].ids);
-    let (mut copy, first, second) = match precedence {
-        Precedence::Ours => (ours.clone(), &new, Vec::new()),
-        Precedence::Theirs => {
-            (fleets, &theirs.changes, without(&changes, &theirs.changes.iter().map(Change::span).collect()))
-        }
-    };
-    let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
-    carrying.carried.extend(new.iter().map(Change::span));
-    carrying.arrivals.extend(new.iter().map(Change::span));
-    carrying.seen.merge(&theirs.seen);
-    if let Some(mut moved) = place(&mut copy, &theirs.copy, first, &mut carrying) {
-        let Reanchored { changes: placed, reordered } =
-            reanchor(&mut env.store, documents, doc, &mut copy, &second, &mut carrying);
-        if placed.len() == second.len() {
-            env.counts.bump("old copy merged with a shipmate's");
-            moved.extend(placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved).map(|(it, _)| it.span()));
-            moved.merge(&reordered.intersection(&carrying.carried));
-            let mut provenance = documents.stranded.take_provenance(doc);
-            provenance.moved.merge(&moved);
-            (provenance.seen, provenance.neighbours, provenance.must_show) = (carrying.seen, carrying.neighbours, true);
-            changes.extend(new);
-            documents.stranded.save(env, doc, &copy, &in_causal_order(changes), provenance);
-        }
+    let SharedCopy { copy: guide, changes: mut shared, mut seen } = theirs;
+    let mut carried: Version = shared.iter().map(Change::span).collect();
+    if let Some(stranded) = documents.stranded.get(doc) {
+        carried.merge(&stranded.ids);
+        seen.merge(&stranded.provenance.seen);
+    }
+    let mut ours = Vec::new();
+    if precedence == Precedence::Ours && documents.stranded.contains(doc) {
+        // A refresh, since theirs may name what has come into the fleet's copy.
+        strand(env, documents, reports, claims, doc, copy, Dead::default());
+        (copy, ours) = (stranded::old_copy(&mut env.store, doc), stranded::changes(&mut env.store, doc));
+        shared.retain(|change| !documents.stranded[doc].ids.touches(change.span()));
+    }
+    let settled = Version::clone(&documents.level(doc).cut);
+    let mut carrying = Carrying { settled, carried, seen, is_private: true, ..Carrying::default() };
+    let edits = Vec::from_iter(shared.iter().flat_map(|change| change.edits.iter().cloned()));
+    if let Ok(placed) = copy.reanchor(&guide, &edits, &mut carrying) {
+        env.counts.bump("old copy merged with a shipmate's");
+        let moved = placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved).map(|(edit, _)| edit.span());
+        let provenance =
+            Provenance { moved: moved.collect(), seen: carrying.seen, must_show: true, ..Provenance::default() };
+        ours.extend(shared);
+        strand(env, documents, reports, claims, doc, copy, Dead { provenance, placed: ours, ..Dead::default() });
     }
     documents.rebuild_view(env, doc);
     documents.observe_growth(env, doc);
-}
-
-/// Applies `changes` to `copy`, each where it stands in `old`. Returns those that have lost their anchors, or None if they
-/// do not fit.
-fn place(copy: &mut Document, old: &Document, changes: &[Change], carrying: &mut Carrying) -> Option<Version> {
-    let edits = Vec::from_iter(changes.iter().flat_map(|change| change.edits.iter().cloned()));
-    let placed = copy.reanchor(old, &edits, carrying).ok()?;
-    Some(placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved).map(|(edit, _)| edit.span()).collect())
 }

@@ -17,6 +17,8 @@ pub(super) struct Dead {
     pub(super) changes: Vec<Change>,
     /// What is known of them so far.
     pub(super) provenance: Provenance,
+    /// Others that the copy has, from a shipmate's old copy. Some may be stranded here already.
+    pub(super) placed: Vec<Change>,
 }
 
 /// Keeps `dead` with `copy`, which is the fleet's copy with them applied. The caller sees to the view.
@@ -27,7 +29,7 @@ pub(super) fn strand(
     claims: &Claims,
     doc: DocId,
     mut copy: Document,
-    Dead { mut changes, mut provenance }: Dead,
+    Dead { mut changes, mut provenance, placed }: Dead,
 ) {
     // A document has one old copy, so what was stranded before moves onto this one.
     if let Some(earlier) = documents.stranded.get(doc).map(|earlier| &earlier.provenance) {
@@ -45,17 +47,23 @@ pub(super) fn strand(
         let (back, waiting): (_, Vec<_>) =
             stranded::changes(&mut env.store, doc).into_iter().partition(|change| is_back(change.span()));
         let mut carrying = Carrying { is_private: true, ..carrying(&mut env.store, documents, doc) };
-        let Reanchored { changes: placed, reordered } =
-            reanchor(&mut env.store, documents, doc, &mut copy, &waiting, &mut carrying);
+        let has_place: Version = placed.iter().map(Change::span).collect();
+        let rest = Vec::from_iter(waiting.iter().filter(|change| !has_place.touches(change.span())).cloned());
+        let Reanchored { changes: rest, reordered } =
+            reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);
         provenance.neighbours = carrying.neighbours;
-        let moved = placed.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
+        let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
         provenance.moved.extend(moved.map(|(change, _)| change.span()));
+        if documents.shows_old_copy(doc) {
+            provenance.moved.merge(&reordered.intersection(&has_place));
+        }
         // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
         changes.extend(waiting);
-        changes = in_causal_order(changes);
         let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
         reports.report_restored(env, documents, doc, restored);
     }
+    changes.extend(placed);
+    let changes = in_causal_order(changes);
     (provenance.others, provenance.level) = (documents.have().clone(), documents.shown(doc).index);
     provenance.others.merge(&documents.shown(doc).cut);
     documents.stranded.save(env, doc, &copy, &changes, provenance);

@@ -81,7 +81,7 @@ pub(super) fn withdraw(
             let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
             let seen = changes.iter().map(Change::span).filter(was_seen).collect();
             let provenance = Provenance { seen, moved: moved.intersection(&ids), must_show, ..Provenance::default() };
-            strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance });
+            strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance, ..Dead::default() });
         } else {
             changes.extend(stranded::changes(&mut env.store, doc));
             strand_loose(env, documents, doc, changes);

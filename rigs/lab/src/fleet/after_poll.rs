@@ -142,11 +142,16 @@ impl Fleet {
 
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Observation::{Grew, Issued, Withdrawn};
-        for output in outputs {
-            if let Output::Observation(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) = output {
-                let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
-                self.texts.entry(doc.clone()).or_default().extend(text.flatten());
-            }
+        let Machine { host, client, .. } = &mut self.machines[peer];
+        let changed = outputs.iter().filter_map(|output| match output {
+            Output::Observation(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) => Some(doc),
+            _ => None,
+        });
+        // The last poll before a crash may have saved an old copy, and had no time to tell of it.
+        let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().stranded) > Some(0);
+        for doc in changed.chain(self.changes.keys().filter(|_| is_untold)) {
+            let text = host.inspect(|inspector| inspector.peek(doc).ok());
+            self.texts.entry(doc.clone()).or_default().extend(text.flatten());
         }
     }
 

@@ -1,6 +1,6 @@
 //! A crew that hears of its removal, in a contact too short to be admitted again, goes on as one that has not heard.
 
-use crate::reports::{fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
+use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::Outcome;
@@ -247,5 +247,36 @@ fn a_member_that_was_never_away_takes_no_old_copy_and_so_its_edits_still_reach_o
     fleet.heal();
     fleet.settle();
     assert_eq!(fleet.text(base), "Petrel's Log. Day 1. Ice.");
+    fleet.assert_promises_kept();
+}
+
+/// A refresh would put the mate's " Ice." before the shore's " Fog.". But it takes the order of the ship, which has had both.
+#[test]
+fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_never_saw() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.isolate(&[ship, mate]);
+    fleet.append(mate, " Ice.");
+    fleet.insert_after(ship, "Day ", "2");
+    fleet.splice(base, 0..0, "Petrel. ");
+    fleet.append(base, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[mate]);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[ship, camp]);
+    remove_and_outrun(&mut fleet, &[ship, mate, camp]);
+    for peer in [ship, mate] {
+        fleet.isolate(&[peer]);
+        call_ashore(&mut fleet, peer);
+        fleet.run_to_the_moment(|fleet| fleet.inspect(peer, |it| it.health().stranded) > Some(0));
+        fleet.isolate(&[peer]);
+    }
+    fleet.connect(&[ship, mate]);
+    fleet.append(ship, " Calm.");
+    fleet.settle();
+    assert_eq!(fleet.text(mate), "Petrel. Day 21. Fog. Ice. Calm.");
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, mate), [(" Ice.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
 }

@@ -389,10 +389,13 @@ impl Congestion {
             return;
         }
         if self.backlog.until >= self.last_round.sent_from {
-            let next = self
+            let mut next = self
                 .growth
                 .next(now, rate, self.path.clear_rtt() + queue, self.queueing_sessions)
                 .max((2 * rate).min(self.capacity / 2));
+            if !self.is_shared() && queue > CLOCK_NOISE + self.pacer.time_for(FULL_PACKET_BYTES) {
+                next = next.min(self.growth.most_in_short_queue(rate, self.path.clear_rtt()));
+            }
             // A rate that something else keeps from being used is not known to be there.
             self.set_rate(next.min(rate.max(3 * self.last_round.delivery_rate)));
             self.capacity = self.capacity.max(rate);

@@ -31,6 +31,18 @@ impl Growth {
         }
     }
 
+    /// The highest rate for the next round, if a queue that has overflowed before is filling again. A window would slow down by
+    /// itself then. A rate that followed CUBIC's curve would overshoot, and cost TCP several packets at once.
+    pub fn most_in_short_queue(self, rate: u64, rtt: Duration) -> u64 {
+        match self {
+            Growth::Alone { .. } => u64::MAX,
+            Growth::Shared { .. } => {
+                let segment = SEGMENT_BYTES / rtt.as_secs_f64().max(0.001);
+                rate + (rate / DIVISORS[0]).max(segment as u64)
+            }
+        }
+    }
+
     /// The rate for the next round. So many sessions together grow like one TCP transfer.
     pub fn next(&mut self, now: Time, rate: u64, rtt: Duration, sessions: u32) -> u64 {
         match *self {

@@ -253,7 +253,7 @@ fn a_member_that_was_never_away_takes_no_old_copy_and_so_its_edits_still_reach_o
 /// A refresh would put the mate's " Ice." before the shore's " Fog.". But it takes the order of the ship, which has had both.
 #[test]
 fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_never_saw() {
-    let (mut fleet, [base, mate, ship, camp]) = fleet_with_a_vessel("Day 1.");
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1.");
     fleet.isolate(&[ship, mate]);
     fleet.append(mate, " Ice.");
     fleet.insert_after(ship, "Day ", "2");
@@ -264,7 +264,8 @@ fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_
     fleet.isolate(&[camp]);
     fleet.connect(&[ship, camp]);
     remove_and_outrun(&mut fleet, &[ship, mate, camp]);
-    for peer in [ship, mate] {
+    // The one that has read further becomes the root.
+    for peer in [mate, ship] {
         fleet.isolate(&[peer]);
         call_ashore(&mut fleet, peer);
         fleet.run_to_the_moment(|fleet| fleet.inspect(peer, |it| it.health().stranded) > Some(0));

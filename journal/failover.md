@@ -24,7 +24,7 @@ acknowledges each. (The daemon has since got that down to almost none, so the tr
 The 3 s are 0.4 for the last packet to arrive, 0.8 of silence, and two round trips of 0.8: a knock and a join. At first the
 old parent's grace came between those two, and it took 3.9 s. Now the join is the grace, since its welcome is turned down if
 the parent has answered meanwhile. Joining the spare without a knock would save another round trip. We did not build that: a
-hub whose disk held it up for 1.6 s would lose all its children.
+hub whose disk held it up for 1.6 s would lose all its children. [Later we did](an-early-join.md), with the spare as a second witness.
 
 ## Probing a link that is out
 

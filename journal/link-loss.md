@@ -56,6 +56,15 @@ transfer that has filled the link for a round trip.
 It is a real cost on a metered link, and it does nothing for the main number. `GROUP_SPAN` in `session/parity.rs` is the one
 value to change.
 
+## Even packets
+
+A parity is as wide as the widest packet of its group. In a surge each batch was a full packet and a short one, so every parity was full, and a group of eight
+packets ended after four batches. Now a batch of two or three packets fills them evenly, and a group has up to twelve. Simulated `peak-short` with one peer a site, one run each:
+parities and repeats fell from 20.2 to 16.4 MB, and `bytes_per_edit` from 3.66 to 3.56. `steady_p99` went from 1.70 to 1.75 s.
+
+At first every guarded packet was cut so. At the start of a transfer that only made more packets, and after a fall from 352 to 2 kbit/s the longest wait
+rose from 617 s to between 687 and 717, which failed a test. So nothing is cut evenly behind a backlog.
+
 ## Wrong guesses
 
 - We expected loss to show in `delay_p99`. It does not: that tail is catching up after outages, and the differences above

@@ -117,6 +117,28 @@ We first blamed two deep reductions during TCP's slow start, but softening those
 each of TCP's cycles. A short queue does not count as shared, so TCP keeps its part there. Behind a queue of 30 s on 88 kbit/s, either side can still fall just
 under a quarter, in about one start of ten.
 
+## Overshooting a short queue
+
+On a real kernel, with a queue of 0.25 s, a later run gave TCP 71 of 352 kbit/s. So five runs had been too few. A trace showed our rate go from 325 to 452 kbit/s in one
+round while the queue was filling. A window that follows CUBIC's curve slows down by itself as the round trip grows, and a rate does not. TCP then fell to 30 or 60 kbit/s
+for ten seconds and more. We also ignored some losses, since TCP's bursts passed for jitter.
+
+The real figures are over the 40 s from 80 s on. The model's TCP is a harder rival, and there it is we who must get 88.
+
+| kbit/s | TCP, **real**: least, median (runs) | We, **simulated**: least and median of 40 starts |
+|---|--:|--:|
+| 2195ced | 70, 109 (10) | |
+| 99eefee | 66, 133 (10) | 95, 115 |
+| Heed those losses | | 70, 94 |
+| Cut to four fifths of what arrived | | 81, 96 |
+| Both | 138, 168 (10) | 71 in the test |
+| While the queue fills, grow by a sixteenth | 127, 166 (14) | 87, 104 |
+| The same, by 2,000 bytes a second | 124, 171 (14) | 93, 104 |
+| **The same, by a sixteenth or a segment, whichever is more** | 140, 164 (14) | 108 in the test |
+
+The first two remedies give way at any share, and so trade one unfairness for the other. The last three mostly hold back whoever is ahead. Only the last was committed.
+It costs 5% of an empty link that has 300 ms of jitter: 286 kbit/s for 301, simulated.
+
 ## A hub that is no hub
 
 The plan makes hubs of the sites that claim the highest rates, so ten thin sites that are told 20 Mbit/s take over `peak-short`'s

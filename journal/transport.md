@@ -21,6 +21,9 @@ ourselves, and simply do not run a settled connection's. Acknowledgements then r
 and there are no probes. The timers run once in ten minutes, right after a packet has arrived, to retire old keys. The
 first two rows are the same code with `Connection::deadline` and `run_timers` always running them.
 
+quinn still put an acknowledgement of some 7 bytes into nearly every packet, and has no setting against that. It adds one once the time at which a packet
+arrived has passed, so a settled connection now sends by a clock that runs two seconds behind. On a busy link that took QUIC's share from 31 bytes a packet to 25.1.
+
 That also made the transport free of I/O, like the protocol, so its tests cover hours of outage in a second.
 
 **Outages.** Nothing times out, so the first packet after a two-hour outage arrives in one trip. QUIC remembers each

@@ -66,7 +66,7 @@ With a journal, which is what laptops have, either also doubles the time of a sy
 ## Not built
 
 A subscription that rides on the join would bring an orphan its first edits a whole round trip sooner, 0.8 s. But the parent would have
-to take kilobytes from a peer before it has a session with it.
+to take kilobytes from a peer before it has a session with it. [An early join](an-early-join.md) has since saved that round trip, in both directions.
 
 ## Where the bytes went
 
@@ -99,6 +99,36 @@ that 7820241 still has fcb2790's figure with 600 peers: congestion control chang
 **Proposed, and not built.** First repeat the 600 on the newest code, with a count of the packets that were cut small. Then send the clock and count only when
 the other end has a backlog, cut small only the probe and not all that follows it, and let a session go back to 1,350 bytes once a packet of that size has arrived.
 The first and last would win back about 0.8% each. That alone does not bring 8.6% under 5%.
+
+## Winning it back
+
+We first counted what the bytes are for. Simulated `peak-short` with one peer a site, of 125 MB that the peers still running had sent: 71 payload, 29 headers, 20 parities
+and repeats, 4 probes and lone acknowledgements, and 1 all else. So we did other things than we had proposed.
+
+| | Saves | |
+|---|--:|---|
+| [Even packets](link-loss.md#even-packets), for narrower parities | 2.9%, simulated | Kept |
+| [QUIC's own acknowledgement](transport.md) on one packet in two seconds | 6 bytes a packet: 1.8%, by arithmetic | Kept |
+| Cutting only probes small | Not measured by itself | Built, and taken out with no gain shown. A late acknowledgement is rare, and may mean a trickle |
+| The clock and count only with a backlog | 1.1% at most, by arithmetic | Not built. A failover is read from them while there is none |
+| Packets of 1,350 bytes | 0.8% at most | Not built. It needs path discovery in the transport too |
+
+**The processor's time was not won back.** We profiled real leaves under the peak's load, where each takes 0.9% of a core. Syncs are 11% of that, waking 8%, and no
+function of ours over 3%. In a small fleet the lab's own questions take a fifth, since its sample of pairs has a fixed size, so we shrank the sample for this.
+
+These are all the runs of 600 **real** processes, in their order, on a virtual machine of 32 cores that ran nothing else. Its host had other tenants.
+
+| | Waited for the host's cores | `delay_p99` | `save_p99` | `bytes_per_edit` | Processor | |
+|---|--:|--:|--:|--:|--:|---|
+| 9923177 | 58 s | 2.28 s | 20 ms | 3.57 | 3,333 s | |
+| 5b7f956 | 2,417 s | 10.8 s | 623 ms | 4.35 | 3,604 s | |
+| 9923177 | 24 s | 2.33 s | 8 ms | 3.57 | 3,060 s | |
+| 5b7f956 | 21 s | 28.1 s | 35 ms | 4.16 | 3,952 s | **Failed** |
+| 9923177 | 458 s | 120 s | 120 ms | 3.74 | 3,888 s | **Failed**, with markers gone too soon |
+| 5b7f956 | 174 s | 2.25 s | 165 ms | 3.51 | 3,656 s | |
+
+In the fourth, the machine's wall clock jumped ahead of its uptime. Peers take that for a return to a snapshot, and start afresh from their disks, and
+the lab fails a run in which a socket closes unasked. We saw only the end of its list of failures. **Three of the six were disturbed, so this series shows little.**
 
 ## Wrong guesses
 

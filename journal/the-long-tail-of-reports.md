@@ -36,6 +36,7 @@ Each has a scripted test that fails without its fix.
 | Saved edits were handed back as text, with no damage at all (3235265203). | A stranded change came back, was hidden by a preview, and died again. The list then had both versions, and neither could be issued. | The newer replaces the older, and every merged list has each change once. |
 | A client's delete on an older `base` did nothing (1139676671). | Another delete of that text was withdrawn while the base was damaged. The text came back with the new base, which was taken only to add edits. | The client is told to read again. By reading, the same goes for a base that passes a write-off, which has no test. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
+| `already-gone`, of a delete that nobody else had made (3529619545). | Its author was retired with only a preview, and took the missing markers for others' deletes. | Like a damaged copy, a preview is not judged by. |
 
 ## Faults of the checks
 

@@ -78,7 +78,7 @@ impl Reports {
         let reports = self.all(&mut env.store, documents);
         let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
         for doc in due {
-            let copy = documents.fleet_copy(env, doc);
+            let copy = documents.is_whole(doc).then(|| documents.fleet_copy(env, doc)).flatten();
             if copy.is_none() && !me.standing.is_final() {
                 continue;
             }
@@ -87,7 +87,7 @@ impl Reports {
             changes.retain(|change| documents.holds(doc, change.span()));
             let (outcomes, copy) = match copy {
                 Some(copy) => (judge(documents, doc, &changes, &own_side, &copy), copy),
-                // Nobody will mend its damage, and it has seen nothing of what the fleet did around them.
+                // Nobody will mend its damage or bring its preview's markers, so nothing says who deleted what.
                 None => (vec![Outcome::Exact; changes.len()], documents.visible_copy(env, doc).unwrap_or_default()),
             };
             let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));

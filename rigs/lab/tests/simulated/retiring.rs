@@ -1,10 +1,11 @@
 //! A broken laptop is retired, and a stolen one is revoked. Neither returns, and only the thief's edits are dropped.
 
 use crate::reports::{fleet_with_a_vessel, outcomes};
-use driftline_lab::fleet::{Crash, Fleet};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::change::Index;
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_rules::Rule;
@@ -227,5 +228,35 @@ fn a_laptop_that_is_revoked_as_it_is_mended_shows_the_mended_document() {
     fleet.start(ship);
     fleet.settle();
     assert_eq!(fleet.text(ship), "Day 1. Day 2.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_peer_that_is_retired_with_only_a_preview_blames_nobody_for_the_markers_that_it_lacks() {
+    let [base, camp, mate, ship] = [0, 1, 2, 3];
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3], "Day 1. Fog.") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[mate, ship]);
+    fleet.delete(ship, " Fog.");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.connect(&[base, camp, mate]);
+    fleet.settle();
+    assert_eq!((fleet.text(base), fleet.markers(base)), ("Day 1.".into(), 0));
+    fleet.isolate(&[camp]);
+    fleet.append(base, &" Snow.".repeat(10));
+    fleet.delete(base, &" Snow.".repeat(9));
+    fleet.settle();
+
+    fleet.connect(&[base, mate, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
+    fleet.crash(ship, Crash::Kill);
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.heal();
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(Vec::from_iter(fleet.reports(ship).iter().map(|report| report.outcome)), [Outcome::Exact]);
     fleet.assert_promises_kept();
 }

@@ -21,6 +21,8 @@ Only the last was built. The others fail for a reason that needs no figure.
 It costs a whole document for each burst of typing, at most a megabyte every three seconds. So it stays within a site, and waits until the council has been
 silent for 45 s. That also lets a claim cover all that its carrier holds: once the council is heard, no more of the others' changes arrive.
 
+The fuzzer now asks. Without the merge, 16 of 300 seeds fail. With it, one seed in seven has a merge.
+
 ## Who takes one
 
 An old copy hides what is typed on it from other sites. Had every peer at the site taken it, one returning laptop and a silent council would have stranded
@@ -30,6 +32,7 @@ a whole station's edits. So a peer whose edits would live takes one only if it w
 
 - [That every edit on board would need a claim](retiring-and-revoking.md#a-removed-crew). The author keeps its right until it reads another's claim, just as after a claim of its own.
 - That it takes a second removal. Any outage between the admission and the claim does it.
+- That 7,000 seeds had cleared it. The next 212,500 had six false reports of `moved`, [all from one needless step](the-long-tail-of-reports.md#faults-of-the-peers).
 
 ## What is left
 

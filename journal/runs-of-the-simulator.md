@@ -77,11 +77,5 @@ At that rate a run of 200,000 passes less than once in 400 tries. Some were faul
 that were handed back for no reason, and a removal that went round for ever. [Reports](the-long-tail-of-reports.md) and [waits](waits.md) have the causes.
 A fuzzer that was biased towards one kind of fault found its siblings far sooner than more seeds did.
 
-**Still open.** Each replays with `fuzz --seeds 1 --first SEED --trace` at its commit, and has no script yet.
-
-| Commit | Seed | Seen |
-|---|--:|---|
-| `1f41f03` | 4043249084 | Two characters changed sides, and neither is reported as moved. Not yet read. |
-
 The fuzzer could also, very seldom, draw a fork that lies within [the council's limits](../docs/council.md#the-limits), and which it means to leave out: both
 voters of a former council lose their disks at once, one to a backup from that time. It looked only at the councils that running peers knew of, and now looks at the backup's too.

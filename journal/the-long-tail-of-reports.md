@@ -15,6 +15,8 @@ At that rate 200,000 in a row cannot pass, and each kind shows too seldom to be 
 
 That one found five failures of five kinds in its first 27,500 seeds, and a sixth with more damage. One of them the ordinary fuzzer found too.
 
+A second one, aimed at crews, short visits and revocations, did no better than the ordinary fuzzer: one failure in 32,000 seeds, of a kind that was known by then.
+
 ## Faults of the peers
 
 Each has a scripted test that fails without its fix.
@@ -37,6 +39,9 @@ Each has a scripted test that fails without its fix.
 | A client's delete on an older `base` did nothing (1139676671). | Another delete of that text was withdrawn while the base was damaged. The text came back with the new base, which was taken only to add edits. | The client is told to read again. By reading, the same goes for a base that passes a write-off, which has no test. |
 | A preview was older than its base. | A newcomer did without a document of which it had a preview. | The preview goes, as with any base. |
 | `already-gone`, of a delete that nobody else had made (3529619545). | Its author was retired with only a preview, and took the missing markers for others' deletes. | Like a damaged copy, a preview is not judged by. |
+| Two characters changed sides, unreported (4043249084). | What stands before dead text is given up, and its dependents with it. What stood before *those* was not. | It is repeated until nothing is added. |
+| `moved`, of an insert that kept its place (3074285991, 3074340409). | Its claim forecast a move. The fleet's copy changed before the re-issue, and the forecast stood. | The carrier claims again, truly. That happens in about one seed in 1,500. |
+| The same, six times in 212,500 seeds at `d15adc8`. | [Merging a shipmate's old copy](a-crew-in-mid-return.md) began with a refresh, and compared the result with that. Nobody had been shown it. | One step, compared with what the user saw. |
 
 ## Faults of the checks
 
@@ -52,6 +57,10 @@ Each has a scripted test that fails without its fix.
 | No rest while a member was away (682092009). | All others who had part of the cut were retired or revoked. | That fleet is judged once the member is back. |
 | A lost edit (3831947139, 2720337287). | The peer ran on after the damage. A later change leaned on the hole, or the last sound copy was in an old log. | The disk is read again at the next start. |
 | A report of an edit that no member holds (1600679879). | Damage had taken it, and its other holder was retired or revoked. | It was true when it was made. |
+| A needless `moved` (18125400). | The insert passed text that its carrier had shown between two changes of one poll. | It knows what the carrier deleted just afterwards. |
+| A needless `moved` (1720034400). | The order that it left was saved in a poll that crashed, and shown after the start. | The first poll of a start reads old copies. |
+| `exact` was called false (2894575886). | Cleanup had passed its author a second time, which excuses that. The peer read of it and caught up before the check looked. | It goes by what was acknowledged before that poll. |
+| `exact` was called false (1719645920, 1719833442). | A crewmate's delete had come with an old copy, and was in no journal. | That counts as aboard. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
 And a report of the first blow did for the second. Both are now judged by the last blow that spoilt the edit. At first a blow that only

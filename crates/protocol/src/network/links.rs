@@ -100,7 +100,7 @@ pub struct Links {
     /// The site's link, which all sessions with other sites share.
     uplink: Pacer,
     /// Each backlogged session's part of the uplink.
-    share_bytes_per_second: u64,
+    pub share_bytes_per_second: u64,
     /// Where the next round of sending starts for each channel, so that a busy uplink is shared fairly.
     first: [usize; 2],
     /// When the sessions are next told how many of them wait in queues.

@@ -257,6 +257,11 @@ impl Network {
         self.neighbours.links.get(link).map_or(0, |link| (link.session.capacity() / 125) as u32)
     }
 
+    /// The same, but no more than its part of this site's uplink, while other links are busy too.
+    pub fn share_kbit(&self, link: LinkId) -> u32 {
+        self.rate_kbit(link).min((self.neighbours.links.share_bytes_per_second / 125) as u32)
+    }
+
     /// The least that a link to a member is taken to carry, and no more than an ordinary ship's rate.
     pub fn thinnest_kbit(&self) -> u32 {
         let rates = self.neighbours.links.iter().filter(|link| link.peer.is_some()).map(|link| link.session.capacity());

@@ -158,7 +158,16 @@ impl Batcher {
     /// A relay that was held up gets seconds of changes at once. To owe them to every child, and read them back from the
     /// journals for each, would hold it up for longer.
     pub fn capacity(&self, network: &Network) -> usize {
-        let batches = (network.rate_kbit(self.link) / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
+        self.capacity_at(network.rate_kbit(self.link))
+    }
+
+    /// The same for the live batch, which all that follows has to wait for. A relay's children share its uplink.
+    pub fn live_capacity(&self, network: &Network) -> usize {
+        self.capacity_at(network.share_kbit(self.link))
+    }
+
+    fn capacity_at(&self, rate_kbit: u32) -> usize {
+        let batches = (rate_kbit / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
         if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 

@@ -189,6 +189,10 @@ impl Feed {
         }
     }
 
+    pub fn demote(&mut self, doc: DocId) {
+        self.queue.extend(self.wanted_queue.extract_if(.., |queued| *queued == doc));
+    }
+
     /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
     pub fn reread(&mut self) {
         self.unpark();

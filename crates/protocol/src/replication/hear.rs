@@ -78,7 +78,7 @@ impl Link {
             Message::Want { doc, wish: Wish::Unwanted } => docs
                 .catalog
                 .find(doc)
-                .filter(|doc| self.wanted.remove(doc))
+                .filter(|&doc| self.heed(doc, Wish::Unwanted))
                 .into_iter()
                 .for_each(|doc| docs.unwant(doc)),
             Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(docs.catalog.find(doc))),
@@ -268,9 +268,8 @@ impl Link {
     fn hear_wanted(&mut self, name: &str, docs: &mut DocAccess) -> Result<(), Garbage> {
         if self.wanted.len() < MAX_WANTED {
             let doc = intern(docs, name)?;
-            if !self.wanted.contains(&doc) {
+            if self.heed(doc, Wish::Wanted) {
                 docs.want(doc);
-                self.want(doc);
             }
         }
         Ok(())

@@ -53,6 +53,8 @@ pub struct Link {
     admitted: Index,
     /// The documents that go first: those that a child wants, and towards the root those that are wanted here.
     pub(super) wanted: BTreeSet<DocId>,
+    /// Those that have come to be wanted here, or have ceased to be, since the parent was last told.
+    pub(super) untold_wishes: BTreeSet<DocId>,
 
     pub(super) batcher: Batcher,
     pub(super) feed: Option<Feed>,
@@ -82,6 +84,7 @@ impl Link {
             first_read: None,
             admitted: Index(0),
             wanted: BTreeSet::new(),
+            untold_wishes: BTreeSet::new(),
             batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
             feed: None,
             intake: Intake::default(),
@@ -131,12 +134,7 @@ impl Link {
             _ => {}
         }
         if ours.is_some() && !std::mem::replace(&mut self.is_listed, true) {
-            cx.docs
-                .demand
-                .wanted()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|doc| self.tell_wanted(doc, Wish::Wanted, cx));
+            cx.docs.demand.wanted().for_each(|doc| self.note_wish(doc, Wish::Wanted));
         }
     }
 
@@ -210,20 +208,21 @@ impl Link {
     }
 
     /// Only the parent is told, since most edits come from that side.
-    pub(super) fn tell_wanted(&mut self, doc: DocId, wish: Wish, cx: &mut LinkContext) {
-        if self.upward && self.is_listed {
-            match wish {
-                Wish::Wanted => self.want(doc),
-                Wish::Unwanted => _ = self.wanted.remove(&doc),
-            }
-            let name = cx.docs.name(doc).clone();
-            self.send(&Message::Want { doc: &name, wish }, cx);
+    pub(super) fn note_wish(&mut self, doc: DocId, wish: Wish) {
+        if self.upward && self.is_listed && self.heed(doc, wish) && !self.untold_wishes.remove(&doc) {
+            self.untold_wishes.insert(doc);
         }
     }
 
-    pub(super) fn want(&mut self, doc: DocId) {
-        self.wanted.insert(doc);
-        self.feed.iter_mut().for_each(|feed| feed.promote(doc));
+    /// Returns whether that is news.
+    pub(super) fn heed(&mut self, doc: DocId, wish: Wish) -> bool {
+        let is_news = if wish == Wish::Wanted { self.wanted.insert(doc) } else { self.wanted.remove(&doc) };
+        match (&mut self.feed, wish) {
+            (Some(feed), Wish::Wanted) if is_news => feed.promote(doc),
+            (Some(feed), Wish::Unwanted) if is_news => feed.demote(doc),
+            _ => {}
+        }
+        is_news
     }
 
     pub fn check_invariants(&self) {

@@ -34,8 +34,8 @@ impl Link {
                 feed.owe(*doc, level, &self.wanted);
                 feed.unpark();
             }),
-            DocEvent::Wanted(doc) => self.tell_wanted(*doc, Wish::Wanted, cx),
-            DocEvent::Unwanted(doc) => self.tell_wanted(*doc, Wish::Unwanted, cx),
+            DocEvent::Wanted(doc) => self.note_wish(*doc, Wish::Wanted),
+            DocEvent::Unwanted(doc) => self.note_wish(*doc, Wish::Unwanted),
             DocEvent::DeltaReady => self.feed.iter_mut().for_each(|feed| {
                 feed.unpark();
                 self.wanted.iter().for_each(|&doc| feed.promote(doc));
@@ -60,7 +60,7 @@ impl Link {
             // Were it to follow its document's bulk, so would the next, for as long as anyone types.
             false
         } else {
-            batched < full || batched < self.batcher.capacity(cx.network) + if is_wanted { full } else { 0 }
+            batched < full || batched < self.batcher.live_capacity(cx.network) + if is_wanted { full } else { 0 }
         };
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
@@ -116,10 +116,22 @@ impl Link {
         self.their_read = Some(ledger.index());
     }
 
+    /// After an outage these come first, and say only how things stand now.
+    fn tell_wishes(&mut self, cx: &mut LinkContext) {
+        while !self.untold_wishes.is_empty()
+            && cx.network.is_alive(self.id())
+            && let Some(doc) = self.untold_wishes.pop_first()
+        {
+            let wish = if self.wanted.contains(&doc) { Wish::Wanted } else { Wish::Unwanted };
+            self.send(&Message::Want { doc: &cx.docs.name(doc).clone(), wish }, cx);
+        }
+    }
+
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
         self.batcher.follow_rate(cx.network);
         self.batcher.follow_delivery(cx.now, cx.network);
+        self.tell_wishes(cx);
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {

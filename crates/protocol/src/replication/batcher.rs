@@ -337,6 +337,13 @@ impl Batcher {
         }
     }
 
+    /// The debt is paid. Its end follows the rest at once, and does not wait for that to arrive so as to go live.
+    pub fn finish_bulk(&mut self, cx: &mut LinkContext) {
+        if self.bulk.is_some() && !self.has_bulk() {
+            self.make_way(Channel::Bulk, cx);
+        }
+    }
+
     /// Sends part of a base, and says whose if it is the last.
     pub fn send_base(&mut self, channel: Channel, message: &Message, ends: Option<DocId>, cx: &mut LinkContext) {
         if channel == Channel::Live {

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 /// One word covers all that was typed in this time.
 const PACE: Duration = Duration::from_secs(2);
-/// The most in one message. The rest follow.
+/// The most in one message. The rest follow, after a longer pause: so many are a sign of a catch-up, whose gaps will close.
 const MAX_SPANS: usize = 64;
+const RAGGED_PACE: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Custody {
@@ -59,9 +60,12 @@ impl Custody {
     /// What to tell the neighbour now, if anything.
     pub fn news(&mut self, now: Time, neighbour: Option<PeerId>, have: &Version) -> Option<Vec<Span>> {
         (self.deadline() <= now).then_some(())?;
-        let news = Vec::from_iter(written_by(neighbour, have).without(&self.told).spans().take(MAX_SPANS));
+        // Whole spans, since what is new in one may be thousands of scraps.
+        let theirs = have.spans().filter(|ids| Some(PeerId::author_of(ids.start.stream)) == neighbour);
+        let news = Vec::from_iter(theirs.filter(|&ids| !self.told.covers(ids)).take(MAX_SPANS));
         self.told.extend(news.iter().copied());
-        (self.may_have_news, self.not_before) = (news.len() == MAX_SPANS, now + PACE);
+        self.may_have_news = news.len() == MAX_SPANS;
+        self.not_before = now + if self.may_have_news { RAGGED_PACE } else { PACE };
         (!news.is_empty()).then_some(news)
     }
 }

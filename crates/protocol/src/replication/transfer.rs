@@ -142,7 +142,9 @@ impl Feed {
     pub fn next_lane(&self, batcher: &Batcher) -> Option<TransferLane> {
         let [wanted, ordinary] = &self.transfers;
         // Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
-        let only_markers = ordinary.as_ref().is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
+        let only_markers = ordinary.as_ref().is_some_and(|transfer| {
+            matches!(transfer.payload, Payload::Base { .. }) && !self.owed.contains_key(&transfer.doc)
+        });
         if wanted.is_some()
             || self.wanted_queue.iter().any(|&doc| !batcher.low_priority.is_in_transit(doc))
             || (only_markers && !self.queue.is_empty())

@@ -49,6 +49,8 @@ pub struct Thresholds {
     pub batch_bytes: usize,
     /// Once this much has gathered for a thin link, changes that nobody is waiting for go by its low-priority queue.
     pub low_priority_bytes: usize,
+    /// With more gaps than this in what it holds, a subscription to a parent elsewhere leaves out the scraps between them.
+    pub subscription_holes: usize,
     /// How many documents at a time are fetched first because they have stranded changes.
     pub prioritised_docs: usize,
     /// What it takes from other peers at most.
@@ -99,6 +101,7 @@ impl Thresholds {
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
         low_priority_bytes: 2_500,
+        subscription_holes: 500,
         prioritised_docs: 8,
         limits: Limits::USUAL,
     };
@@ -115,6 +118,7 @@ impl Thresholds {
         resumable_bytes: 40,
         batch_bytes: 60,
         low_priority_bytes: 1,
+        subscription_holes: 1,
         prioritised_docs: 1,
         limits: Limits::TINY,
     };

@@ -3,6 +3,7 @@
 //! The ledger goes first: no change is sent until the neighbour has read as far as this peer, so both have withdrawn the
 //! same dead edits. A change that the link has no room for is not queued. Its document becomes owed instead.
 
+use super::access::DocAccess;
 use super::context::LinkContext;
 use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
@@ -19,11 +20,15 @@ use crate::network::{Channel, Network};
 use crate::store;
 use crate::time::Time;
 use driftline_rules::Rule;
+use driftline_text::Version;
 use std::collections::BTreeMap;
 
 /// Unpacked, with room for a few sentences. Towards the root, nobody says what is open, and such a change is taken to be
 /// typing that someone is waiting for.
 const TYPED_BYTES: u64 = 1024;
+
+/// A run of no more ids than this is hardly worth naming.
+const SCRAP_IDS: u64 = 2;
 
 impl Link {
     /// Tells the neighbour what has happened to the documents, or notes that it is owed.
@@ -203,7 +208,6 @@ impl Link {
     }
 
     fn subscribe(&mut self, cx: &mut LinkContext) {
-        self.custody.subscribed(self.neighbour, cx.docs.have());
         self.intake.serial += 1;
         self.intake.stage = Stage::Asked;
         let held = cx.docs.progress.held().clone();
@@ -220,6 +224,8 @@ impl Link {
     }
 
     fn send_subscription(&mut self, held: Held, cx: &mut LinkContext) {
+        let have = self.have_to_name(&mut cx.docs);
+        self.custody.subscribed(self.neighbour, &have);
         let docs = &cx.docs;
         let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
         let subscription = Subscription {
@@ -227,13 +233,25 @@ impl Link {
             read: docs.progress.read(),
             stable: docs.stability.stable(),
             held,
-            have: encode_version(docs.have(), &docs.progress.held().cut),
+            have: encode_version(&have, &docs.progress.held().cut),
             ahead: self.by_checkpoint(docs, Documents::ahead),
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
             lost: lost.map(|(_, meta)| (meta.name.to_string(), meta.least_base())).collect(),
             partial: docs.partial_bases(),
         };
         self.send(&Message::Subscribe(subscription), cx);
+    }
+
+    /// What this peer holds, or less. One that has kept up only with its open documents holds thousands of single
+    /// keystrokes. To name each takes more of its thin uplink than to be sent it again takes of its downlink.
+    fn have_to_name(&self, docs: &mut DocAccess) -> Version {
+        if !self.upward || self.local || docs.have().holes() <= docs.thresholds().subscription_holes {
+            return docs.have().clone();
+        }
+        docs.counts().bump("scraps left out of a subscription");
+        let mut have = Version::from_iter(docs.have().spans().filter(|ids| ids.len > SCRAP_IDS));
+        have.merge(&docs.progress.held().cut);
+        have
     }
 
     fn by_checkpoint(

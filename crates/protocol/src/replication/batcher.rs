@@ -73,6 +73,8 @@ pub struct Batcher {
     /// None while no bulk is on its way.
     bulk: Option<Box<ChannelWriter>>,
     pub low_priority: LowPriorityQueue,
+    /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
+    bulk_through: Place,
     /// Of those that went as bulk.
     last_large: LastSent,
     /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
@@ -95,6 +97,7 @@ impl Batcher {
             live: ChannelWriter::live(now, link, if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
             bulk: None,
             low_priority: LowPriorityQueue::default(),
+            bulk_through: Place::default(),
             last_large: LastSent::default(),
             holds: VecDeque::new(),
             shared: VecDeque::new(),
@@ -300,13 +303,21 @@ impl Batcher {
     }
 
     /// Whether the queue is too long to go live.
-    pub fn has_bulk(&self) -> bool {
+    fn is_long(&self) -> bool {
         self.deferred_bytes() > self.thresholds.batch_bytes
     }
 
-    /// Sends pieces of the queue as bulk, while it is long and the link has room.
+    /// Whether some of the queue is to go as bulk now.
+    pub fn has_bulk(&self) -> bool {
+        self.is_long() || self.low_priority.taken() < self.bulk_through
+    }
+
+    /// Sends pieces of the queue as bulk, while the link has room.
     pub fn send_bulk(&mut self, cx: &mut LinkContext) {
         self.warn_if_behind(cx.network);
+        if self.is_long() {
+            self.bulk_through = self.low_priority.end();
+        }
         while self.has_bulk() && self.has_room(Channel::Bulk, cx.network) {
             self.send_bulk_batch(cx);
         }
@@ -338,9 +349,9 @@ impl Batcher {
     }
 
     /// The debt is paid. Its end follows the rest at once, and does not wait for that to arrive so as to go live.
-    pub fn finish_bulk(&mut self, cx: &mut LinkContext) {
-        if self.bulk.is_some() && !self.has_bulk() {
-            self.make_way(Channel::Bulk, cx);
+    pub fn finish_bulk(&mut self) {
+        if self.bulk.is_some() {
+            self.bulk_through = self.low_priority.end();
         }
     }
 
@@ -413,7 +424,7 @@ impl Batcher {
 
     /// The neighbour has subscribed afresh, and ignores what was in transit.
     pub fn forget_feed(&mut self) {
-        (self.low_priority, self.holds, self.batch_began, self.warning.until) = Default::default();
+        (self.low_priority, self.holds, self.bulk_through, self.batch_began, self.warning.until) = Default::default();
     }
 
     /// What follows on either channel answers this subscription.

@@ -131,7 +131,7 @@ impl Feed {
             }
         }
         if looked_at > 0 && self.next_lane(turn.batcher).is_none() {
-            turn.batcher.finish_bulk(turn.cx);
+            turn.batcher.finish_bulk();
         }
         if turn.batcher.batch_bytes() > batched {
             turn.batcher.send_batch(turn.cx.now, turn.cx.network);

@@ -190,3 +190,25 @@ fn a_hub_on_its_backup_is_found_slow_and_then_fast_again() {
     let found = ["uplink found slow", "uplink found fast again"].map(|count| report.notes["counts"][count].as_u64());
     assert_eq!(found, [Some(1); 2]);
 }
+
+/// Three of the five voters are behind links that carry half of the surge. It ends, and then a hub loses power.
+#[test]
+fn a_link_too_thin_for_the_load_keeps_open_documents_live_and_falling_behind_adds_no_work() {
+    let scenario = r#"
+        duration = "150s"
+        settle = "5m"
+        events = [{ at = "10s", do = "rate", rate = 2000, for = "60s" }, { at = "75s", do = "power_loss", who = ["base.1"], for = "30s" }]
+        sites = [
+            { name = "base", count = 2, peers = 3, up_kbit = 10000, down_kbit = 10000, rtt = "100ms", activity = 50 },
+            { name = "ship", count = 3, peers = 1, up_kbit = 22, down_kbit = 32, loss = 0.01 },
+        ]
+        documents = { count = 300, median = 2000 }
+        load = { rate = 200 }
+        expect = { delay_p99 = { max = 4 }, stability_bytes_per_s = { max = 30 } }
+    "#;
+    let report = run(scenario, 2);
+    assert!(report.passed, "{report}");
+    for count in ["bulk begun", "ragged vote held back", "scraps left out of a subscription"] {
+        assert!(report.notes["counts"][count].as_u64() > Some(0), "{count}");
+    }
+}

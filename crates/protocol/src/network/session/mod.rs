@@ -404,9 +404,7 @@ impl Session {
         }
         // Parities spare a lost packet its round trip, but a long transfer is better off with their share of the link.
         let is_hurried = self.guard.is_hurried(now);
-        let is_mostly_live = 2 * self.outbox.stream(Channel::Live).unacknowledged_bytes() > self.outbox.flight_bytes();
-        let is_transfer = is_mostly_live && self.congestion.is_in_bulk(now);
-        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !is_transfer);
+        let is_worth_it = self.guard.is_needed(self.rtt.usual()) && (is_hurried || !self.congestion.is_in_bulk(now));
         let channel = self.ready_channel().filter(|_| has_data).unwrap_or(Channel::Live);
         let is_guarded = has_data && channel == Channel::Live && !self.local && is_worth_it;
         let repeated = if is_guarded { self.outbox.repeatable_bytes() } else { 0 };

@@ -28,6 +28,10 @@ const SHARED_MENTIONED: usize = 3;
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
 const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+/// Beside bulk, each live batch takes a packet of its own. They are spaced so that their headers take a twentieth of the link
+/// at most, or else a second apart.
+const PACE_AT_ONE_KBIT: Duration = Duration::from_secs(16);
+const SLOWEST_PACE: Duration = Duration::from_secs(1);
 /// For what nobody at the other end has open. It is short enough for a gateway's silence to be noticed at once.
 const LOCAL_PACE: Duration = Duration::from_millis(250);
 /// Where bytes are cheap, someone who is waiting waits no longer than this.
@@ -178,11 +182,15 @@ impl Batcher {
         self.is_hurried = true;
     }
 
-    pub fn batch_due(&self) -> Time {
+    pub fn batch_due(&self, network: &Network) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match self.medium {
             _ if self.batch_bytes() == 0 => Time::NEVER,
             Medium::Thin if self.is_hurried && fills_a_packet => self.last_batch,
+            Medium::Thin if self.bulk.is_some() => {
+                let pace = PACE_AT_ONE_KBIT / network.rate_kbit(self.link).max(1);
+                self.last_batch + pace.clamp(THIN_LINK_PACE, SLOWEST_PACE)
+            }
             Medium::Thin => self.last_batch + THIN_LINK_PACE,
             _ if self.is_hurried => self.last_batch + HURRIED_PACE,
             Medium::Local => self.last_batch + LOCAL_PACE,

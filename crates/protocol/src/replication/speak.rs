@@ -142,7 +142,7 @@ impl Link {
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
-        if self.batcher.batch_due() <= cx.now && self.batcher.has_room(Channel::Live, cx.network) {
+        if self.batcher.batch_due(cx.network) <= cx.now && self.batcher.has_room(Channel::Live, cx.network) {
             self.batcher.send_batch(cx.now, cx.network);
         }
         let (mut deadline, mut lane) = (self.tell_custody(cx).min(ask_at), None);
@@ -174,7 +174,7 @@ impl Link {
 
     /// When there is more to send, and room for it. If room is all that is lacking, the network says when.
     fn next_sending(&self, lane: Option<TransferLane>, cx: &mut LinkContext) -> Time {
-        let batch_due = self.batcher.batch_due();
+        let batch_due = self.batcher.batch_due(cx.network);
         let channel = match lane {
             _ if batch_due <= cx.now => Channel::Live,
             Some(lane) => self.batcher.channel_of(lane),

@@ -19,9 +19,6 @@ const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 const SPARE_GAP_MILLIS: u64 = 100_000;
 const SECOND_TRY: Duration = Duration::from_millis(100);
 const ROLL_CALL_SITES: usize = 3;
-const SWEEP_GAP: Duration = Duration::from_millis(2500);
-/// For this long into the outage of a busy link, people are likely to be waiting for its end.
-const AWAITED_FOR: Duration = Duration::from_secs(3600);
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 const CALL_BACK_FOR: Duration = Duration::from_secs(15);
 /// Prime, and larger than any roster, so that steps of this size visit every member.
@@ -161,12 +158,13 @@ impl Discovery {
         let candidates = planned().map(|member| member.key).chain(place.topology.strange_contacts());
         let spare = self.spare_key.filter(|&key| planned().any(|member| member.key == key));
         let Some(first) = spare.or(candidates.clone().next()) else { return };
-        let is_awaited = place.parent.is_some_and(|it| it.session.is_busy()) && round.now - since < AWAITED_FOR;
+        // During an outage, solicitations cost a fraction of what the probes do.
+        let probe_millis = place.parent.map_or(0, |parent| parent.session.probe_interval(round.now).as_millis() as u64);
         let (often, in_turn) = match place.parent {
             // Most likely the site's own link is out, and the session's probes will notice when it is back. But the
             // parent may be gone by then.
             Some(_) if place.is_gateway() && !place.branch.spans_sites() => {
-                (backoff(since, 0, 700, if is_awaited { 700 } else { 10_000 }), backoff(since, 1500, 2000, 30_000))
+                (backoff(since, 0, 700, (10 * probe_millis).max(700)), backoff(since, 1500, 2000, 30_000))
             }
             _ => {
                 let delay = if has_senior_mate { SENIOR_MATE_FIRST_MILLIS } else { MATES_FIRST_MILLIS };
@@ -182,8 +180,8 @@ impl Discovery {
         // Another hub nearly always answers, and has space. A relay's equal may not.
         let hub = place.parent.filter(|it| place.topology.member(&it.key).is_some_and(|it| place.topology.is_hub(it)));
         let delay = second_at + hub.map_or(Duration::ZERO, |hub| hub.session.rtt());
-        let sweep = Backoff { since, delay, shortest: SWEEP_GAP, longest: SWEEP_GAP };
-        if is_awaited && round.is_due(&mut self.sweep, sweep) {
+        let sweep = Backoff { delay, ..backoff(since, 0, 20 * probe_millis, 100 * probe_millis) };
+        if place.parent.is_some_and(|parent| parent.session.is_busy()) && round.is_due(&mut self.sweep, sweep) {
             let mut sites = Vec::from_iter(planned());
             sites.sort_by_key(|member| member.site);
             sites.dedup_by_key(|member| member.site);

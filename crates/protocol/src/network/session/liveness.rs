@@ -216,7 +216,7 @@ impl Liveness {
     }
 
     /// A slow peer would only find the probes in a heap, and be slower for them.
-    fn probe_interval(&self, now: Time) -> Duration {
+    pub fn probe_interval(&self, now: Time) -> Duration {
         self.usual_probe_interval(now).max((self.lag / 4).min(STEADY_PROBE))
     }
 

@@ -208,6 +208,11 @@ impl Session {
         self.liveness.patience(now, &self.rtt)
     }
 
+    /// How often it is probed while it is silent. That allows for how thin the link is, and whether anyone is waiting.
+    pub fn probe_interval(&self, now: Time) -> Duration {
+        self.liveness.probe_interval(now)
+    }
+
     /// There is reason to think that the link has failed. Probes it, unless it has just been heard.
     pub fn doubt(&mut self, now: Time) {
         if now - self.liveness.heard_at() > self.rtt.longest() + self.lag() {

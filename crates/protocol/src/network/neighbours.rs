@@ -11,7 +11,7 @@ use super::session::{ReadAccess, Session, Terms};
 use super::wire::{Control, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::counts::Counts;
-use crate::identity::{Key, PeerSet};
+use crate::identity::{Key, PeerId, PeerSet};
 use crate::time::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -96,7 +96,24 @@ impl Neighbours {
 
     /// Whether the uplink has as many children as it can feed. It always has a place for one that the plan gives it.
     pub fn is_full_for(&self, caller: &Key) -> bool {
-        self.remote_children() >= self.topology.max_remote_children() && !self.topology.is_planned_child(caller)
+        let has_enough = self.remote_children() >= self.topology.max_remote_children();
+        self.relaying_mate().is_some() || (has_enough && !self.topology.is_planned_child(caller))
+    }
+
+    /// The parent, if that is at this site and can take children itself. Unless the site is a hub, only one of its peers
+    /// should, since none knows how many the others have.
+    fn relaying_mate(&self) -> Option<PeerId> {
+        let parent = self.place().parent.filter(|parent| parent.session.is_local() && !parent.session.is_suspect())?;
+        self.topology.member(&parent.key).filter(|it| it.has_address && !self.topology.is_hub(it)).map(|it| it.id)
+    }
+
+    /// Whom a caller that finds this peer full should try. Callers are spread over the children that could feed one.
+    pub fn referral(&self, caller: PeerId) -> Option<PeerId> {
+        let children = self.links.iter().filter(|link| link.is_remote_branch());
+        let relays =
+            children.filter_map(|link| self.topology.member(&link.key)).filter(|it| self.topology.can_feed(it));
+        let relays = Vec::from_iter(relays.map(|member| member.id));
+        self.relaying_mate().or(relays.get(usize::from(caller.0) % relays.len().max(1)).copied())
     }
 
     pub fn follow_survey(&mut self, survey: &Survey) {

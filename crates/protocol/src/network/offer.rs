@@ -58,6 +58,8 @@ pub struct Offer {
     pub lag: Duration,
     /// Its uplink has as many children as it can feed.
     pub is_full: bool,
+    /// If it is full, who may not be.
+    pub referral: Option<PeerId>,
     /// If it is a gateway, how many of its site's peers it serves.
     pub mates_served: Option<u16>,
 }

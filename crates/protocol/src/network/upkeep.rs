@@ -118,10 +118,11 @@ impl Upkeep {
                     if welcome.as_ref().is_some_and(is_early) && neighbours.place().is_orphaned() {
                         self.join(now, neighbours, Role::Parent, (from, offer.clone(), rtt));
                     }
-                    if let Some(gateway) = neighbours.topology.gateway_above(&offer.lineage.path).map(|it| it.key)
-                        && neighbours.links.by_key(&gateway).is_none()
+                    if let Some(key) = offer.referral.and_then(|id| Some(neighbours.topology.member_by_id(id)?.key))
+                        && neighbours.links.by_key(&key).is_none()
+                        && !self.offers.has_heard(now, &from)
                     {
-                        solicit(now, neighbours, gateway, None);
+                        solicit(now, neighbours, key, None);
                     }
                     if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
@@ -179,13 +180,17 @@ impl Upkeep {
         {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let tree = Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours };
+            let is_full = neighbours.is_full_for(&from);
             let offer = Offer {
                 lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
                 is_settled: neighbours.branch.is_settled(now, &neighbours.topology),
                 is_behind: neighbours.is_behind,
                 lag: neighbours.own_lag(),
-                is_full: neighbours.is_full_for(&from),
+                is_full,
+                referral: caller
+                    .filter(|it| is_full && !neighbours.topology.is_mate(it))
+                    .and_then(|it| neighbours.referral(it.id)),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
             let your_last = self.handshake.twins.last_start_of(&from);

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 /// How long after its start, or its return to the fleet, a peer is taken to have caught up.
 const SETTLES_IN: Duration = Duration::from_secs(60);
-/// A hub that finds the fleet without any is wanted as soon as it can tell whether it has caught up.
-const MISSED_HUB_SETTLES_IN: Duration = Duration::from_secs(8);
+/// A site that is far faster than the root is wanted as soon as it can tell whether it has caught up.
+const MISSED_SETTLES_IN: Duration = Duration::from_secs(8);
 /// A shorter absence from the fleet leaves a peer hardly behind.
 const UNSETTLED_BY: Duration = Duration::from_secs(15);
 /// Between sites, news that can ride on other traffic is sent this often, and news that cannot, this rarely.
@@ -246,7 +246,8 @@ impl Branch {
     }
 
     pub fn is_settled(&self, now: Time, topology: &Topology) -> bool {
-        let takes = if topology.is_missing_hub(&self.lineage.path) { MISSED_HUB_SETTLES_IN } else { SETTLES_IN };
+        let is_missed = self.lineage.path.first().is_some_and(|&root| topology.outpaces(root));
+        let takes = if is_missed { MISSED_SETTLES_IN } else { SETTLES_IN };
         now - self.returned_at >= takes && self.minority_since.is_none_or(|since| now - since <= UNSETTLED_BY)
     }
 

@@ -19,6 +19,7 @@ const SENIOR_MATE_FIRST_MILLIS: u64 = 1500;
 const SPARE_GAP_MILLIS: u64 = 100_000;
 const SECOND_TRY: Duration = Duration::from_millis(100);
 const ROLL_CALL_SITES: usize = 3;
+const HUB_ANSWERS_IN: Duration = Duration::from_millis(850);
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 const CALL_BACK_FOR: Duration = Duration::from_secs(15);
 /// Prime, and larger than any roster, so that steps of this size visit every member.
@@ -177,11 +178,18 @@ impl Discovery {
         if round.is_due(&mut self.first_candidate, often) | round.is_due(&mut self.second_try, once) {
             round.targets.push(first);
         }
-        // Another hub nearly always answers, and has space. A relay's equal may not.
-        let hub = place.parent.filter(|it| place.topology.member(&it.key).is_some_and(|it| place.topology.is_hub(it)));
-        let delay = second_at + hub.map_or(Duration::ZERO, |hub| hub.session.rtt());
-        let sweep = Backoff { delay, ..backoff(since, 0, 20 * probe_millis, 100 * probe_millis) };
-        if place.parent.is_some_and(|parent| parent.session.is_busy()) && round.is_due(&mut self.sweep, sweep) {
+        // A hub nearly always answers within a round trip, and has space. A relay's equal may not.
+        let relay = place.parent.filter(|it| !it.session.is_local()).and_then(|it| place.topology.member(&it.key));
+        let delay = second_at
+            + if relay.is_some_and(|it| !place.topology.is_hub(it)) { Duration::ZERO } else { HUB_ANSWERS_IN };
+        let gaps_millis = match place.parent {
+            Some(parent) => parent.session.is_busy().then_some([20 * probe_millis, 100 * probe_millis]),
+            // The fleet may have gone on without its root, and nobody there is probing for it.
+            None => (place.topology.is_root() && !place.branch.spans_sites()).then_some([1000; 2]),
+        };
+        if let Some([shortest, longest]) = gaps_millis
+            && round.is_due(&mut self.sweep, Backoff { delay, ..backoff(since, 0, shortest, longest) })
+        {
             let mut sites = Vec::from_iter(planned());
             sites.sort_by_key(|member| member.site);
             sites.dedup_by_key(|member| member.site);

@@ -204,10 +204,9 @@ impl Offers {
             let desertion = place.parent.filter(|_| !is_orphaned).map(|parent| DESERTION + 2 * parent.session.lag());
             flaw(is_through_lost, THROUGH_THE_LOST) + desertion.unwrap_or_default()
         } else {
-            return (lineage.tree.root == ours.root && is_better_place(place, heard))
-                .then(|| MATE + detour(place, heard));
+            return (lineage.tree.root == ours.root && is_better_place(place, heard)).then_some(MATE);
         };
-        Some(wait + self.flaws(place, heard) + detour(place, heard))
+        Some(wait + self.flaws(place, heard))
     }
 
     fn flaws(&self, place: &Place<'_>, HeardOffer { key, offer, .. }: &HeardOffer) -> Duration {
@@ -220,11 +219,6 @@ impl Offers {
             + flaw(offer.is_full, FULL)
             + flaw(self.has_senior_mate(place), OUT_OF_TURN)
     }
-}
-
-/// The maker's gateway would be better, and has been asked.
-fn detour(place: &Place<'_>, heard: &HeardOffer) -> Duration {
-    flaw(place.topology.gateway_above(&heard.offer.lineage.path).is_some(), heard.rtt + 2 * LESSER_CHOICE)
 }
 
 fn flaw(applies: bool, wait: Duration) -> Duration {

@@ -140,6 +140,15 @@ impl Plan {
         self.seat_of[site] < self.hubs
     }
 
+    /// The hubs, or if there are none, the few sites that are twice as fast as the rest. The plan leans on them, and
+    /// nobody could take the place of all of them.
+    pub fn fast_sites(&self) -> impl Iterator<Item = usize> {
+        let like_the_root = self.seats.iter().take_while(|seat| !is_far_faster(self.seats[0].up, seat.up)).count();
+        let are_few = like_the_root <= USUAL_HUBS && self.seats.get(like_the_root).is_some_and(|next| next.up > 0);
+        let count = if self.hubs == 0 && are_few { like_the_root } else { self.hubs };
+        self.seats[..count].iter().map(|seat| seat.site)
+    }
+
     pub fn is_at_top(&self, site: usize) -> bool {
         self.layers[0].contains(&self.seat_of[site])
     }
@@ -168,7 +177,9 @@ impl Plan {
         let is_missed = |seat: &Seat| seat.children > 0 && other.seats[other.seat_of[seat.site]].up == 0;
         // The other hubs take in the children of one that has gone, unless there are too many.
         let hubs_cope = other.hubs > 0 && other.layers.len() <= self.layers.len();
-        self.seats[if hubs_cope { self.hubs } else { 0 }..].iter().any(is_missed) || other.hubs > self.hubs
+        self.seats[if hubs_cope { self.hubs } else { 0 }..].iter().any(is_missed)
+            || other.hubs > self.hubs
+            || is_far_faster(other.seats[0].up, self.seats[0].up)
     }
 
     /// Whether the other plan is worth moving everyone for.
@@ -197,7 +208,11 @@ impl Plan {
         };
         let eldest = self.children(relay).next().expect("it has this child");
         let grandparent = self.seats[relay].parent;
-        let heir = if seat == eldest { grandparent } else { Some(eldest).filter(|&it| self.seats[it].up > 0) };
+        let heir = if seat == eldest {
+            grandparent
+        } else {
+            Some(eldest).filter(|&it| !is_far_faster(self.seats[relay].up, self.seats[it].up))
+        };
         let equal = self.equals(seat, relay).find(|equal| self.seats[*equal].children > 0 && has_space(equal));
         // If the root fails, the fleet gathers under its eldest child.
         let is_safe = |&leaf: &usize| match grandparent {
@@ -239,6 +254,10 @@ impl Plan {
     fn is_beneath(&self, seat: usize, ancestor: usize) -> bool {
         std::iter::successors(Some(seat), |&seat| self.seats[seat].parent).any(|seat| seat == ancestor)
     }
+}
+
+pub fn is_far_faster(up: u64, than: u64) -> bool {
+    up >= 2 * than
 }
 
 /// Enough of a gain for another hop, or for everyone to move.

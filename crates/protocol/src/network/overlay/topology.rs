@@ -4,7 +4,7 @@
 //! would have it attach to.
 
 use super::Survey;
-use super::plan::{Plan, Site};
+use super::plan::{Plan, Site, is_far_faster};
 use crate::config::Config;
 use crate::identity::{Invitation, Key, PeerId, PeerSet, Profile};
 use crate::ledger::{Roster, Standing};
@@ -169,21 +169,21 @@ impl Topology {
         Plan::new(&Vec::from_iter(self.sites.iter().map(present)), root, u64::from(survey.load_kbit) * 1000)
     }
 
-    /// The plan's own candidates come first. Then come those for when all the hubs have failed, and those for when the
+    /// The plan's own candidates come first. Then come those for when all the fast sites have failed, and those for when the
     /// sites that are away have come back and are the fleet.
     fn plan_candidate_sites(&self) -> Vec<usize> {
-        let hubs = (0..self.sites.len()).filter(|&site| self.plan.is_hub(site)).map(|site| self.sites[site].0);
-        let away = hubs.chain(self.survey.away.iter()).collect();
-        let without_hubs = self.plan_for(&Survey { away, ..self.survey.clone() });
+        let fast = self.plan.fast_sites().map(|site| self.sites[site].0);
+        let away = fast.chain(self.survey.away.iter()).collect();
+        let without_fast = self.plan_for(&Survey { away, ..self.survey.clone() });
         let with_all = self.plan_for(&Survey { load_kbit: self.survey.load_kbit, ..Survey::default() });
-        // A hub that is back from being away is about to be one again, so its place as a leaf is not worth a move.
-        let is_hub_again = with_all.is_hub(self.site) && !self.plan.is_hub(self.site);
-        let mut all = if is_hub_again { Vec::new() } else { self.plan.candidates(self.site) };
-        if self.plan.is_at_top(self.site) || is_hub_again {
+        // A fast site that is back is about to be at the top again, so its place as a leaf is not worth a move.
+        let is_back = self.survey.away.contains(self.site_name()) && with_all.fast_sites().any(|it| it == self.site);
+        let mut all = if is_back { Vec::new() } else { self.plan.candidates(self.site) };
+        if is_back || self.plan.fast_sites().any(|it| it == self.site) || self.plan.is_at_top(self.site) {
             all.extend(with_all.candidates(self.site));
-            all.extend(without_hubs.ways_back());
+            all.extend(without_fast.ways_back());
         } else {
-            all.extend(without_hubs.candidates(self.site));
+            all.extend(without_fast.candidates(self.site));
             all.extend(with_all.candidates(self.site));
         }
         let is_new = |&(at, site): &(usize, &usize)| *site != self.site && !all[..at].contains(site);
@@ -244,18 +244,14 @@ impl Topology {
         self.by_key.get(key)?.map(|at| &self.members[at])
     }
 
-    /// If the last peer of this path is a relay's, and not its gateway, the gateway. Only that knows how full the uplink is.
-    pub fn gateway_above(&self, path: &[PeerId]) -> Option<&RankedMember> {
-        let [.., above, last] = *path else { return None };
-        let [above, last] = [above, last].map(|id| self.members.iter().find(|member| member.id == id));
-        let site = last.filter(|last| !self.is_mate(last) && !self.plan.is_hub(last.site))?.site;
-        above.filter(|above| above.site == site && above.has_address)
+    pub fn member_by_id(&self, id: PeerId) -> Option<&RankedMember> {
+        self.members.iter().find(|member| member.id == id)
     }
 
-    /// Whether this peer's site is a hub, and the tree with this path from its root has none at its top.
-    pub fn is_missing_hub(&self, path: &[PeerId]) -> bool {
-        let root = self.members.iter().find(|member| path.first() == Some(&member.id));
-        root.is_some_and(|root| self.plan.is_hub(self.site) && !self.plan.is_hub(root.site))
+    /// Whether this peer's site is far faster than that peer's.
+    pub fn outpaces(&self, other: PeerId) -> bool {
+        let up = |site: usize| self.sites[site].1.up;
+        self.member_by_id(other).is_some_and(|other| is_far_faster(up(self.site), up(other.site)))
     }
 
     pub fn members(&self) -> &[RankedMember] {
@@ -269,6 +265,11 @@ impl Topology {
     /// Whether its site is a hub, or the root for want of any.
     pub fn is_at_top(&self, member: &RankedMember) -> bool {
         self.plan.is_at_top(member.site)
+    }
+
+    /// Whether the plan has this peer's site at the top.
+    pub fn is_root(&self) -> bool {
+        self.me.is_some_and(|me| self.is_at_top(&me))
     }
 
     /// There must be a roster.
@@ -380,6 +381,11 @@ impl Topology {
     /// How many children at other sites this peer takes before it sends callers elsewhere.
     pub fn max_remote_children(&self) -> usize {
         self.sites.get(self.site).map_or(0, |(_, site)| self.plan.most_children(self.site, site.up))
+    }
+
+    /// Whether that peer can be dialled, and has the uplink for a child.
+    pub fn can_feed(&self, member: &RankedMember) -> bool {
+        member.has_address && self.plan.most_children(member.site, self.sites[member.site].1.up) > 0
     }
 }
 

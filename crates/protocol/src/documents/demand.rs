@@ -43,7 +43,7 @@ impl Demand {
         self.heat.get(doc.0 as usize).copied().unwrap_or(0)
     }
 
-    /// A change to this document has come from this peer's parent.
+    /// A change to this document has come from this peer's parent, or from another site.
     pub fn warm(&mut self, doc: DocId) {
         let at = doc.0 as usize;
         self.heat.resize(self.heat.len().max(at + 1), 0);

@@ -209,7 +209,7 @@ impl Link {
         match docs.receive(doc, change) {
             Arrival::New => {
                 docs.note_edited(doc, self.reader(channel)?.dates.edited(doc, docs));
-                if self.upward {
+                if self.upward || !self.local {
                     docs.warm(doc);
                 }
             }

@@ -149,6 +149,9 @@ impl Batcher {
             self.batch_began = self.low_priority.end();
         }
         self.live.push(doc, change, cx);
+        if self.is_thin() {
+            self.live.cut_at(self.thresholds.piece_bytes);
+        }
     }
 
     pub fn batch_bytes(&self) -> usize {

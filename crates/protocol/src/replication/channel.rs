@@ -21,6 +21,8 @@ pub struct ChannelWriter {
     link: LinkId,
     channel: Channel,
     changes: ChangeEncoder,
+    /// The messages that the batch has been cut into so far.
+    pieces: Vec<Vec<u8>>,
     pub cuts: VersionEncoder,
     dates: DateWriter,
 }
@@ -28,7 +30,7 @@ pub struct ChannelWriter {
 impl ChannelWriter {
     pub fn live(now: Time, link: LinkId, coding: Coding) -> ChannelWriter {
         let (changes, cuts, dates) = (ChangeEncoder::new(coding), VersionEncoder::new(), DateWriter::new(now));
-        ChannelWriter { link, channel: Channel::Live, changes, cuts, dates }
+        ChannelWriter { link, channel: Channel::Live, changes, pieces: Vec::new(), cuts, dates }
     }
 
     /// Has the neighbour copy its reader at the same point.
@@ -56,14 +58,28 @@ impl ChannelWriter {
         self.changes.push(doc, cx.docs.name(doc), change);
     }
 
+    /// A message is read only when all of it has come, so a long batch would wait for its own end at every relay.
+    pub fn cut_at(&mut self, piece_bytes: usize) {
+        if self.changes.len() >= piece_bytes {
+            let piece = self.finish();
+            self.pieces.extend(self.dates.unsent.drain(..).chain([piece]));
+        }
+    }
+
+    fn finish(&mut self) -> Vec<u8> {
+        [&[CHANGES][..], &self.changes.finish()].concat()
+    }
+
     pub fn batch_bytes(&self) -> usize {
-        if self.changes.is_empty() { 0 } else { self.changes.len().max(1) }
+        let open = if self.changes.is_empty() { 0 } else { self.changes.len().max(1) };
+        self.pieces.iter().map(Vec::len).sum::<usize>() + open
     }
 
     /// Sends the batch, if there is one.
     pub fn flush(&mut self, network: &mut Network) {
+        self.pieces.drain(..).for_each(|piece| network.send(self.link, self.channel, piece));
         if !self.changes.is_empty() {
-            let batch = [&[CHANGES][..], &self.changes.finish()].concat();
+            let batch = self.finish();
             self.transmit(batch, network);
         }
     }

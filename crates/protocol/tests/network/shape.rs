@@ -102,6 +102,24 @@ fn the_loss_of_every_hub_or_of_most_relays_is_mended_in_seconds() {
 }
 
 #[test]
+fn the_loss_of_a_few_sites_that_carried_everyone_overloads_none_of_the_rest() {
+    let [town, station] = [690, 176].map(|kbit| Site::new(kbit, 700, 0.005).of(1));
+    let mut fleet = settled(&[vec![town; 2], vec![station; 24]].concat(), Load::Stream(60));
+    assert_eq!(depth(&fleet), 1);
+    fleet.kill(0..2);
+    fleet.run_until(secs(8), Fleet::is_one_tree);
+    assert!(most_children(&fleet) <= 15);
+}
+
+#[test]
+fn the_smaller_part_of_a_split_fleet_gathers_in_seconds() {
+    let mut fleet = settled(&[STATION.of(1); 60], LIGHT);
+    let part = Vec::from_iter((0..60).filter(|site| site % 3 == 2));
+    fleet.fabric.partition(&part, None, false);
+    fleet.run_until(secs(20), |fleet| part.iter().all(|&peer| fleet.root(peer) == fleet.root(part[0])));
+}
+
+#[test]
 fn hubs_that_come_back_are_found_at_once_and_used_soon() {
     let mut fleet = settled(&[vec![BASE.of(1); 2], vec![STATION.of(1); 40]].concat(), PEAK);
     (0..2).for_each(|hub| fleet.fabric.cut(hub));

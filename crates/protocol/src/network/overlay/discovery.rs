@@ -183,7 +183,7 @@ impl Discovery {
         let delay = second_at
             + if relay.is_some_and(|it| !place.topology.is_hub(it)) { Duration::ZERO } else { HUB_ANSWERS_IN };
         let gaps_millis = match place.parent {
-            Some(parent) => parent.session.is_busy().then_some([20 * probe_millis, 100 * probe_millis]),
+            Some(parent) => parent.session.is_busy().then_some([20 * probe_millis, 40 * probe_millis]),
             // The fleet may have gone on without its root, and nobody there is probing for it.
             None => (place.topology.is_root() && !place.branch.spans_sites()).then_some([1000; 2]),
         };

@@ -29,7 +29,7 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(600);
 
 /// A voter whose link is too thin for the load holds the open documents' edits and not the rest, which makes a gap for each
 /// keystroke. Were those in a cut, every link would have to carry them too. So with more new gaps than this it votes for
-/// nothing new, until it has caught up or [`LONGEST_INTERVAL`] has passed.
+/// nothing new, until it has caught up or [`LONGEST_INTERVAL`] has passed. The gaps that lost edits leave never close.
 const MOST_NEW_HOLES: usize = 500;
 
 /// The first edits after a pause wait this long, so that others can share their checkpoint.
@@ -64,7 +64,7 @@ impl Poll {
         let mut have = turn.cx.have.clone();
         have.merge(&newest.cut);
         let is_ragged = have.holes() > newest.cut.holes() + MOST_NEW_HOLES;
-        if is_ragged && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
+        if is_ragged && turn.cx.awaits_backlog && turn.age.since(turn.ledger.age()) < LONGEST_INTERVAL {
             turn.counts.bump("ragged vote held back");
             have = Version::clone(&newest.cut);
         }

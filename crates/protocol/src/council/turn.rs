@@ -33,6 +33,8 @@ pub struct Context<'a> {
     pub held: Index,
     /// `held` is not the newest checkpoint, and yet no link has anything to bring this peer, or to take from it.
     pub lacks_in_vain: bool,
+    /// A neighbour has said that it owes this peer documents, or is waiting for a backlog itself.
+    pub awaits_backlog: bool,
     /// It holds no checkpoint, and a document on its disk is from a later one than the ledger has.
     pub is_ahead_of_ledger: bool,
     /// The next hop up the tree. None at its root.

@@ -131,6 +131,7 @@ impl Peer {
 
             let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
             let is_ahead_of_ledger = lacks_in_vain && held == Index(0) && self.is_ahead_of_ledger();
+            let awaits_backlog = self.links.awaits_backlog(&self.network);
             let read_in_full = self.replica.documents.read_in_full();
             let (store, have) = (&mut self.env.store, self.replica.documents.have());
             let thinnest_kbit = self.network.thinnest_kbit();
@@ -144,6 +145,7 @@ impl Peer {
                     read: read_in_full,
                     held,
                     lacks_in_vain,
+                    awaits_backlog,
                     is_ahead_of_ledger,
                     parent,
                     contact,

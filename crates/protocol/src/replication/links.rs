@@ -47,6 +47,13 @@ impl Replication {
         heard.min_by_key(|&(upward, freshness)| (!upward, freshness.behind())).map(|(_, freshness)| freshness)
     }
 
+    /// Whether any neighbour has said that more is to come than the live changes.
+    pub fn awaits_backlog(&self, network: &Network) -> bool {
+        self.iter().any(|link| {
+            link.backlog(network) != Backlog::default() || link.freshness(network).is_some_and(|it| it.behind() > 0)
+        })
+    }
+
     /// Has each link say what is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, cx: &mut LinkContext) -> Time {
         let upstream = self.parent().and_then(|link| link.freshness(cx.network)).filter(|up| up.behind() > 0).cloned();

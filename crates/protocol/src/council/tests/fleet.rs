@@ -308,6 +308,7 @@ impl Fleet {
                 read,
                 held: replica.held,
                 lacks_in_vain: false,
+                awaits_backlog: false,
                 is_ahead_of_ledger: false,
                 parent,
                 contact: &contact,

@@ -160,6 +160,7 @@ fn garbage_never_panics_a_voter() {
                     read,
                     held: read,
                     lacks_in_vain: false,
+                    awaits_backlog: false,
                     is_ahead_of_ledger: false,
                     parent: None,
                     contact,

@@ -363,5 +363,10 @@ impl Network {
     /// Panics if the links disagree with the roster or with each other. It is slow, and meant for tests.
     pub fn check_invariants(&self) {
         self.neighbours.check_invariants();
+        let advice = self.neighbours.advice().filter(|_| self.upkeep.watch.is_none());
+        assert!(
+            advice.is_none_or(|it| it.survey == *self.neighbours.topology.survey()),
+            "only a root has its own survey"
+        );
     }
 }

@@ -5,7 +5,7 @@
 
 use super::event::{Event, LinkId, Traffic};
 use super::links::{Link, Links};
-use super::overlay::{Branch, NewsSent, Parent, Place, Survey, Topology};
+use super::overlay::{Advice, Branch, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
 use super::wire::{Control, OVERHEAD_BYTES};
@@ -114,6 +114,11 @@ impl Neighbours {
             children.filter_map(|link| self.topology.member(&link.key)).filter(|it| self.topology.can_feed(it));
         let relays = Vec::from_iter(relays.map(|member| member.id));
         self.relaying_mate().or(relays.get(usize::from(caller.0) % relays.len().max(1)).copied())
+    }
+
+    /// The parent's last.
+    pub fn advice(&self) -> Option<&Advice> {
+        self.links.get(self.parent?)?.advice.as_ref()
     }
 
     pub fn follow_survey(&mut self, survey: &Survey) {

@@ -307,7 +307,10 @@ impl Upkeep {
     /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
     pub fn survey(&mut self, now: Time, neighbours: &mut Neighbours) {
         if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
-            self.watch = None;
+            // The link to a parent outlasts any outage, and what the parent has said once it does not say again.
+            if let Some(advice) = self.watch.take().and(neighbours.advice()).cloned() {
+                neighbours.follow_survey(&advice.survey);
+            }
             return;
         }
         let (meter, surveyor) =

@@ -120,6 +120,20 @@ fn the_smaller_part_of_a_split_fleet_gathers_in_seconds() {
 }
 
 #[test]
+fn a_branch_that_was_cut_off_goes_by_the_fleets_survey_again() {
+    let mut fleet = settled(&[STATION.of(1); 30], LIGHT);
+    let branch = Vec::from_iter((0..30).filter(|&site| site == 3 || fleet.parent(site) == Some(3)));
+    let rest = Vec::from_iter((0..30).filter(|site| !branch.contains(site)));
+    let partition = fleet.fabric.partition(&branch, Some(&rest), false);
+    // Long enough for the branch to make a survey of its own, and too short for the fleet to.
+    fleet.run(secs(40));
+    fleet.fabric.heal(partition);
+    fleet.run(secs(10));
+    assert_eq!(fleet.parent(3), Some(0));
+    fleet.node(3).network.check_invariants();
+}
+
+#[test]
 fn hubs_that_come_back_are_found_at_once_and_used_soon() {
     let mut fleet = settled(&[vec![BASE.of(1); 2], vec![STATION.of(1); 40]].concat(), PEAK);
     (0..2).for_each(|hub| fleet.fabric.cut(hub));

@@ -101,6 +101,7 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | A removed peer goes back and forth between its old crew and the fleet, and never reads that it was removed. | On a narrow path the ledger paused for 0.8 s, always at the same place. A parent that does not take a peer for a member leaves it an orphan, so its crew's offers had stood long enough already. | A parent that owes it a roster is kept until it has stalled. |
 | Two peers can talk, and each waits for the other to be its parent. | One had restarted, and the other still probed their old link. The first sent no reset, since it was asking to join, and a new parent's packets may overtake its welcome. Joins that ride on solicitations never end. | A stalled link's probe always gets its reset. |
 | Two voters at 2 kbit/s elect nobody for an hour. | Four shipmates each repeated a claim of 3 kB every 11 s, so every vote waited behind a minute of those. | A claim waits as long as it takes to cross, and twice as long after each repeat. |
+| A restarted voter deposes its leader every four minutes, for ever. | The entry that would have brought it to its floor took two minutes to cross, and it gave the floor up after 100 s. | It waits twice as long each time. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

@@ -22,7 +22,8 @@ use crate::wait::{Cause, Reason};
 use driftline_rules::Rule;
 
 /// A floor can come from an entry that was never committed, on a voter that is now gone. After this many elections
-/// without a candidate that reaches it, a voter that is still below its floor asks for a new one.
+/// without a candidate that reaches it, a voter that is still below its floor asks for a new one. That deposes a leader
+/// whose entries are merely slow to cross, so it waits twice as long the next time.
 const ELECTIONS_BELOW_FLOOR: u32 = 4;
 
 pub(super) struct Voter {
@@ -39,6 +40,7 @@ pub(super) struct Voter {
     floor: Position,
     /// How many elections it has sat out since it last heard from a candidate that reaches the floor.
     sat_out: u32,
+    may_sit_out: u32,
     election: Election,
     leader: Option<Leader>,
     /// The leader's poll, until this voter has read enough to answer it.
@@ -69,6 +71,7 @@ impl Voter {
             has_sat_before: false,
             floor: Position::default(),
             sat_out: 0,
+            may_sit_out: ELECTIONS_BELOW_FLOOR,
             election: Election::default(),
             leader: None,
             poll: None,
@@ -159,8 +162,10 @@ impl Voter {
                 leader.advance(turn, &mut self.consensus, &self.presence, &self.waiting, lost_cut);
             }
             self.poll.take_if(|(leader, poll)| poll.answer(turn, *leader));
-            if self.consensus.log().last() >= self.floor {
+            // It may just have given up its floor.
+            if self.is_confirmed() && self.consensus.log().last() >= self.floor {
                 self.consensus.mark_caught_up(turn.storage_id);
+                self.may_sit_out = ELECTIONS_BELOW_FLOOR;
             }
         }
         self.waiting.fetch(turn, self.leader());
@@ -265,7 +270,8 @@ impl Voter {
             return;
         }
         self.sat_out += 1;
-        if self.sat_out >= ELECTIONS_BELOW_FLOOR {
+        if self.sat_out >= self.may_sit_out {
+            self.may_sit_out = self.may_sit_out.saturating_mul(2);
             (self.confirmation, self.floor) = (Some(Confirmation::begin(turn)), Position::default());
             (self.election, self.sat_out) = (Election::default(), 0);
             turn.counts.bump("voter-confirms-again");

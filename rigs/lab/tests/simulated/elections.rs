@@ -2,7 +2,9 @@
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
+use driftline_protocol::Inspector;
 use driftline_protocol::api::State;
+use driftline_protocol::time::Time;
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -130,4 +132,27 @@ fn claims_that_are_repeated_over_a_thin_link_leave_room_for_an_election() {
     fleet.stop(base);
     fleet.start(base);
     assert!(fleet.run_until(|fleet| crew.iter().all(|&peer| fleet.state(peer) == Some(State::Member))));
+}
+
+#[test]
+fn a_restarted_voter_gets_to_hear_an_entry_that_takes_minutes_to_cross() {
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![10_000, 2], ..Plan::new(&[0, 1, 0], "wind 40 kn") });
+    let [base, camp, sledge] = [0, 1, 2];
+    fleet.agree(base, Order::SetVoters(vec![base, camp]));
+    fleet.settle();
+    fleet.isolate(&[sledge]);
+    fleet.agree(base, Order::Remove(vec![sledge]));
+    fleet.delete(base, "40");
+    write_in_many_starts(&mut fleet, sledge, 1500);
+    fleet.settle();
+    fleet.heal();
+    // Until the leader is sending the sledge's claim to the other voter.
+    let leads = |it: &mut Inspector| it.council().status().leader == it.me();
+    let [leader, follower] = if fleet.inspect(base, leads) == Some(true) { [base, camp] } else { [camp, base] };
+    let queued = |it: &mut Inspector| it.network().links(Time::NEVER).iter().map(|link| link.queued_bytes).max();
+    assert!(fleet.run_until(|fleet| fleet.inspect(leader, queued).flatten() > Some(10_000)));
+    fleet.stop(follower);
+    fleet.start(follower);
+    fleet.append(follower, ", ice");
+    assert!(fleet.run_until(|fleet| fleet.state(sledge) == Some(State::Member)));
 }

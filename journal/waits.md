@@ -102,6 +102,7 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | Two peers can talk, and each waits for the other to be its parent. | One had restarted, and the other still probed their old link. The first sent no reset, since it was asking to join, and a new parent's packets may overtake its welcome. Joins that ride on solicitations never end. | A stalled link's probe always gets its reset. |
 | Two voters at 2 kbit/s elect nobody for an hour. | Four shipmates each repeated a claim of 3 kB every 11 s, so every vote waited behind a minute of those. | A claim waits as long as it takes to cross, and twice as long after each repeat. |
 | A restarted voter deposes its leader every four minutes, for ever. | The entry that would have brought it to its floor took two minutes to cross, and it gave the floor up after 100 s. | It waits twice as long each time. |
+| A ship never catches up from a peer at 2 kbit/s whose other children are cut off. | Their probes filled the uplink, and bulk got only what was left. | Probes of stalled links take turns with bulk, unless live data is waiting. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.
@@ -130,4 +131,7 @@ that has not read of it, though a direct link would not help. The advice to rest
 out of contact is never followed by the fuzzer, since the old one might be alive.
 
 A fleet whose links all carry 2 kbit/s, and whose cut names thousands of starts, needs minutes to open each link. If members come and
-go meanwhile, a return can take longer than the fuzzer's ten minutes with nothing at fault. That was seen once, in the biased seeds.
+go meanwhile, a return can take longer than the fuzzer's ten minutes with nothing at fault. Each start adds ten bytes to a cut and twenty to
+a claim, and with 2,000 of them either takes minutes to cross one link. Of seeds forced to have such starts, such links and the ten minutes' check, 8 of 150 failed. Two of those went
+round for ever: the voter's floor above, and a policy that removes after 80 s a member whose catch-up takes longer, which we have not mended.
+By our reckoning the fuzzer draws such a failure once or twice in a million seeds.

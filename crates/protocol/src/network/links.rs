@@ -215,7 +215,8 @@ impl Links {
         }
     }
 
-    /// One packet from each link in turn, until none has more. Bulk goes only in its own channel's turn.
+    /// One packet from each link in turn, until none has more. Bulk goes only in its own channel's turn. The probes of stalled
+    /// links can fill a thin uplink, so they share it with the most urgent data that is waiting, and never go before it.
     fn take_turns(
         &mut self,
         now: Time,
@@ -228,10 +229,10 @@ impl Links {
         while std::mem::take(&mut has_more) {
             let first = self.first[channel as usize].min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
-                let Slot { due_at, link, .. } = &mut self.slots[at];
-                if now < *due_at || (channel == Channel::Live && link.session.ready_channel() == Some(Channel::Bulk)) {
+                if now < self.slots[at].due_at || (channel == Channel::Live && self.goes_with_bulk(at)) {
                     continue;
                 }
+                let Slot { due_at, link, .. } = &mut self.slots[at];
                 link.session.set_turn(turn);
                 let was_free = now >= self.uplink.free_at();
                 if let Some(packet) = link.session.next_packet(now, &mut self.uplink, traffic) {
@@ -248,5 +249,11 @@ impl Links {
                 }
             }
         }
+    }
+
+    fn goes_with_bulk(&self, at: usize) -> bool {
+        let is_live = |link: &Link| !link.session.is_local() && link.session.ready_channel() == Some(Channel::Live);
+        let session = &self.slots[at].link.session;
+        session.ready_channel() == Some(Channel::Bulk) || (session.is_stalled() && !self.iter().any(is_live))
     }
 }

@@ -3,8 +3,10 @@
 use driftline_lab::fleet::{Crash, Fleet, LONG_WAIT, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{Policy, Standing};
 use driftline_protocol::wait::{Cause, Work};
+use driftline_text::Splice;
 use std::time::Duration;
 
 #[test]
@@ -273,16 +275,28 @@ fn a_peer_whose_parent_has_restarted_hears_of_it_though_that_is_asking_it_to_be_
 
 #[test]
 fn probes_of_stalled_links_leave_room_on_a_thin_uplink_for_a_neighbour_to_catch_up() {
-    let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 2, 3, 4, 5], "wind") });
+    let mut fleet =
+        Fleet::new(Plan { site_kbit: vec![2], thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 4, 5], "wind") });
     let (base, ship) = (0, 5);
     (1..6).for_each(|peer| fleet.isolate(&[peer]));
     (1..6).for_each(|peer| fleet.connect(&[base, peer]));
     fleet.settle();
     fleet.stop(ship);
+    // A link that was busy is probed briskly.
+    for _ in 0..120 {
+        (1..5).for_each(|peer| fleet.append(peer, "."));
+        fleet.run_for(Duration::from_secs(1));
+    }
     (1..5).for_each(|peer| fleet.isolate(&[peer]));
-    fleet.append(base, " 40 kn");
-    fleet.run_for(Duration::from_secs(10));
+    for doc in ["ice", "crew", "cargo"] {
+        fleet.create(base, doc);
+        for hour in 0..30u32 {
+            let (now, inserted) = (fleet.read(base, doc).unwrap(), hour.wrapping_mul(2_654_435_761).to_string().into());
+            assert!(fleet.edit(base, &now, vec![Splice { position: 0, deleted: 0, inserted }]));
+        }
+    }
+    fleet.settle();
     fleet.start(ship);
-    fleet.run_for(Duration::from_secs(60));
-    assert_eq!(fleet.text(ship), "wind 40 kn");
+    fleet.run_for(LONG_WAIT);
+    assert_eq!(fleet.inspect(ship, |inspector| inspector.health().behind), Some(0));
 }

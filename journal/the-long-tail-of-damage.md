@@ -28,6 +28,18 @@ In seed 4128983593 (at `3cc427f`) a ship lost a passage from which it had delete
 finish all those deletes in one change, which was beyond the fuzzer's shrunken limit, and then forgot them all the same. Now each stretch is a change
 of its own, halved until it fits, and targets are forgotten only once they are deleted.
 
+## A subscription that overtook its own past
+
+A feed takes it that its neighbour holds whatever that has sent, and a new subscription corrects this after a withdrawal. Once links had a second
+channel, the subscription could overtake bulk. The withdrawn changes then arrived after it, and counted as held again. So one that lived on was never sent back, though
+what was typed after it was. A biased seed showed it.
+
+| Option | |
+|---|---|
+| The subscription waits for the bulk | It would hold up open documents, for minutes behind a large base. |
+| Bulk never counts as held | All of it would be sent back. |
+| **The subscription disowns it** | Chosen. The receiver ignores the old feed, as it does after a claim. That wastes what was in transit, and only at a withdrawal. |
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

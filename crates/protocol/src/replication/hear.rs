@@ -232,7 +232,11 @@ impl Link {
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
+        let Subscription { serial, read, disowns_bulk, held, have, ahead, previews, lost, partial, .. } = subscription;
+        if disowns_bulk {
+            docs.counts().bump("bulk disowned");
+            self.intake.reset();
+        }
         let held = match held {
             Held::Mentioned(mention) => Some(self.resolve(mention)?),
             Held::Presumed(fingerprint) => {

@@ -55,6 +55,8 @@ pub struct Link {
     pub(super) wanted: BTreeSet<DocId>,
     /// Those that have come to be wanted here, or have ceased to be, since the parent was last told.
     pub(super) untold_wishes: BTreeSet<DocId>,
+    /// This peer may have ceased to hold something since it last subscribed.
+    pub(super) has_retracted: bool,
 
     pub(super) batcher: Batcher,
     pub(super) feed: Option<Feed>,
@@ -85,6 +87,7 @@ impl Link {
             admitted: Index(0),
             wanted: BTreeSet::new(),
             untold_wishes: BTreeSet::new(),
+            has_retracted: false,
             batcher: Batcher::new(cx.now, id, medium, *cx.docs.thresholds()),
             feed: None,
             intake: Intake::default(),

@@ -178,6 +178,8 @@ pub struct Subscription {
     pub read: Index,
     /// The sender takes no change with an older basis. Only removed peers can differ in this when they have read alike.
     pub stable: Index,
+    /// It overtakes bulk that its sender may have withdrawn since. That must be ignored, or it would seem to be held.
+    pub disowns_bulk: bool,
     pub held: Held,
     /// Coded against the held cut.
     pub have: Vec<u8>,

@@ -46,7 +46,10 @@ impl Link {
                 self.wanted.iter().for_each(|&doc| feed.promote(doc));
             }),
             DocEvent::Hiding(doc) => self.tell_hiding(*doc, cx),
-            DocEvent::Retracted => self.start_over(),
+            DocEvent::Retracted => {
+                self.has_retracted = true;
+                self.start_over();
+            }
         }
     }
 
@@ -232,6 +235,7 @@ impl Link {
             serial: self.intake.serial,
             read: docs.progress.read(),
             stable: docs.stability.stable(),
+            disowns_bulk: std::mem::take(&mut self.has_retracted) && self.batcher.has_any_in_transit(),
             held,
             have: encode_version(&have, &docs.progress.held().cut),
             ahead: self.by_checkpoint(docs, Documents::ahead),

@@ -1,7 +1,7 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::Backup;
+use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use rand::seq::IndexedRandom;
@@ -200,4 +200,39 @@ fn a_new_link_carries_edits_both_ways_whether_or_not_its_ends_hold_the_same_chec
         assert_eq!([station, ship].map(|peer| fleet.text(peer)), ["icce floe"; 2]);
         fleet.assert_promises_kept();
     }
+}
+
+#[test]
+fn bulk_that_its_sender_has_since_withdrawn_is_not_taken_for_something_that_it_holds() {
+    let [base, voter, ship, tender] = [0, 1, 2, 3];
+    let mut fleet = Fleet::new(Plan {
+        site_kbit: vec![352, 2],
+        thresholds: Thresholds::TINY,
+        ..Plan::new(&[0, 0, 1, 1], "Day 1.")
+    });
+    fleet.agree(base, Order::SetVoters(vec![voter]));
+    fleet.settle();
+    let backup = fleet.backup(tender);
+    fleet.splice(base, 0..0, "Log. ");
+    fleet.run_to_the_moment(|fleet| fleet.inspect(base, |it| it.ledger().unwrap().stable().index.0) > Some(1));
+    fleet.isolate(&[base]);
+    fleet.isolate(&[voter]);
+
+    // An edit on the tender's old disk is dead, and the ship's stands just before it, so the ship will withdraw both.
+    fleet.isolate(&[tender]);
+    fleet.restore(tender, &backup);
+    fleet.start(tender);
+    fleet.append(tender, " Ice.");
+    let paste = String::from_iter((0..150).map(|n| char::from_u32(0x4e00 + n * 7919 % 20_000).unwrap()));
+    fleet.append(ship, &paste);
+    fleet.connect(&[ship, tender]);
+    assert!(fleet.run_until(|fleet| fleet.text(ship).ends_with(" Ice.")));
+    fleet.connect(&[base, ship, tender]);
+    fleet.run_for(MINUTE);
+    assert!(fleet.counts().contains_key("given up with a dead right neighbour"));
+    fleet.append(base, " Fog.");
+    fleet.settle();
+
+    assert!(fleet.text(ship).contains(" Fog."));
+    fleet.assert_promises_kept();
 }

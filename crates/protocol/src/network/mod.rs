@@ -20,7 +20,6 @@ mod guests;
 mod handshake;
 mod lag;
 mod links;
-mod load;
 mod neighbours;
 mod offer;
 mod overlay;
@@ -29,6 +28,7 @@ mod routing;
 mod session;
 mod twins;
 mod upkeep;
+mod watch;
 mod wire;
 
 pub use event::{Event, LinkId, LinkStatus, Traffic};
@@ -48,12 +48,14 @@ use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
 use upkeep::Upkeep;
+use watch::Watch;
 use wire::{Control, Data, Packet, Parity, Segment, SessionId, Urgency};
 
 /// One peer's end of the network.
 pub struct Network {
     neighbours: Neighbours,
     upkeep: Upkeep,
+    watch: Watch,
     lag: Lag,
     turn: TurnLength,
 }
@@ -64,6 +66,7 @@ impl Network {
         Network {
             neighbours: Neighbours::new(config, now),
             upkeep: Upkeep::new(config, seed, now),
+            watch: Watch::default(),
             lag: Lag::new(now),
             turn: TurnLength::default(),
         }
@@ -125,10 +128,10 @@ impl Network {
         let (id, health) = (link.id, link.health());
         let (access, had_discarded) = (link.access, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
-        let mut meter = self.upkeep.watch.as_mut().map(|(meter, _)| meter).filter(|_| !link.session.is_local());
+        let mut watch = Some(&mut self.watch).filter(|_| !link.session.is_local());
         let deliver = &mut |lane, bytes: Vec<u8>| match lane {
             Lane::Payload(channel) => {
-                meter.iter_mut().for_each(|meter| meter.count_received(bytes.len()));
+                watch.iter_mut().for_each(|watch| watch.count_received(bytes.len()));
                 self.neighbours.events.push_back(Event::Message { link: id, channel, bytes });
             }
             Lane::Routed | Lane::Tree if access == ReadAccess::Full => for_us.push((lane, bytes)),
@@ -203,7 +206,7 @@ impl Network {
                 self.neighbours.note_reshaped();
             }
         }
-        self.upkeep.survey(now, &mut self.neighbours);
+        self.watch.keep(now, &mut self.neighbours);
         if now >= self.neighbours.upkeep_at {
             self.upkeep.run(now, &mut self.neighbours);
         }
@@ -363,10 +366,6 @@ impl Network {
     /// Panics if the links disagree with the roster or with each other. It is slow, and meant for tests.
     pub fn check_invariants(&self) {
         self.neighbours.check_invariants();
-        let advice = self.neighbours.advice().filter(|_| self.upkeep.watch.is_none());
-        assert!(
-            advice.is_none_or(|it| it.survey == *self.neighbours.topology.survey()),
-            "only a root has its own survey"
-        );
+        self.watch.check_invariants(&self.neighbours);
     }
 }

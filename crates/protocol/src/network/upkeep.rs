@@ -8,10 +8,9 @@ use super::event::LinkId;
 use super::gauge::Gauge;
 use super::handshake::{Handshake, LONGEST_ROUND_TRIP};
 use super::lag::LONGEST_LAG;
-use super::load::LoadMeter;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
-use super::overlay::{Advice, Discovery, Listener, News, Offers, Surveyor};
+use super::overlay::{Advice, Discovery, Listener, News, Offers};
 use super::session::{Garbled, ReadAccess};
 use super::wire::{Control, EarlyJoin, Welcome};
 use crate::config::Config;
@@ -54,8 +53,6 @@ pub struct Upkeep {
     discovery: Discovery,
     crew: Crew,
     pub gauge: Gauge,
-    /// While this peer is the root of a tree of several sites.
-    pub watch: Option<(LoadMeter, Surveyor)>,
     rng: SmallRng,
 }
 
@@ -68,7 +65,6 @@ impl Upkeep {
             discovery: Discovery::new(now, &mut rng),
             crew: Crew::default(),
             gauge: Gauge::new(now),
-            watch: None,
             rng,
         }
     }
@@ -302,27 +298,6 @@ impl Upkeep {
         }
         neighbours.note_reshaped();
         Ok(())
-    }
-
-    /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
-    pub fn survey(&mut self, now: Time, neighbours: &mut Neighbours) {
-        if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
-            // The link to a parent outlasts any outage, and what the parent has said once it does not say again.
-            if let Some(advice) = self.watch.take().and(neighbours.advice()).cloned() {
-                neighbours.follow_survey(&advice.survey);
-            }
-            return;
-        }
-        let (meter, surveyor) =
-            self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey())));
-        if surveyor.is_due(now) {
-            let bytes = meter.take_bytes(&neighbours.links);
-            let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);
-            if survey.away != neighbours.topology.survey().away {
-                neighbours.counts.bump("relays chosen again");
-            }
-            neighbours.follow_survey(&survey);
-        }
     }
 
     /// Call it at [`Neighbours::upkeep_at`].

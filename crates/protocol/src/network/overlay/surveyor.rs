@@ -1,4 +1,4 @@
-//! The root's watch over the load, and over who is away.
+//! When the root announces that the load has changed, or who is away.
 //!
 //! Every edit passes the root, and it knows who is in contact, so it alone makes the [`Survey`]. A new one may have everyone
 //! move, so the root changes it only for what has lasted.

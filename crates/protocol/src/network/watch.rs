@@ -1,0 +1,71 @@
+//! A root's watch: it measures the fleet's load, and has a [`Surveyor`] say what to announce.
+//!
+//! The load is the bytes that it takes to keep one child up to date.
+//! What the root sends a typical child is just that, unless its uplink is full. What it receives does not depend on its
+//! uplink, but lacks its own site's edits. So each is a lower bound, and the greater counts.
+
+use super::event::LinkId;
+use super::links::Links;
+use super::neighbours::Neighbours;
+use super::overlay::Surveyor;
+use crate::time::Time;
+use std::collections::BTreeMap;
+
+/// It is kept only while this peer is the root of a tree of several sites.
+#[derive(Default)]
+pub struct Watch(Option<(LoadMeter, Surveyor)>);
+
+impl Watch {
+    /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
+    pub fn keep(&mut self, now: Time, neighbours: &mut Neighbours) {
+        if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
+            // The link to a parent outlasts any outage, and what the parent has said once it does not say again.
+            if let Some(advice) = self.0.take().and(neighbours.advice()).cloned() {
+                neighbours.follow_survey(&advice.survey);
+            }
+            return;
+        }
+        let begin = || (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey()));
+        let (meter, surveyor) = self.0.get_or_insert_with(begin);
+        if surveyor.is_due(now) {
+            let bytes = meter.take_bytes(&neighbours.links);
+            let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);
+            if survey.away != neighbours.topology.survey().away {
+                neighbours.counts.bump("relays chosen again");
+            }
+            neighbours.follow_survey(&survey);
+        }
+    }
+
+    /// One of replication's messages has come from another site.
+    pub fn count_received(&mut self, bytes: usize) {
+        self.0.iter_mut().for_each(|(meter, _)| meter.received_bytes += bytes as u64);
+    }
+
+    pub fn check_invariants(&self, neighbours: &Neighbours) {
+        let advice = neighbours.advice().filter(|_| self.0.is_none());
+        assert!(advice.is_none_or(|it| it.survey == *neighbours.topology.survey()), "only a root has its own survey");
+    }
+}
+
+#[derive(Default)]
+struct LoadMeter {
+    received_bytes: u64,
+    sent_bytes: BTreeMap<LinkId, u64>,
+}
+
+impl LoadMeter {
+    /// Since the last call. Headers and parities are included.
+    fn take_bytes(&mut self, links: &Links) -> u64 {
+        let children = links.iter().filter(|link| link.is_remote_branch());
+        let before =
+            std::mem::replace(&mut self.sent_bytes, children.map(|link| (link.id, link.session.sent_bytes)).collect());
+        let mut sent = Vec::from_iter(self.sent_bytes.iter().filter_map(|(id, sent)| Some(sent - before.get(id)?)));
+        sent.sort_unstable();
+        let typical = sent.get(sent.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        // A full uplink shows only that the load is greater.
+        let waiting = links.iter().filter(|link| link.is_remote_branch() && link.session.is_backlogged()).count();
+        let typical = if 2 * waiting > sent.len() { typical * 3 / 2 } else { typical };
+        typical.max(std::mem::take(&mut self.received_bytes) * 4 / 3)
+    }
+}

@@ -32,7 +32,7 @@ of its own, halved until it fits, and targets are forgotten only once they are d
 
 A feed takes it that its neighbour holds whatever that has sent, and a new subscription corrects this after a withdrawal. Once links had a second
 channel, the subscription could overtake bulk. The withdrawn changes then arrived after it, and counted as held again. So one that lived on was never sent back, though
-what was typed after it was. A biased seed showed it.
+what was typed after it was. A biased seed showed it first, and then five of 283,500 ordinary ones at `1021a3f`, as wrong texts and a lost edit.
 
 | Option | |
 |---|---|
@@ -49,3 +49,8 @@ disks, removals, retirements and thin links.
 |---|---|---|
 | A retired peer reported an edit twice, once under ids that no client knows. | A lost commit had put its ledger back to before a renaming, and a later commit had the change under its new ids. | Reports get their first ids when they are read. |
 | A peer "lost" a revoked author's edit in silence. | The checker's fault. The store's head was damaged under a running peer, which wrote a new one and lost nothing. | A peer answers again for whatever it withdraws. |
+
+The bias gained less than we had hoped: four failures in about 137,000 seeds, which is near the ordinary rate.
+
+**Still open.** One of those four has no script. A peer had handed back the text of a nameless document, and later ran on with its head damaged, and was said to have lost an edit
+in silence. We suspect that `Record::lose_earlier_losses` demands a newer report although the first has survived, but have not shown it.

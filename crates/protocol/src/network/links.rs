@@ -229,7 +229,11 @@ impl Links {
         while std::mem::take(&mut has_more) {
             let first = self.first[channel as usize].min(self.slots.len());
             for at in (first..self.slots.len()).chain(0..first) {
-                if now < self.slots[at].due_at || (channel == Channel::Live && self.goes_with_bulk(at)) {
+                if now < self.slots[at].due_at {
+                    continue;
+                }
+                let is_overdue = self.slots[at].link.session.age_bulk(now);
+                if channel == Channel::Live && !is_overdue && self.goes_with_bulk(at) {
                     continue;
                 }
                 let Slot { due_at, link, .. } = &mut self.slots[at];

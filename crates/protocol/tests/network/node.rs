@@ -120,6 +120,11 @@ impl Node {
         );
     }
 
+    pub fn send_bulk(&mut self, now: Time, link: LinkId, length: usize) {
+        let message = self.neighbours.get_mut(&link).unwrap().next_message(now, Channel::Bulk, length);
+        self.network.send(link, Channel::Bulk, message);
+    }
+
     fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Up { link, key, local, upward } => {

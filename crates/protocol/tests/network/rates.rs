@@ -1,8 +1,9 @@
 //! A link finds its rate, follows it, shares it, and gets through on any path. `cases.rs` has the links.
 
-use crate::cases::{BACKUP, BULK, CERTUS, Case, Change, Outcome, SHORE, all};
+use crate::cases::{BACKUP, BULK, CERTUS, Case, Change, Outcome, SHORE, all, link};
 use crate::fleet::{Fleet, SHIP, Site, ms, secs};
 use crate::node::Load;
+use driftline_protocol::network::Channel;
 
 /// Holds the named case to a bound, on three seeds.
 #[track_caller]
@@ -79,6 +80,16 @@ fn typing_overtakes_bulk_that_had_set_out_before_a_failover() {
     for name in ["typing beside bulk, from 352 to 2", "typing beside bulk, from 352 to 2, queue of 10 s"] {
         check(name, |outcome| outcome.longest_delay < secs(60));
     }
+}
+
+#[test]
+fn live_messages_that_fill_a_link_do_not_stop_its_bulk_altogether() {
+    let ship = Site { link: link(10, 10, 1500), configured_kbit: 10, ..SHIP.of(1) };
+    let mut fleet = Fleet::formed(1, &[SHORE, ship], Load::Stream(1000));
+    fleet.run(secs(30));
+    let (now, &link) = (fleet.now, fleet.node(0).neighbours.keys().next().unwrap());
+    fleet.node_mut(0).send_bulk(now, link, 5000);
+    fleet.run_until(secs(60), |fleet| fleet.node(0).network.undelivered(link, Channel::Bulk).is_empty());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The receiving half of a session: it hands each packet's bytes to their stream, and decides when to acknowledge.
 //!
-//! Bulk is read only once the live stream has been read as far as it was written when that bulk set out.
+//! Bulk is read only once the live stream has been read as far as it was written when that bulk was queued.
 
 use super::incoming::{Garbled, Incoming, ReadAccess, Reader};
 use crate::network::wire::{Ack, Arrival, Content, Data, Parity, Urgency};

@@ -234,6 +234,11 @@ impl Session {
         self.ready_channel().is_some()
     }
 
+    /// Call it before each packet. Returns whether bulk has been passed over for too long.
+    pub fn age_bulk(&mut self, now: Time) -> bool {
+        self.outbox.age_bulk(now)
+    }
+
     /// That of the next packet of data, if only the pace holds it back.
     pub fn ready_channel(&self) -> Option<Channel> {
         self.outbox.ready_channel(self.window_bytes).filter(|_| !self.liveness.is_stalled())

@@ -16,6 +16,9 @@ use std::time::Duration;
 const REMEMBERED_PINGS: usize = 512;
 /// However long its acknowledgement, a packet has room for this much data.
 const LEAST_ROOM_BYTES: usize = 2 * REPEATED_BYTES as usize;
+/// Bulk that has been passed over for this long gets one packet. The council's messages alone can fill a thin link, and go on
+/// filling it for as long as somebody has not caught up.
+const BULK_PATIENCE: Duration = Duration::from_secs(5);
 
 struct Sent {
     number: u64,
@@ -42,6 +45,11 @@ pub struct Feedback {
 #[derive(Default)]
 pub struct Outbox {
     streams: [Outgoing; 2],
+    /// Where the live stream ended when the last bulk was queued.
+    bulk_after: u64,
+    /// Since when bulk has been waiting for its next packet.
+    bulk_since: Option<Time>,
+    is_bulk_overdue: bool,
     last_number: u64,
     acknowledged_number: u64,
     flight: VecDeque<Sent>,
@@ -59,6 +67,9 @@ impl Outbox {
 
     /// Returns the bytes that it takes in its stream.
     pub fn push(&mut self, lane: Lane, message: &[u8]) -> u64 {
+        if lane.channel() == Channel::Bulk {
+            self.bulk_after = self.stream(Channel::Live).end();
+        }
         self.streams[lane.channel() as usize].push(lane, message)
     }
 
@@ -85,8 +96,19 @@ impl Outbox {
         self.flight.front().map(|sent| sent.at)
     }
 
+    /// Returns whether bulk has waited so long that its next packet goes ahead of live ones.
+    pub fn age_bulk(&mut self, now: Time) -> bool {
+        self.bulk_since = self.stream(Channel::Bulk).is_ready().then(|| self.bulk_since.unwrap_or(now));
+        let is_readable = self.bulk_after <= self.stream(Channel::Live).fresh_offset();
+        self.is_bulk_overdue = is_readable && self.bulk_since.is_some_and(|since| now - since >= BULK_PATIENCE);
+        self.is_bulk_overdue
+    }
+
     /// The one whose turn it is, if the window has room. Bulk may fill the window, and a little live data passes still.
     pub fn ready_channel(&self, window_bytes: u64) -> Option<Channel> {
+        if self.is_bulk_overdue && self.stream(Channel::Bulk).is_ready() && self.flight_bytes < window_bytes {
+            return Some(Channel::Bulk);
+        }
         let ready = [Channel::Live, Channel::Bulk].into_iter().find(|&channel| self.stream(channel).is_ready());
         let passes =
             |channel| channel == Channel::Live && self.stream(channel).unacknowledged_bytes() < window_bytes / 4;
@@ -98,7 +120,7 @@ impl Outbox {
         match channel {
             Channel::Live if self.stream(Channel::Bulk).undelivered().is_empty() => Content::Live,
             Channel::Live => Content::LiveBesideBulk,
-            Channel::Bulk => Content::Bulk { after: self.stream(Channel::Live).end() },
+            Channel::Bulk => Content::Bulk { after: self.bulk_after },
         }
     }
 
@@ -116,6 +138,9 @@ impl Outbox {
         packet_bytes: usize,
         repeated: u64,
     ) -> Range<u64> {
+        if channel == Channel::Bulk {
+            (self.bulk_since, self.is_bulk_overdue) = (None, false);
+        }
         let room = packet_bytes.saturating_sub(packet.len()).max(LEAST_ROOM_BYTES);
         let stream = &mut self.streams[channel as usize];
         let bytes = stream.take(now, room as u64 - repeated);

@@ -31,9 +31,10 @@ then make up the tail. [Real runs](was-it-slower.md#winning-it-back).
 
 ## The price
 
-A hub that is held up for 1.6 s for the first time now loses its children, where it took 2.4 s. After that its lag is allowed for.
+By arithmetic, a hub that is held up for 1.6 s may now lose its children, where it took 2.4 s. A hub that is often late has its lag allowed for.
+In one simulated run, pauses of the whole fleet for 2 and 4 s, and then of one hub for 2 s, moved nobody.
 
-## What went wrong
+## What needs care
 
 - An early join and the ordinary one that follows it must share a nonce. Otherwise the second ends the session that the first has just been granted.
 - A silence at the spare proves no more than one at the orphan, since a lull reaches both. So a spare counts its own parent as lost only once a packet has gone unanswered too.

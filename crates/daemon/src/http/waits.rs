@@ -48,10 +48,14 @@ impl Wait {
     fn of(node: &NodeView, Reason { cause, whom }: &Reason, what: Vec<Work>, lasted: Duration) -> Wait {
         let whom: Vec<String> = whom.iter().map(|key| name_of(node, key)).collect();
         let them = if whom.is_empty() { "the other members".into() } else { list(&whom) };
+        let mut advice = advice(cause.remedy(), &them);
+        if *cause == Cause::NoMemberInReach && what.contains(&Work::Join) {
+            advice += " If they have been removed meanwhile, one of them must return to the fleet first.";
+        }
         Wait {
             since: node.clock.wall().unix_seconds.saturating_sub(lasted.div_f64(node.clock.scale).as_secs()),
             reason: format!("{}: {}.", subject(&what), reason(*cause, &them)),
-            advice: advice(cause.remedy(), &them),
+            advice,
             remedy: cause.remedy(),
             problem: cause.is_problem(),
             what,

@@ -4,7 +4,7 @@ use super::Storm;
 use crate::fleet::{Fleet, LONG_WAIT, Stated, Weather};
 use crate::host::Order;
 use driftline_protocol::api::State;
-use driftline_protocol::ledger::Denial;
+use driftline_protocol::ledger::{Denial, Standing};
 use driftline_protocol::wait::{Cause, Remedy, Work};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -66,7 +66,16 @@ impl Storm {
                 // One that has not read of this peer believes only the others, so contact with it must be through them.
                 let is_unaware =
                     |&other: &usize| self.fleet.is_awake(other) && self.fleet.standing(other, *peer).is_none();
-                if *cause != Cause::NoMemberInReach && whom.iter().any(is_unaware) {
+                let needs_others = if *cause != Cause::NoMemberInReach {
+                    whom.iter().any(is_unaware)
+                } else {
+                    // Only a member answers a newcomer, so the advice is that those who have left must return first.
+                    let is_new = self.fleet.standing(*peer, *peer).is_none();
+                    let has_left =
+                        |&other: &usize| self.fleet.standing(other, other).is_some_and(|it| it != Standing::Member);
+                    is_new && whom.iter().all(has_left)
+                };
+                if needs_others {
                     self.bring_together(&Vec::from_iter(0..self.invited));
                 }
             }

@@ -103,6 +103,8 @@ waits for, which gave most causes at a glance. Each row has a scripted test that
 | Two voters at 2 kbit/s elect nobody for an hour. | Four shipmates each repeated a claim of 3 kB every 11 s, so every vote waited behind a minute of those. | A claim waits as long as it takes to cross, and twice as long after each repeat. |
 | A restarted voter deposes its leader every four minutes, for ever. | The entry that would have brought it to its floor took two minutes to cross, and it gave the floor up after 100 s. | It waits twice as long each time. |
 | A ship never catches up from a peer at 2 kbit/s whose other children are cut off. | Their probes filled the uplink, and bulk got only what was left. | Probes of stalled links take turns with bulk, unless live data is waiting. |
+| Three removed peers hold the cut, are connected, and are never let in. | Their sponsor had first asked to remove the only voter, which nobody without the cut could succeed. Their returns stood behind that. | A voter's removal lets guests go first. |
+| A newcomer follows its advice, and still reaches no member. | All the peers that it knew had left, and only a member answers a newcomer. | The advice says that one of them must return first. |
 
 Two more were the check's own. It took edits for undelivered that had come in a base, ahead of the other documents. And it blamed two
 copies of a folder for a change to the roster in which another peer recorded its rate.

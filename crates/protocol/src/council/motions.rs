@@ -111,9 +111,13 @@ impl Motions {
         // A removal also lets a claim go first. It must reach each new leader before that gives a seat back, and a claim
         // can take minutes to cross.
         let is_claiming = self.pending.iter().any(|pending| matches!(pending.motion, Motion::Claim(_)));
+        // A voter's removal lets guests go first too, since one of them may be the only peer that can take the seat.
+        let is_sponsoring = self.pending.iter().any(|it| matches!(it.motion, Motion::Return | Motion::Join { .. }));
         let is_ready = |pending: &&PendingMotion| {
-            pending.motion.expels().is_empty()
-                || (!is_claiming && pending.awaited(ledger, me, turn.cx.contact).is_empty())
+            let expelled = pending.motion.expels();
+            let gives_way =
+                is_claiming || (is_sponsoring && expelled.iter().any(|peer| ledger.voters().contains(peer)));
+            expelled.is_empty() || (!gives_way && pending.awaited(ledger, me, turn.cx.contact).is_empty())
         };
         let ready: Vec<&PendingMotion> = self.pending.iter().filter(is_ready).take(MOTIONS_PER_BATCH).collect();
         if ready.is_empty() || !is_member || !turn.has_quorum() {

@@ -71,6 +71,22 @@ fn the_only_voter_can_remove_itself_and_two_removals_cannot_empty_the_fleet() {
 }
 
 #[test]
+fn a_removal_of_the_only_voter_holds_up_no_return_that_would_bring_its_successor() {
+    let mut fleet = Fleet::led(10, &[1, 1, 1]);
+    assert_eq!(fleet.ask(0, Motion::SetVoters(vec![id(0)])), Ok(()));
+    assert_eq!(fleet.ask(0, remove(&[2])), Ok(()));
+    // The sponsor holds none of the newest cuts, and so cannot take the seat itself.
+    fleet.peers[1].busy_until = fleet.now + HOUR;
+    fleet.edit(0);
+    fleet.run(MINUTE * 5);
+    let removal = fleet.submit(1, 1, remove(&[0]));
+    fleet.run(MINUTE);
+    assert_eq!(fleet.voters(), [0]);
+    fleet.submit(1, 2, Motion::Return);
+    fleet.within(MINUTE * 5, |fleet| fleet.decisions.get(&removal) == Some(&Ok(())));
+}
+
+#[test]
 fn two_peers_can_part_and_meet_again() {
     let mut fleet = Fleet::led(3, &[1, 1]);
     assert_eq!(fleet.ask(1, remove(&[0])), Ok(()));

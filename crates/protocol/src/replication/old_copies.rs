@@ -73,8 +73,8 @@ impl Edition {
 }
 
 impl OldCopiesSent {
-    /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed`. Returns when to
-    /// call again, if nothing happens before.
+    /// Stranded changes may name or follow those in the journal, so a document waits while it `is_owed` or in transit.
+    /// Returns when to call again, if nothing happens before.
     pub(super) fn send(
         &mut self,
         is_owed: impl Fn(DocId) -> bool,
@@ -93,7 +93,9 @@ impl OldCopiesSent {
         if docs.is_empty() {
             return Time::NEVER;
         }
-        docs.retain(|&doc| !is_owed(doc) && !cx.network.is_congested(batcher.link));
+        docs.retain(|&doc| {
+            !is_owed(doc) && !batcher.low_priority.is_in_transit(doc) && !cx.network.is_congested(batcher.link)
+        });
         docs.sort_by_key(|&doc| !cx.docs.views.is_watched(doc));
         let mut bytes = 0;
         for doc in docs {

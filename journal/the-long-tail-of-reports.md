@@ -60,6 +60,7 @@ Each has a scripted test that fails without its fix.
 | A needless `moved` (18125400). | The insert passed text that its carrier had shown between two changes of one poll. | It knows what the carrier deleted just afterwards. |
 | A needless `moved` (1720034400). | The order that it left was saved in a poll that crashed, and shown after the start. | The first poll of a start reads old copies. |
 | `exact` was called false (2894575886). | Cleanup had passed its author a second time, which excuses that. The peer read of it and caught up before the check looked. | It goes by what was acknowledged before that poll. |
+| `exact` was called false (764933574). | A crewmate's delete came just before the news of the return, in the same poll. | That poll counts as aboard. It has no script. |
 | `exact` was called false (1719645920, 1719833442). | A crewmate's delete had come with an old copy, and was in no journal. | That counts as aboard. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.

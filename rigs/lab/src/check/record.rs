@@ -89,6 +89,8 @@ pub struct Record {
     /// Both rise.
     pub(super) acknowledged: Vec<(Time, Index)>,
     may_discard: Index,
+    /// How far it had read the ledger after its last poll.
+    read: Index,
     pub(super) audits: Vec<Audit>,
     /// Its own edits that the fleet lacked when it was removed, each of which is owed a report.
     pub(super) lacked: Version,
@@ -133,6 +135,7 @@ impl Record {
             was_asked_to_restore: false,
             acknowledged: Vec::new(),
             may_discard: Index(0),
+            read: Index(0),
             audits: Vec::new(),
             lacked: Version::default(),
             arrivals: Arrivals::default(),
@@ -419,6 +422,8 @@ impl Record {
         let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
         let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
         passed.for_each(|back| back.cut = Version::default());
+        // What came in the poll in which it read of its return may have come first.
+        let read = std::mem::replace(&mut self.read, read).min(read);
         if self.returns.last().is_some_and(|back| back.at > read) {
             let aboard = self.had_aboard();
             self.returns.iter_mut().filter(|back| back.at > read).for_each(|back| back.held.merge(&aboard));

@@ -96,7 +96,7 @@ queue, so the cut was undone, that queue became the floor, and the window triple
 
 The last column is commit 79b1dfa. It lost for its last row: beside TCP
 the window has to follow the floor at once. No rule for the window can remove the wait, since the stream is in order and a round trip's worth has set out before
-anything is known. That would take a second stream for open documents.
+anything is known. That took [a second stream](priority.md).
 
 On real kernels the rate now falls to 2 kbit/s within 20 s, in two runs, though in the one that ran long enough an edit still took 410 s. After a fall to 88 it swings between about 70 and 110, where the audit saw 55 and 140. But if the fall
 comes at a bad moment, the first minute is no better than it was, and in two runs of four it was worse. Simulated `peak-short` went from 2.21 s and 3.53 bytes to 2.20 s and 3.52.

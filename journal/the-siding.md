@@ -22,6 +22,8 @@ became owed. We saw it by sorting the slowest pairs by site: the first of a stat
 We chose the siding. The receivers gain too, since one returning station was waiting behind the others' edits. A hub also codes the burst as the
 link takes it, and not all in one turn, which on real processes had taken up to 380 ms.
 
+[A second stream](priority.md) has since replaced the clearing of the siding that is described below.
+
 ## What it costs
 
 - Up to 420 kB for each child, for a few seconds.

@@ -39,6 +39,8 @@ traffic that they replace.
 
 ## With no fast site
 
+The fixed number of children chosen here has since given way to [a tree that fits the load](fitting-the-tree.md).
+
 `no-hubs.toml` with one peer a site and 400 documents, without the kill and the pause; one run each. The target is
 `steady_p99` within 15 s, and the goal 6 s.
 

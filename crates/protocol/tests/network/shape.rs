@@ -40,6 +40,14 @@ fn with_no_fast_site_and_little_load_the_tree_has_two_layers_of_the_least_degree
 }
 
 #[test]
+fn with_no_fast_site_a_second_peer_at_each_adds_no_crossing_and_no_child() {
+    let mut fleet = Fleet::formed(1, &[STATION.of(2); 120], Load::Idle);
+    fleet.run(secs(180));
+    assert_eq!(fleet.crossings().len(), 119);
+    assert!((0..120).all(|site| children_of(&fleet, site) <= 12));
+}
+
+#[test]
 fn the_tree_narrows_under_a_heavy_load_and_widens_afterwards() {
     let mut fleet = settled(&[STATION.of(1); 30], LIGHT);
     assert_eq!(depth(&fleet), 2);

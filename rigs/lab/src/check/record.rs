@@ -52,6 +52,7 @@ pub fn edit_id(number: u64) -> String {
 pub struct Backup {
     entrusted: Version,
     remembered: Version,
+    in_old_copies: Version,
     lacked: Version,
     damage: Damage,
 }
@@ -76,10 +77,10 @@ pub struct Record {
     pub(super) saved: Version,
     /// The ids that its present disk is known to have had at some time, so that it answers for them.
     pub(super) entrusted: Version,
-    /// What only its old copies have shown. Some of that came from shipmates, and never was in a journal here.
-    pub in_old_copies: Version,
     /// Those of them that it saved itself on that disk, so that it knows what its clients called them.
     pub(super) remembered: Version,
+    /// What only the old copies on that disk have shown. Some of that came from shipmates, and never was in a journal here.
+    pub in_old_copies: Version,
     pub(super) lost_a_disk: bool,
     on_lost_disks: Version,
     /// Removals that it was asked for and confirmed, and the names in all that it was asked for.
@@ -286,10 +287,15 @@ impl Record {
         }
     }
 
-    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone.
+    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone,
+    /// and it owes reports of its own among them again.
     pub fn withdrew(&mut self, ids: &Version) {
         self.entrust(ids);
-        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(ids));
+        let undone = self.damage.spoilt.intersection(&self.renames.first_ids(ids));
+        self.damage.spoilt = self.damage.spoilt.without(&undone);
+        if !self.lost_a_disk {
+            self.remembered.merge(&undone.intersection(&self.saved));
+        }
     }
 
     /// Its disk can no longer give these changes back, or only without the name of their document. Its next
@@ -389,18 +395,20 @@ impl Record {
         Backup {
             entrusted: self.entrusted.clone(),
             remembered: self.remembered.clone(),
+            in_old_copies: self.in_old_copies.clone(),
             lacked: self.lacked.clone(),
             damage: self.damage.clone(),
         }
     }
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
-    pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked, damage }: Backup) {
+    pub fn lose_disk(&mut self, Backup { entrusted, remembered, in_old_copies, lacked, damage }: Backup) {
         (self.damage, self.forgotten_targets) = (damage, self.ever_spoilt.clone());
         self.on_lost_disks.merge(&self.entrusted);
         self.arrivals.look_again();
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
+        self.in_old_copies = in_old_copies;
     }
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.

@@ -274,6 +274,22 @@ fn a_peer_whose_parent_has_restarted_hears_of_it_though_that_is_asking_it_to_be_
 }
 
 #[test]
+fn a_restarted_ship_has_an_edit_within_a_minute_over_a_thin_uplink_whose_other_links_have_stalled() {
+    let mut fleet = Fleet::new(Plan { site_kbit: vec![2], ..Plan::new(&[0, 1, 2, 3, 4, 5], "wind") });
+    let (base, ship) = (0, 5);
+    (1..6).for_each(|peer| fleet.isolate(&[peer]));
+    (1..6).for_each(|peer| fleet.connect(&[base, peer]));
+    fleet.settle();
+    fleet.stop(ship);
+    (1..5).for_each(|peer| fleet.isolate(&[peer]));
+    fleet.append(base, " 40 kn");
+    fleet.run_for(Duration::from_secs(10));
+    fleet.start(ship);
+    fleet.run_for(Duration::from_secs(60));
+    assert_eq!(fleet.text(ship), "wind 40 kn");
+}
+
+#[test]
 fn probes_of_stalled_links_leave_room_on_a_thin_uplink_for_a_neighbour_to_catch_up() {
     let mut fleet =
         Fleet::new(Plan { site_kbit: vec![2], thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 4, 5], "wind") });

@@ -1,10 +1,11 @@
 //! The table of links. A hub has dozens and is polled for every packet, so it keeps each link's next deadline in one
 //! short array, and looks into a link only when that has come.
 
-use super::event::{LinkId, Traffic};
+use super::event::LinkId;
 use super::overlay::{Advice, News, NewsSent};
 use super::queued::QueuedMail;
 use super::session::{Channel, Lane, Pacer, ReadAccess, Session, TurnLength};
+use super::traffic::Traffic;
 use super::wire::SessionId;
 use crate::identity::{Invitation, Key, PeerId, PeerSet};
 use crate::time::Time;

@@ -26,14 +26,16 @@ mod overlay;
 mod queued;
 mod routing;
 mod session;
+mod traffic;
 mod twins;
 mod upkeep;
 mod watch;
 mod wire;
 
-pub use event::{Event, LinkId, LinkStatus, Traffic};
+pub use event::{Event, LinkId, LinkStatus};
 pub use gauge::Uplink;
 pub use session::Channel;
+pub use traffic::Traffic;
 pub use upkeep::CatchUp;
 pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 

@@ -3,11 +3,12 @@
 //! Every link is opened and ended here, so that the caller gets exactly one [`Event::Up`] and at most one [`Event::Down`]
 //! for it, and the [`Branch`] is worked out again before it is next used. Which links to have is decided above.
 
-use super::event::{Event, LinkId, Traffic};
+use super::event::{Event, LinkId};
 use super::links::{Link, Links};
 use super::overlay::{Advice, Branch, NewsSent, Parent, Place, Survey, Topology};
 use super::queued::QueuedMail;
 use super::session::{ReadAccess, Session, Terms};
+use super::traffic::Traffic;
 use super::wire::{Control, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::counts::Counts;

@@ -4,8 +4,8 @@
 //! that dropped whatever came while it was congested would throw away a vote that took minutes to reach it. So a link
 //! queues no message twice, and is congested for each sender and receiver apart.
 
-use super::event::Traffic;
 use super::session::{Channel, Lane, Session};
+use super::traffic::Traffic;
 use crate::identity::PeerId;
 use std::collections::VecDeque;
 

@@ -24,7 +24,7 @@ pub use lane::{Channel, Lane};
 pub use pace::{Pacer, TurnLength};
 pub use terms::Terms;
 
-use super::event::Traffic;
+use super::traffic::Traffic;
 use super::wire::{Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, OVERHEAD_BYTES, Parity, Segment, SessionId, Urgency};
 use crate::counts::Counts;
 use crate::time::Time;

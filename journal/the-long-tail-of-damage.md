@@ -40,6 +40,13 @@ what was typed after it was. A biased seed showed it first, and then five of 283
 | Bulk never counts as held | All of it would be sent back. |
 | **The subscription disowns it** | Chosen. The receiver ignores the old feed, as it does after a claim. That wastes what was in transit, and only at a withdrawal. |
 
+## A copy that was about to go
+
+Seed 305471642 (at `ddf650c`) lost an edit after two blows to one running peer. The first took its head, and the second flipped a bit in a stranded
+change. Only that change was lost, and the peer named it. But the checker judges a blow by what a start could read just after it, and a start
+without a head reads the old logs too, which still had the change. The peer ran on, and its next flush emptied them. The checker
+already allowed for this if the hole was in a journal, and now does for one among stranded changes.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

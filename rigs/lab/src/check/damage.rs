@@ -22,7 +22,7 @@ pub struct Damage {
     pub aftermath: Option<Aftermath>,
 }
 
-/// What a blow may yet turn out to have spoilt, if it made a hole in a journal and its peer ran on.
+/// What a blow may yet turn out to have spoilt, if it made a hole among changes and its peer ran on.
 #[derive(Clone, Default)]
 pub struct Aftermath {
     /// What the disk had then. Others' changes that came later may lean on what was in the hole.

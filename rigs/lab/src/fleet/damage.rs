@@ -27,8 +27,8 @@ struct Survey {
     changes: Vec<Span>,
     /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
     stranded: Version,
-    /// The documents whose journals have a hole.
-    holed: Vec<String>,
+    /// The documents whose journals have a hole, and those whose stranded changes have one.
+    holed: [Vec<String>; 2],
 }
 
 impl Survey {
@@ -41,8 +41,10 @@ impl Survey {
         let mut store = Store::open(Box::new(disk)).expect("no damage keeps a store from opening");
         let (has_loss, slots) = (store.loss().is_some(), store.find_damaged());
         let damaged = slots.iter().map(|slot| slot.kind).collect();
-        let journals = slots.iter().filter(|slot| slot.kind == Kind::Journal);
-        let holed = journals.filter_map(|slot| store.try_load(Kind::Metadata.slot(slot.number)).ok()?).collect();
+        let holed = [Kind::Journal, Kind::Stranded].map(|kind| {
+            let slots = slots.iter().filter(|slot| slot.kind == kind);
+            slots.filter_map(|slot| store.try_load(Kind::Metadata.slot(slot.number)).ok()?).collect()
+        });
         let (mut changes, mut nameless) = (Vec::new(), Version::default());
         for (doc, change) in readable_changes(&mut store) {
             if doc.is_some() { changes.push(change.span()) } else { nameless.insert(change.span()) }
@@ -127,15 +129,21 @@ impl Fleet {
         true
     }
 
-    /// Before a start: what a hole in a journal has spoilt beyond what showed at once, since its peer ran on.
+    /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
     pub(super) fn note_later_spoils(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;
         let Some(Aftermath { had, in_old_logs }) = host.record.take_aftermath() else { return };
         let survey = Survey::of(&host.disk);
         let mut at_risk = host.record.answers_for().without(&had).without(host.record.saved_ids());
-        at_risk.merge(&if survey.has_loss { Version::default() } else { in_old_logs });
-        let journalled = survey.holed.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten();
-        let spoilt = at_risk.intersection(&journalled.copied().collect()).without(&survey.named);
+        let emptied = if survey.has_loss { Version::default() } else { in_old_logs };
+        at_risk.merge(&emptied);
+        let [journalled, stranded] = survey.holed.each_ref().map(|docs| {
+            Version::from_iter(docs.iter().filter_map(|doc| self.changes.get(doc.as_str())).flatten().copied())
+        });
+        // Only entries of a journal lean on earlier ones. A stranded change is at risk only for its own bytes.
+        let mut spoilt = at_risk.intersection(&journalled);
+        spoilt.merge(&emptied.intersection(&stranded));
+        let spoilt = spoilt.without(&survey.named);
         if !spoilt.is_empty() {
             host.record.damaged(&spoilt, &Version::default(), survey.next_loss());
             self.say(format_args!("that has also spoilt [{}]", ids(&spoilt)));

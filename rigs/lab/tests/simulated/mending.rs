@@ -330,6 +330,31 @@ fn a_peer_that_runs_on_without_its_head_loses_nothing_and_hands_back_what_a_thie
 }
 
 #[test]
+fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit_next() {
+    // The ice chart comes first after the repair, and is long enough to cause a flush.
+    let chart = String::from_iter((0..400).map(|mile| format!("{} ", mile * mile)));
+    let documents = vec![("ice".into(), chart), (Fleet::LOG.into(), "Day 1.\n".into())];
+    let plan = Plan { documents, thresholds: Thresholds::TINY, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3], "") };
+    let mut fleet = Fleet::new(plan);
+    fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    let ice = fleet.read(SHIP, "ice").unwrap();
+    fleet.append_to(SHIP, &ice, "Open water.");
+    (2..6).for_each(|day| fleet.append(SHIP, &format!("Day {day}: {}\n", "fog, ".repeat(20))));
+    fleet.stop(SHIP);
+    assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.start(SHIP);
+    // An old log has the stranded changes too. A start without a head would read it, but that flush empties it.
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Head.slot(0))]));
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::Slot(Kind::Stranded.slot(1))]));
+    come_home(&mut fleet, SHIP);
+
+    assert_eq!((lost_edits(&mut fleet, SHIP), fleet.text(SHORE[0]).lines().count()), (1, 4));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn unfinished_deletes_that_are_too_large_for_one_change_are_all_finished() {
     let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1.\n") });
     fleet.agree(SHORE[0], Order::SetVoters(SHORE.to_vec()));

@@ -5,6 +5,7 @@
 //! **carrier**, and need not be its author. No inserted text is lost, and the inserts of one old copy keep their order.
 
 use crate::local::push_span;
+use crate::pieces::{Piece, Pieces};
 use crate::span_map::SpanMap;
 use crate::survivors::Survivors;
 use crate::{Document, Edit, Error, Id, Span, Version};
@@ -69,10 +70,12 @@ impl Document {
         let deleted_for_good =
             pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
-        let ranks = SpanMap::counting(old.outline().pieces.iter().map(|piece| piece.span));
+        let old = old.outline().pieces;
+        let ranks = SpanMap::counting(old.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
         let arrivals = SpanMap::counting(arrivals.iter().copied());
         let arrival = |id: Id| arrivals.parts(id.into()).next().map(|(_, number)| number);
+        let deleted_at = first_deletes(old, arrival);
 
         let mut new = self.clone();
         let reissue = |edit: &Edit| {
@@ -85,8 +88,11 @@ impl Document {
                     let (had, anchor) = (*anchor, follows.or(survivors.left_of(rank)));
                     let edit = Edit::Insert { id: *id, anchor, clock: new.clock + 1, text: text.clone() };
                     new.apply(&edit)?;
-                    // Text that reached the old copy after this insert was made is not the neighbour that it had.
-                    let was_there = |right: &Id| arrival(*right) <= arrival(*id);
+                    // Text that reached the old copy after this insert was made is not the neighbour that it had. Nor is
+                    // text that had been deleted by then, though that delete may have come to nothing.
+                    let was_there = |&right: &Id| {
+                        arrival(right) <= arrival(*id) && deleted_at(right).is_none_or(|at| Some(at) > arrival(*id))
+                    };
                     let right = neighbours.get(id).copied().unwrap_or_else(|| survivors.right_of(rank, was_there));
                     if *is_private {
                         neighbours.insert(*id, right);
@@ -153,6 +159,15 @@ impl Document {
         }
         Version::from(leaning)
     }
+}
+
+/// For each character, the `arrival` of the first delete of it that has one.
+fn first_deletes(pieces: Pieces, arrival: impl Fn(Id) -> Option<u64>) -> impl Fn(Id) -> Option<u64> {
+    let first = |piece: Piece| {
+        Some((piece.span.start, (piece.span.end(), piece.deletes.into_iter().filter_map(&arrival).min()?)))
+    };
+    let deleted: BTreeMap<_, _> = pieces.drain().filter_map(first).collect();
+    move |id| deleted.range(..=id).next_back().filter(|(_, (end, _))| id < *end).map(|(_, &(_, at))| at)
 }
 
 /// The targets that the document has, and that a re-issued delete must still name.

@@ -647,3 +647,37 @@ fn a_delete_is_exact_if_cleanup_passes_its_author_again_before_that_has_caught_u
     assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact)]);
     fleet.assert_promises_kept();
 }
+
+/// The ship had "AWBM", and the mate has put "M" before "W". A thief had deleted it, which comes to nothing.
+#[test]
+fn an_insert_has_not_moved_by_passing_text_that_was_deleted_when_it_was_typed() {
+    let (mut fleet, [base, ship, mate, stolen]) = fleet_with_a_vessel("AB");
+    fleet.isolate(&[mate]);
+    fleet.append(mate, "M");
+    let before_they_met = fleet.backup(mate);
+    fleet.insert_after(ship, "A", "W");
+    fleet.settle();
+    fleet.isolate(&[ship, stolen]);
+    fleet.connect(&[ship, mate, stolen]);
+    fleet.settle();
+    fleet.splice(stolen, 3..4, "x");
+    fleet.settle();
+    // So that its next edit dies along with the thief's.
+    fleet.delete(ship, "x");
+    fleet.insert_after(ship, "W", "S");
+    fleet.isolate(&[stolen]);
+    fleet.isolate(&[mate]);
+    fleet.restore(mate, &before_they_met);
+    fleet.start(mate);
+
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    remove_and_delete(&mut fleet, &[ship, mate], "B");
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "AMW");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "AMWS");
+    assert!(outcomes(&mut fleet, ship).contains(&("S".into(), Exact)));
+    fleet.assert_promises_kept();
+}

@@ -42,6 +42,8 @@ Each has a scripted test that fails without its fix.
 | Two characters changed sides, unreported (4043249084). | What stands before dead text is given up, and its dependents with it. What stood before *those* was not. | It is repeated until nothing is added. |
 | `moved`, of an insert that kept its place (3074285991, 3074340409). | Its claim forecast a move. The fleet's copy changed before the re-issue, and the forecast stood. | The carrier claims again, truly. That happens in about one seed in 1,500. |
 | The same, six times in 212,500 seeds at `d15adc8`. | [Merging a shipmate's old copy](a-crew-in-mid-return.md) began with a refresh, and compared the result with that. Nobody had been shown it. | One step, compared with what the user saw. |
+| `moved`, of an insert that kept its place (304282778). | It passed text that a thief had deleted before it was typed, and that came back when the thief was revoked. | Text that was deleted then is no neighbour. |
+| `already-gone`, of a delete that a shipmate had carried. Found by reading. | Another change died while the document was a preview, and the delete was judged by that. | It gets a second look when the markers have come. |
 
 ## Faults of the checks
 

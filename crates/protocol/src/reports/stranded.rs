@@ -59,11 +59,15 @@ impl Reports {
         let stranded = stranded::changes(&mut env.store, doc);
         let own_side = self.absence.own_side(documents, &stranded, self.absence.last_removal.as_ref());
         let provenance = &documents.stranded[doc].provenance;
+        // A preview lacks the markers that say who deleted what.
+        let (has_markers, has_caught_up) =
+            (documents.is_whole(doc), documents.level(doc).index >= documents.progress.admitted());
+        let mut unsure = Vec::new();
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(judge(documents, doc, &changes, &own_side, copy)) {
             let span = change.span();
             let found = provenance.conflicts.of(span);
-            let outcome = found.unwrap_or(outcome);
+            let outcome = found.or(has_markers.then_some(outcome)).unwrap_or(text::Outcome::Exact);
             // One that was withdrawn alive may have lived on elsewhere, just as it was.
             let is_claimed = self.outcomes.is_claimed(span);
             let is_unknown =
@@ -74,15 +78,12 @@ impl Reports {
             } else if is_unknown && outcome != text::Outcome::Exact {
                 self.outcomes.note(span, outcome);
             }
+            if (!has_caught_up || is_unknown && !has_markers) && self.outcomes.of(span) == Outcome::Exact {
+                unsure.push(change.clone());
+            }
         }
-        if documents.level(doc).index < documents.progress.admitted() {
-            let unsure = changes.iter().filter(|change| self.outcomes.of(change.span()) == Outcome::Exact);
-            self.unreported.keep(
-                &mut env.store,
-                documents,
-                doc,
-                Batch { changes: unsure.cloned().collect(), own_side },
-            );
+        if !has_caught_up || !has_markers {
+            self.unreported.keep(&mut env.store, documents, doc, Batch { changes: unsure, own_side });
         }
         self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
     }

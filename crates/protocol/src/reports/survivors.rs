@@ -3,7 +3,7 @@
 //! That is the usual return, since some other member is nearly always silent, and so cleanup has not passed the removed
 //! peer. Nobody issues such changes again, so no claim says what became of them. The peer keeps them until it holds a
 //! checkpoint from after its admission, and then looks at their anchors and targets in the fleet's copy. It takes the
-//! same look at changes that it issued again before it had caught up that far.
+//! same look at changes that it issued again before it had caught up that far, or that came back to a preview.
 //!
 //! So every change is looked at before the peer acknowledges that checkpoint. Until then cleanup waits for it, and the
 //! markers say who deleted what.

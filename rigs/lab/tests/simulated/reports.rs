@@ -5,6 +5,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
@@ -679,5 +680,44 @@ fn an_insert_has_not_moved_by_passing_text_that_was_deleted_when_it_was_typed() 
     fleet.settle();
     assert_eq!(fleet.text(base), "AMWS");
     assert!(outcomes(&mut fleet, ship).contains(&("S".into(), Exact)));
+    fleet.assert_promises_kept();
+}
+
+/// The mate has carried the ship's delete. The ship learns of that from a preview, just as a thief's edit dies.
+#[test]
+fn a_carried_delete_is_not_judged_by_a_preview() {
+    let [base, camp, thief, mate, ship] = [0, 1, 2, 3, 4];
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1. Fog.") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[mate, ship]);
+    fleet.delete(ship, " Fog.");
+    remove_and_outrun(&mut fleet, &[mate, ship]);
+    fleet.isolate(&[mate]);
+    fleet.connect(&[base, camp, thief, ship]);
+    run_until_caught_up(&mut fleet, ship);
+    fleet.isolate(&[thief, ship]);
+    fleet.append(thief, " Mine.");
+    fleet.settle();
+    fleet.isolate(&[thief]);
+
+    fleet.connect(&[base, camp, mate]);
+    fleet.settle();
+    fleet.append(base, &" Snow.".repeat(10));
+    fleet.delete(base, &" Snow.".repeat(9));
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Snow.");
+    fleet.isolate(&[camp]);
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.connect(&[camp, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
+    fleet.crash(ship, Crash::Kill);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[base, mate, ship]);
+    fleet.start(ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact), (" Mine.".into(), Outcome::Refused)]);
     fleet.assert_promises_kept();
 }

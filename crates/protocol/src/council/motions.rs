@@ -21,6 +21,8 @@ const REPEAT_PER_BYTE: Duration = Duration::from_millis(1);
 /// also waits as long as it takes to cross, and twice as long after each repeat.
 const MAX_DOUBLINGS: u32 = 5;
 const MOTIONS_PER_BATCH: usize = 64;
+/// How long a guest's request waits with a voter's removal, before it goes on alone.
+const GUEST_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How long the council has to show that it is alive before it is given up: enough to confirm, and to elect a leader.
 const RESTORE_AFTER: Duration = Duration::from_secs(90);
@@ -111,8 +113,10 @@ impl Motions {
         // A removal also lets a claim go first. It must reach each new leader before that gives a seat back, and a claim
         // can take minutes to cross.
         let is_claiming = self.pending.iter().any(|pending| matches!(pending.motion, Motion::Claim(_)));
-        // A voter's removal lets guests go first too, since one of them may be the only peer that can take the seat.
-        let is_sponsoring = self.pending.iter().any(|it| matches!(it.motion, Motion::Return | Motion::Join { .. }));
+        // A voter's removal that is stuck lets guests go first too, since one of them may be the only peer that can take
+        // the seat. If it did so at once, a stolen laptop could keep its seat by asking again and again.
+        let guest = self.pending.iter().find(|it| matches!(it.motion, Motion::Return | Motion::Join { .. }));
+        let is_sponsoring = guest.is_some_and(|guest| turn.now >= guest.submitted + GUEST_PATIENCE);
         let is_ready = |pending: &&PendingMotion| {
             let expelled = pending.motion.expels();
             let gives_way =

@@ -2,8 +2,8 @@
 //!
 //! A session cannot tell whose end is the slow one. So the site sends a **train**: three small packets, the **marks**,
 //! to one site, and between the last two, some kilobytes of filler to others. Only its own uplink carries both, so the
-//! time that the filler adds between the marks is that link's alone. A further mark follows each lot of filler, and its
-//! answer shows that the lot did set out.
+//! time that the filler adds between the marks is that link's alone. Each lot of filler ends with a mark that is as long
+//! as the rest, since a path may drop only long packets. Its answer shows that the lot did set out.
 
 use super::neighbours::Neighbours;
 use super::overlay::Topology;
@@ -108,13 +108,13 @@ impl Train {
         let marked = sites.next().filter(|_| sites.len() > 0)?;
         let sizes = (0..fillers).step_by(FILLERS_PER_SITE).map(|sent| FILLERS_PER_SITE.min(fillers - sent));
         let lots = Vec::from_iter(sites.zip(sizes));
-        let mark = |place| Control::Mark { train: number, place };
-        (0..2).for_each(|place| neighbours.send_control(marked, &mark(place)));
+        let mark = |place, bytes| Control::Mark { train: number, place, filler: vec![0; bytes] };
+        (0..2).for_each(|place| neighbours.send_control(marked, &mark(place, 0)));
         for &(filled, size) in &lots {
-            (0..size).for_each(|_| neighbours.send_control(filled, &Control::Filler(vec![0; FILLER_BYTES])));
+            (1..size).for_each(|_| neighbours.send_control(filled, &Control::Filler(vec![0; FILLER_BYTES])));
+            neighbours.send_control(filled, &mark(0, FILLER_BYTES));
         }
-        neighbours.send_control(marked, &mark(2));
-        lots.iter().for_each(|&(filled, _)| neighbours.send_control(filled, &mark(0)));
+        neighbours.send_control(marked, &mark(2, 0));
         Some(Train { number, marked, arrivals: [None; 3], lots, delivered_fillers: 0 })
     }
 

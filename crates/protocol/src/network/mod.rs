@@ -130,7 +130,7 @@ impl Network {
         let (id, health) = (link.id, link.health());
         let (access, had_discarded) = (link.access, link.session.has_discarded());
         let mut for_us = SmallVec::<[(Lane, Vec<u8>); 2]>::new();
-        let mut watch = Some(&mut self.watch).filter(|_| !link.session.is_local());
+        let mut watch = Some(&mut self.watch).filter(|_| link.peer.is_some() && !link.session.is_local());
         let deliver = &mut |lane, bytes: Vec<u8>| match lane {
             Lane::Payload(channel) => {
                 watch.iter_mut().for_each(|watch| watch.count_received(bytes.len()));

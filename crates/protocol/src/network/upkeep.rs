@@ -138,7 +138,7 @@ impl Upkeep {
                     self.ignore(now, neighbours, from);
                 }
             }
-            Control::Mark { train, place } if neighbours.topology.trusts(&from) => {
+            Control::Mark { train, place, .. } if neighbours.topology.trusts(&from) => {
                 neighbours.send_control(from, &Control::Marked { train, place, arrived_micros: now.micros });
             }
             Control::Marked { train, place, arrived_micros } => {

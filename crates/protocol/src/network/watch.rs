@@ -37,7 +37,7 @@ impl Watch {
         }
     }
 
-    /// One of replication's messages has come from another site.
+    /// One of replication's messages has come from a member at another site.
     pub fn count_received(&mut self, bytes: usize) {
         self.0.iter_mut().for_each(|(meter, _)| meter.received_bytes += bytes as u64);
     }

@@ -204,6 +204,7 @@ pub enum Control {
     Mark {
         train: u32,
         place: u8,
+        filler: Vec<u8>,
     },
     Marked {
         train: u32,

@@ -173,3 +173,36 @@ fn children_attach_to_the_gateway_of_a_relay() {
     fleet.run(secs(120));
     assert!(children_of(&fleet, 3) > 0 && fleet.running().all(|peer| fleet.parent(peer) != Some(6)));
 }
+
+/// Only a few kilobytes of each link are read, but a stranger can open link after link.
+#[test]
+fn strangers_who_keep_writing_to_the_root_move_nobody() {
+    let (members, strangers) = (0..60, 60..72);
+    let mut fleet = Fleet::stopped(1, &[vec![STATION.of(1); 60], vec![BASE.of(1); 12]].concat(), Load::Idle);
+    fleet.limit_roster(members.end);
+    members.clone().for_each(|peer| fleet.start(peer));
+    fleet.run(secs(120));
+    let parents = |fleet: &Fleet| Vec::from_iter(members.clone().map(|peer| fleet.parent(peer)));
+    let before = parents(&fleet);
+    fleet.limit_roster(1);
+    strangers.clone().for_each(|peer| fleet.start(peer));
+    for _ in 0..60 {
+        let linked = Vec::from_iter(strangers.clone().filter_map(|peer| Some((peer, fleet.node(peer).parent()?.0))));
+        let now = fleet.now;
+        linked.iter().for_each(|&(peer, link)| fleet.node_mut(peer).send(now, link, 4000));
+        fleet.run(secs(2));
+        linked.iter().for_each(|&(peer, _)| fleet.start(peer));
+        assert_eq!(parents(&fleet), before);
+    }
+    assert!(fleet.node(0).received_bytes > 500_000);
+}
+
+/// Its path drops whatever is long, so a train of fillers takes no time at all.
+#[test]
+fn a_site_behind_a_narrow_path_is_not_found_fast() {
+    let mut fleet = Fleet::stopped(1, &[Site { configured_kbit: 0, ..STATION.of(1) }; 8], Load::Idle);
+    fleet.fabric.set_mtu(3, 576);
+    (0..8).for_each(|peer| fleet.start(peer));
+    fleet.run(secs(120));
+    assert_eq!(fleet.node(3).network.uplink(), None);
+}

@@ -230,3 +230,22 @@ to an echo can be forged from the local network, and buys a handshake there each
 
 **Again,** after the last of these fixes, at c1d3027: thirty of the cases, and the 24 of `rigs/networks`. In the 23 that ran to a comparison, all 2,820 confirmed edits were on every peer, once.
 Faults 1 to 7 stayed mended. After the fall to 2.4 kbit/s the rate followed, and an edit still took over 200 s. The first edit after the fall on TCP took 82 s, and one after a move 30 s.
+
+## Two streams, the fitted tree and old copies
+
+An independent reader found 4 faults, each in a scripted test on simulated peers, and none on real ones. None loses an edit or changes a text. Three are mended, each with its test.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A voter's removal was never decided while guests kept asking to return. Two stolen laptops could have kept a seat that way. | A fix for a removal that waits for a guest had it give way to every guest's request. | It gives way only to one that has waited a minute. |
+| Twelve strangers moved most of 60 idle sites, and gave the tree more layers. | The root counted all that it read as the load, and a stranger is read for 4 kB on each new link. | It counts only members. |
+| A station on 352 kbit/s was found to have 12 Mbit/s, which would make it the hub. | Its path dropped long packets. So the filler took no time, and the short mark after it said that it had set out. | That mark is as long as the filler. |
+| Typing took 70 s each way behind a paste of 1 MB at 88 kbit/s, in place of 1 s. | Someone else's claim came meanwhile. It waits for the bulk, and no change passes before it. | Open, and [a stated limit](../docs/network.md#limits). It need wait only if something in transit was withdrawn or renamed. |
+
+**Suspicions left.** Merging a shipmate's old copy is one turn, and takes longer than in proportion: about 12, 50 and 430 ms for 1,000, 4,000 and 16,000 stranded keystrokes,
+on a busy machine. From reading alone: no seed of the decoders' fuzzer has an old copy in it, and a shipmate's changes are not held to the size of one batch. A link that
+lets a burst through and drops the rest may pass for a fast one.
+
+**What held.** 2.4 million packets with wild offsets, islands and acknowledgements on both streams, from a member and from a stranger: no panic, no packet too long, and no more
+read of the stranger than is allowed. Sixty histories at the usual thresholds, with pastes of up to 60 kB on 22 to 352 kbit/s, removals, cuts and power failures, kept every promise
+through 6,884 beginnings of bulk, 580 claims and 64 merges. By reading: the order of bulk, subscriptions and `Holds`, the early join, the plan's arithmetic on any survey, and twins.

@@ -429,6 +429,7 @@ fn spread_news(now: Time, neighbours: &mut Neighbours) -> Time {
 mod tests {
     use super::*;
     use crate::ledger::tests::{found, profile, remove};
+    use crate::ledger::{Ledger, Motion};
     use crate::network::{Channel, Network};
 
     #[test]
@@ -481,12 +482,27 @@ mod tests {
 
     #[test]
     fn a_member_that_is_being_told_of_its_removal_does_not_go_back_to_its_old_tree_at_a_pause_in_the_ledger() {
-        let (mut now, mut ledger) = (Time::default(), found(10));
+        let mut newer = found(10);
+        assert_eq!(newer.ask(0, 0, remove(9)), Some(Ok(())));
+        assert_stays_for_the_roster((4, &newer), (8, &found(10)));
+    }
+
+    #[test]
+    fn a_member_stays_with_a_parent_that_has_returned_until_it_has_read_of_that_though_another_tree_is_better() {
+        let mut older = found(10);
+        assert_eq!(older.ask(0, 0, remove(8)), Some(Ok(())));
+        let mut newer = older.clone();
+        assert_eq!(newer.ask(0, 8, Motion::Return), Some(Ok(())));
+        assert_stays_for_the_roster((8, &newer), (4, &older));
+    }
+
+    /// Peer 9 has its mate's ledger, and attaches to a host with a newer one, which is slow to come.
+    fn assert_stays_for_the_roster((host_id, newer): (u16, &Ledger), (mate_id, older): (u16, &Ledger)) {
+        let mut now = Time::default();
         let [mut host, mut mate, mut child] =
-            [4, 8, 9].map(|number| Network::new(&Config::new(profile(number)), number.into(), now));
-        [&mut child, &mut mate].into_iter().for_each(|network| network.set_roster(now, ledger.roster()));
-        assert_eq!(ledger.ask(0, 0, remove(9)), Some(Ok(())));
-        host.set_roster(now, ledger.roster());
+            [host_id, mate_id, 9].map(|number| Network::new(&Config::new(profile(number)), number.into(), now));
+        [&mut child, &mut mate].into_iter().for_each(|network| network.set_roster(now, older.roster()));
+        host.set_roster(now, newer.roster());
         let mut step = |child: &mut Network, others: &mut [(&mut Network, u16)]| {
             now = now + Duration::from_millis(10);
             others.iter().for_each(|other| solicit(now, &mut child.neighbours, profile(other.1).key, None));
@@ -501,15 +517,15 @@ mod tests {
             }
         };
         while child.neighbours.parent().is_none() {
-            step(&mut child, &mut [(&mut host, 4)]);
+            step(&mut child, &mut [(&mut host, host_id)]);
         }
         let (parent, link) = (child.neighbours.parent(), host.neighbours.links.iter().next().unwrap().id);
         for _ in 0..400 {
             host.send(link, Channel::Live, vec![0; 10]);
-            step(&mut child, &mut [(&mut host, 4), (&mut mate, 8)]);
+            step(&mut child, &mut [(&mut host, host_id), (&mut mate, mate_id)]);
         }
         // The silence makes it suspect, until it has answered a probe.
-        (0..100).for_each(|_| step(&mut child, &mut [(&mut host, 4), (&mut mate, 8)]));
+        (0..100).for_each(|_| step(&mut child, &mut [(&mut host, host_id), (&mut mate, mate_id)]));
         assert_eq!(child.neighbours.parent(), parent);
     }
 }

@@ -109,13 +109,11 @@ impl Offers {
             return false;
         };
         let is_member = place.topology.me().is_some();
-        if is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority {
-            // It is cut off from the fleet, and people are waiting.
-            return false;
-        }
-        // Such a parent may not take us for a member. Then we have been an orphan all along, and offers are ripe at once.
+        // Whatever tree we left such a parent for, its roster could draw us back, and would have to be sent again.
         let owes_us_a_roster = is_member && self.parent_epoch > place.topology.epoch() && !self.has_waited(now);
-        owes_us_a_roster || !(parent.session.is_suspect() || parent.session.time_in_transfer().is_zero())
+        // Then people are waiting.
+        let is_cut_off = is_member && place.branch.has_ancestors() && place.lineage().tree.lacks_majority;
+        owes_us_a_roster || !(is_cut_off || parent.session.is_suspect() || parent.session.time_in_transfer().is_zero())
     }
 
     fn has_waited(&self, now: Time) -> bool {

@@ -47,6 +47,12 @@ change. Only that change was lost, and the peer named it. But the checker judges
 without a head reads the old logs too, which still had the change. The peer ran on, and its next flush emptied them. The checker
 already allowed for this if the hole was in a journal, and now does for one among stranded changes.
 
+## Two trees and a thin link
+
+In seed 2141465716 (at `077db56`) two members changed parents every few seconds, for good. One parent had returned to the fleet since they last read the ledger, so its roster drew them.
+Its tree was the lesser, so three seconds later they went back, and the ledger needed longer than that at 2 kbit/s. A peer already waited for its parent's newer roster,
+but not if that parent was cut off from the majority. That exception is gone.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old
@@ -59,5 +65,7 @@ disks, removals, retirements and thin links.
 
 The bias gained less than we had hoped: four failures in about 137,000 seeds, which is near the ordinary rate.
 
-**Still open.** One of those four has no script. A peer had handed back the text of a nameless document, and later ran on with its head damaged, and was said to have lost an edit
-in silence. We suspect that `Record::lose_earlier_losses` demands a newer report although the first has survived, but have not shown it.
+One of those four stayed open for a while: a peer had handed back the text of a nameless document, later ran on with its head damaged, and was said to have
+lost an edit in silence. Aiming most blows at the peer that was hit last, and at heads, names and stranded changes, gave three such failures in 4,000 seeds.
+All were the checker's. When a blow seemed to take any report of a loss, it took every text that had been handed back to be gone, and demanded a newer report.
+It also forgot which deletes those texts had in them. Now only the loss of such a text counts, and the deletes are remembered.

@@ -323,13 +323,17 @@ impl Record {
         self.damage.aftermath.take()
     }
 
-    /// Damage has taken reports of earlier losses, and with them any text that was handed back.
+    /// Damage has taken reports of earlier losses.
     pub fn lose_earlier_losses(&mut self, next_loss: u64) {
         // The numbers may begin again lower. An earlier report that turns out to have survived still counts.
         self.damage.blows.iter_mut().for_each(|(_, least)| *least = next_loss.min(*least));
-        let handed_back = std::mem::take(&mut self.damage.nameless);
-        self.damage.blows.push((handed_back.without(&self.damage.spoilt), next_loss));
-        self.damage.spoilt.merge(&handed_back);
+    }
+
+    /// One of those had the text of a nameless document, so that is now spoilt too.
+    pub fn lose_handed_back_text(&mut self, next_loss: u64) {
+        let Damage { blows, nameless, spoilt, .. } = &mut self.damage;
+        blows.push((nameless.without(spoilt), next_loss));
+        spoilt.merge(nameless);
     }
 
     /// Damage may have taken reports, or the peer's place in the ledger.

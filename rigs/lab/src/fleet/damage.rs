@@ -3,7 +3,7 @@
 use super::trace::ids;
 use super::{Crash, Fleet};
 use crate::check::Aftermath;
-use driftline_protocol::api::{Loss, Reply, Request};
+use driftline_protocol::api::{Loss, Lost, Reply, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
@@ -114,6 +114,10 @@ impl Fleet {
         let next_loss = after.next_loss();
         if after.losses != before.losses {
             record.lose_earlier_losses(next_loss);
+        }
+        let hands_back = |loss: &Loss| matches!(loss, Loss { doc: None, what: Lost::Text(_), .. });
+        if before.losses.iter().any(|loss| hands_back(loss) && !after.losses.contains(loss)) {
+            record.lose_handed_back_text(next_loss);
         }
         if after.may_lack_reports() {
             record.may_lack_reports();

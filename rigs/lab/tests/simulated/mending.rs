@@ -9,6 +9,7 @@ use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
+use driftline_text::Splice;
 use std::time::Duration;
 
 fn has_given_up(fleet: &mut Fleet, peer: usize, text: &str) -> bool {
@@ -352,6 +353,52 @@ fn a_peer_that_runs_on_without_its_head_loses_only_the_stranded_edit_that_is_hit
 
     assert_eq!((lost_edits(&mut fleet, SHIP), fleet.text(SHORE[0]).lines().count()), (1, 4));
     fleet.assert_promises_kept();
+}
+
+/// The ship is off, and the disk has lost the name of a document that it wrote in long ago, and deleted from just now.
+fn lose_the_name_of_the_soundings() -> Fleet {
+    let mut fleet = alone_at_sea("Day 1.\n");
+    fleet.create(SHIP, "soundings");
+    let empty = fleet.read(SHIP, "soundings").unwrap();
+    fleet.append_to(SHIP, &empty, "19 m.");
+    for day in 2..10 {
+        // By the end that edit and its receipt have left the layers.
+        fleet.append(SHIP, &format!("Day {day}.\n"));
+        fleet.run_for(MOMENT);
+        restart(&mut fleet, SHIP);
+    }
+    let written = fleet.read(SHIP, "soundings").unwrap();
+    fleet.edit(SHIP, &written, vec![Splice { position: 0, deleted: 1, inserted: "".into() }]);
+    fleet.flip_a_bit(SHIP, "soundings");
+    fleet
+}
+
+/// While the ship runs, so that it writes a new head and loses nothing by it.
+fn lose_the_head_and_keep_the_soundings(mut fleet: Fleet) {
+    assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Head.slot(0))]));
+    restart(&mut fleet, SHIP);
+    [SHIP, MATE].into_iter().for_each(|peer| come_home(&mut fleet, peer));
+    assert!(fleet.losses(SHIP).iter().any(|loss| loss.what == Lost::Text("9 m.".into())));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn text_that_was_handed_back_outlasts_the_head_of_a_running_peer() {
+    let mut fleet = lose_the_name_of_the_soundings();
+    fleet.start(SHIP);
+    lose_the_head_and_keep_the_soundings(fleet);
+}
+
+#[test]
+fn text_that_was_handed_back_needs_no_second_report_for_damage_to_a_later_one() {
+    let mut fleet = lose_the_name_of_the_soundings();
+    // The first time takes the edit's receipt, so that no report names it. The second makes the later report.
+    for _ in 0..2 {
+        fleet.stop(SHIP);
+        assert!(fleet.damage(SHIP, Harm::Unreadable, &[Region::Slot(Kind::Receipts.slot(0))]));
+        fleet.start(SHIP);
+    }
+    lose_the_head_and_keep_the_soundings(fleet);
 }
 
 #[test]

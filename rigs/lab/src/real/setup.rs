@@ -168,10 +168,12 @@ fn secret(seed: u64, peer: usize) -> Secret {
     Secret(generator(seed, "key", peer).random())
 }
 
-/// As much as the roster has of them.
+/// As much as the roster has of them. Each peer listens on loopback, and so has no address to guess. If the roster had
+/// a guess, every peer would correct it at its first start, and the run would count a whole roster for each site.
 fn public_settings(layout: &Layout, peer: usize) -> Settings {
     let (runner, [up_kbit, down_kbit]) = (&layout.peers[peer], layout.group_of(peer).configured_kbit());
     Settings {
+        listen: (Ipv4Addr::LOCALHOST, 0).into(),
         advertise: Some(ADVERTISED.into()),
         up_kbit,
         down_kbit,

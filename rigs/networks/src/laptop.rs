@@ -2,13 +2,15 @@
 
 use crate::host::{Host, Running};
 use crate::world::World;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +20,7 @@ use std::time::{Duration, Instant};
 pub const PATIENCE: u64 = 120;
 /// What the founder writes in the document "log".
 const FIRST_LINE: &str = "Day 1.\n";
+const API: &str = "127.0.0.1:7700";
 
 pub struct Laptop {
     pub host: Host,
@@ -120,17 +123,35 @@ impl Laptop {
         self.call("GET", path, &Value::Null)
     }
 
+    fn authorization(&self) -> Result<String> {
+        Ok(format!("Bearer {}", fs::read_to_string(self.folder.join("api-token"))?.trim()))
+    }
+
     fn call(&self, method: &str, path: &str, body: &Value) -> Result<Value> {
-        let token = fs::read_to_string(self.folder.join("api-token"))?;
         let request = ureq::http::Request::builder()
             .method(method)
-            .uri(format!("http://127.0.0.1:7700{path}"))
-            .header("Authorization", format!("Bearer {}", token.trim()))
+            .uri(format!("http://{API}{path}"))
+            .header("Authorization", self.authorization()?)
             .header("Content-Type", "application/json")
             .body(if body.is_null() { String::new() } else { body.to_string() })?;
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(PATIENCE)));
         let reply = self.host.inside(|| Ok(config.build().new_agent().run(request)?.body_mut().read_to_vec()?))?;
         Ok(serde_json::from_slice(&reply)?)
+    }
+
+    /// A WebSocket that nobody reads. "log" is open for as long as it is kept.
+    pub fn open(&self) -> Result<TcpStream> {
+        let mut socket = self.host.inside(|| Ok(TcpStream::connect(API)?))?;
+        let request = format!(
+            "GET /v1/docs/log/live HTTP/1.1\r\nHost: {API}\r\nAuthorization: {}\r\nConnection: Upgrade\r\n\
+             Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+            self.authorization()?
+        );
+        socket.write_all(request.as_bytes())?;
+        let mut status = [0; 12];
+        socket.read_exact(&mut status)?;
+        ensure!(&status == b"HTTP/1.1 101", "no WebSocket: {}", String::from_utf8_lossy(&status));
+        Ok(socket)
     }
 
     /// Adds to "log".

@@ -23,6 +23,7 @@ pub const CASES: &[(&str, Case)] = named![
     rates::a_download_does_not_slow_the_uplink,
     rates::a_download_gets_its_share_in_a_short_queue,
     rates::a_longer_route_is_not_taken_for_a_queue,
+    rates::an_edit_passes_an_import_after_a_fall_to_a_trickle,
     dialling::a_ship_joins_over_a_narrow_path,
     dialling::a_ship_joins_over_the_narrowest_path,
     dialling::a_paste_crosses_a_path_that_has_narrowed,

@@ -63,3 +63,17 @@ pub fn a_longer_route_is_not_taken_for_a_queue(world: &World) -> Result<String> 
     ensure!(kbit >= VSAT.down_kbit / 2, figure);
     Ok(figure)
 }
+
+/// What has set out of the import would take the trickle several minutes.
+pub fn an_edit_passes_an_import_after_a_fall_to_a_trickle(world: &World) -> Result<String> {
+    let (ship, shore, site) = world.voyage(VSAT, "")?;
+    let _open = ship.open()?;
+    shore.pile_up(2000)?;
+    wait(25);
+    site.link.set(Terms { up_kbit: 2, down_kbit: 2, round_trip_seconds: 1.5, queue_seconds: 10.0, ..VSAT });
+    let mut longest = 0.0_f64;
+    for _ in 0..8 {
+        longest = longest.max(shore.reaches(&ship, 60)?);
+    }
+    Ok(format!("{longest:.0} s at most"))
+}

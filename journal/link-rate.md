@@ -98,7 +98,7 @@ The last column is commit 79b1dfa. It lost for its last row: beside TCP
 the window has to follow the floor at once. No rule for the window can remove the wait, since the stream is in order and a round trip's worth has set out before
 anything is known. That took [a second stream](priority.md).
 
-On real kernels the rate now falls to 2 kbit/s within 20 s, in two runs, though in the one that ran long enough an edit still took 410 s. After a fall to 88 it swings between about 70 and 110, where the audit saw 55 and 140. But if the fall
+On real kernels the rate now falls to 2 kbit/s within 20 s, in two runs, though in the one that ran long enough an edit still took 410 s ([17 to 48 s](priority.md#the-steep-failover-on-real-peers) since the second stream). After a fall to 88 it swings between about 70 and 110, where the audit saw 55 and 140. But if the fall
 comes at a bad moment, the first minute is no better than it was, and in two runs of four it was worse. Simulated `peak-short` went from 2.21 s and 3.53 bytes to 2.20 s and 3.52.
 
 ## A share that hung on five bytes
@@ -154,3 +154,6 @@ fleet's first minute, which a scenario does not measure. A hub that fails over l
 | Ten stations told 20 Mbit/s | 2.30 s | 3.56 |
 
 Two runs of nearly the same code gave 2.1 and 2.4 s as written, so differences of that size are noise.
+
+With [the fitted tree](fitting-the-tree.md) (46d53aa), and ten ships in place of the stations, the last three rows are 1.97, 1.99 and 2.31 s, at 3.49, 3.48 and 3.50 bytes.
+At ef02a82 they are 1.97, 1.98 and 1.94 s.

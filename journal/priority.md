@@ -46,6 +46,20 @@ The floors:
 - **`pastes`.** The longest paste is about 100 kB, or 2.3 s on each ship's link that it crosses. A return is slower by a paste for each that it missed.
 - **`short-passes`.** As for a camp's open documents in `passes`. But in the returns that we traced they came as keystrokes, since a council that is mostly away makes few checkpoints.
 
+## The steep failover on real peers
+
+Two **real** peers behind the kernel's NAT, on a very busy machine. Some 25 or 38 s into an import of 4 MB, the link falls from 352 to 2.4 kbit/s, with a round trip of 1.5 s and a queue of 10 s.
+The shore then makes sixteen edits, 20 s apart. These are all the runs.
+
+| The slowest edit of each run | | | | |
+|---|--:|--:|--:|--:|
+| The ship has the document open (46d53aa) | 27 s | 17 s | 25 s | 17 s |
+| The same, at ef02a82 | 17 s | 22 s | 48 s | 17 s |
+| It does not have it open (46d53aa) | 497 s | 465 s | 462 s | 491 s |
+
+So the 410 s are gone for an open document. The slowest was always one of the first two edits, and from the third on none took over 15 s. Any other document still waits for
+the bulk that had set out. `make test-networks ONLY=trickle` has a shorter form of the first row.
+
 ## Falling behind added work
 
 With priority alone `thin-surge` was *worse*, at 21.7 s, and never caught up. A ship that holds only its open documents has a gap in its version for nearly every keystroke, and those gaps went everywhere.

@@ -130,6 +130,24 @@ These are all the runs of 600 **real** processes, in their order, on a virtual m
 In the fourth, the machine's wall clock jumped ahead of its uptime. Peers take that for a return to a snapshot, and start afresh from their disks, and
 the lab fails a run in which a socket closes unasked. We saw only the end of its list of failures. **Three of the six were disturbed, so this series shows little.**
 
+## After the second stream and the fitted tree
+
+All the runs of 600 **real** processes again, in their order, on the same kind of machine.
+
+    driftline-lab run scenarios/peak-short.toml --mode real
+
+| | Waited for the host's cores | `delay_p99` | `save_p99` | `bytes_per_edit` | Processor | |
+|---|--:|--:|--:|--:|--:|---|
+| 9923177 | 297 s | 2.40 s | 75 ms | 3.61 | 3,534 s | **Failed**; we did not keep the reason |
+| 46d53aa | 505 s | 2.36 s | 176 ms | 3.85 | 3,728 s | |
+| 9923177 | 82 s | 2.39 s | 9 ms | 3.54 | 3,115 s | |
+| 46d53aa | 134 s | 2.41 s | 138 ms | 3.79 | 3,552 s | |
+| 9923177 | 17 s | 2.32 s | 21 ms | 3.54 | 3,072 s | |
+| 46d53aa | 31 s | 2.10 s | 67 ms | 3.77 | 3,427 s | |
+
+By the medians the delay is the same, 2.36 s against 2.39. But **bytes are 7% up, where 5% is allowed**, the processor's time is 14% up, and saving is slower in each pair.
+The simulator has 3.49 bytes for the same commit.
+
 ## Wrong guesses
 
 - That the copy dirtied the file system's journal. This one has none. Each sync is three writes to the device, with the copy or without.

@@ -148,6 +148,13 @@ All the runs of 600 **real** processes again, in their order, on the same kind o
 By the medians the delay is the same, 2.36 s against 2.39. But **bytes are 7% up, where 5% is allowed**, the processor's time is 14% up, and saving is slower in each pair.
 The simulator has 3.49 bytes for the same commit.
 
+A second series had 8715f52, from the unmerged work on markers. All six passed, and none waited over 71 s for the host.
+
+| In turns | `delay_p99`, s | `save_p99`, ms | `bytes_per_edit` | Processor, s |
+|---|--:|--:|--:|--:|
+| 9923177 | 2.35, 2.37, 2.37 | 9, 31, 38 | 3.55, 3.54, 3.55 | 3,442, 3,087, 3,129 |
+| 8715f52 | 2.23, 2.22, 2.17 | 37, 19, 18 | 3.76, 3.75, 3.74 | 3,410, 3,372, 3,548 |
+
 ## Wrong guesses
 
 - That the copy dirtied the file system's journal. This one has none. Each sync is three writes to the device, with the copy or without.

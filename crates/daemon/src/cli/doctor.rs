@@ -128,7 +128,7 @@ impl From<Finding> for Damage {
 fn lost(examination: &Examination) -> impl Iterator<Item = String> {
     let loss = examination.loss.map(|loss| match loss {
         StoreLoss::Commit => "A commit is damaged both in the log and in its copy.".into(),
-        StoreLoss::Blobs => "Part of the table is gone, and nothing says which.".into(),
+        StoreLoss::Blobs | StoreLoss::Names => "Part of the table is gone, and nothing says which.".into(),
     });
     loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {
         let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));

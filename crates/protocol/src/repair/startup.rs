@@ -35,7 +35,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
 
     let listed = BTreeSet::from_iter(documents.catalog.docs());
     let on_disk = BTreeSet::from_iter(DOCUMENT_SLOTS.into_iter().flat_map(|kind| env.store.numbers(kind)).map(DocId));
-    if !on_disk.is_subset(&listed) {
+    if !on_disk.is_subset(&listed) || env.store.loss() == Some(StoreLoss::Names) {
         // No neighbour can be asked for it by name, so this peer holds no checkpoint.
         documents.forget_progress(&mut env.store);
     }
@@ -49,7 +49,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
 
     let has_lost_its_place =
         documents.progress.read() == Index(0) && listed.iter().any(|&doc| !documents.catalog[doc].is_damaged());
-    let is_all_in_doubt = has_lost_its_place || env.store.loss() == Some(StoreLoss::Blobs);
+    let is_all_in_doubt = has_lost_its_place || matches!(env.store.loss(), Some(StoreLoss::Blobs | StoreLoss::Names));
     if is_all_in_doubt || env.store.loss().is_some() {
         env.counts.bump(if is_all_in_doubt { "damage: all in doubt" } else { "damage: lost commit" });
         reports.losses.report(env, None, Lost::Unknown);

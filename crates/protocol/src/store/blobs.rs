@@ -3,7 +3,7 @@
 
 use super::block::HOLE;
 use super::disk::{Blob, Disk, DiskError};
-use super::slot::Slot;
+use super::slot::{Kind, Slot};
 use super::spare::{original_of, spare_of};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -57,6 +57,12 @@ impl Blobs {
         let slots: FxHashSet<_> = self.keys().map(original_of).filter(is_counted).collect();
         let ends = slots.into_iter().map(|key| extent(key, self.extents(key).max(self.extents(spare_of(key)))));
         ends.map(|end| u64::from(crc32fast::hash(&end.to_le_bytes())).pow(2)).fold(0, u64::wrapping_add)
+    }
+
+    /// How many documents have a name here. If all of a document's slots vanish, nothing else shows that it existed.
+    pub fn names(&self) -> usize {
+        let slots = self.keys().map(original_of).filter_map(Slot::from_key);
+        FxHashSet::from_iter(slots.filter(|slot| slot.kind == Kind::Metadata)).len()
     }
 
     pub fn read(&self, disk: &mut dyn Disk, key: u64) -> Result<Vec<u8>, DiskError> {

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 13;
 pub const HEAD: Slot = Kind::Head.slot(0);
 
 /// The [`Layers`] follow it, in the same slot.
@@ -27,6 +27,8 @@ pub struct Superblock {
     pub log: usize,
     /// See [`Blobs::fingerprint`].
     pub fingerprint: u64,
+    /// See [`Blobs::names`].
+    pub names: usize,
 }
 
 /// Some of what was written can no longer be read.
@@ -128,8 +130,8 @@ impl Contents {
         let Writes { slots, sheets: mut blobs } = self.layers.lay(&mut *self.disk, blocks, settle)?;
         blobs.extend(self.blobs.cut_up(&mut *self.disk, slots)?);
 
-        let fingerprint = self.blobs.fingerprint();
-        let head = Superblock { format: FORMAT, generation: wal.generation, log: wal.log, fingerprint };
+        let (fingerprint, names) = (self.blobs.fingerprint(), self.blobs.names());
+        let head = Superblock { format: FORMAT, generation: wal.generation, log: wal.log, fingerprint, names };
         let heads = with_spare(HEAD.key(), SlotChange::Replaced(encode(&(head, &self.layers)).into()));
         blobs.extend(self.blobs.cut_up(&mut *self.disk, heads.collect())?);
         self.disk.write_blobs(blobs)

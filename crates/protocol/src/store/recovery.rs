@@ -15,6 +15,8 @@ pub enum StoreLoss {
     Commit,
     /// Blobs have vanished from the table. Any slot may be missing, or have lost its newest entries.
     Blobs,
+    /// The same, and among them is a document's name.
+    Names,
 }
 
 /// A sound write that follows a lost commit. It is not applied, since it may depend on anything in that one.
@@ -67,7 +69,8 @@ impl Recovered {
             return self.do_without_head();
         };
         (self.wal.generation, self.wal.log, self.contents.layers) = (head.generation, head.log % 2, layers);
-        self.loss = (head.fingerprint != self.contents.blobs.fingerprint()).then_some(StoreLoss::Blobs);
+        let loss = if self.contents.blobs.names() < head.names { StoreLoss::Names } else { StoreLoss::Blobs };
+        self.loss = (head.fingerprint != self.contents.blobs.fingerprint()).then_some(loss);
         Ok(())
     }
 

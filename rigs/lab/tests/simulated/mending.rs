@@ -298,6 +298,25 @@ fn a_peer_whose_checkpoint_has_vanished_purges_by_no_older_record() {
 }
 
 #[test]
+fn a_document_that_vanishes_without_a_trace_is_fetched_again() {
+    let mut fleet = alone_at_sea("Day 1.");
+    fleet.create(SHIP, "weather");
+    let weather = fleet.read(SHIP, "weather").unwrap();
+    fleet.append_to(SHIP, &weather, "-41 C");
+    come_home(&mut fleet, SHIP);
+    for _ in 0..8 {
+        // By the end its journal has left the layers.
+        fleet.append(SHIP, ".");
+        restart(&mut fleet, SHIP);
+    }
+    fleet.stop(SHIP);
+    let [name, journal] = [Kind::Metadata, Kind::Journal].map(|kind| kind.slot(1));
+    assert!(fleet.damage(SHIP, Harm::Vanish, &[Region::BothCopies(name), Region::Slot(journal)]));
+    come_home(&mut fleet, SHIP);
+    assert_eq!(fleet.read(SHIP, "weather").map(|it| it.text).as_deref(), Some("-41 C"));
+}
+
+#[test]
 fn an_edit_in_a_base_is_not_called_lost_by_a_ledger_that_is_older_than_that_base() {
     let mut fleet = alone_at_sea("Day 1.\n");
     fleet.agree(SHORE[0], Order::Remove(vec![MATE]));

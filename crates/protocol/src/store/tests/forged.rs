@@ -11,9 +11,9 @@ const SLOT: Slot = Kind::Journal.slot(1);
 
 /// Opens a store with this head, reads it, and flushes it. Says whether the head was believed.
 fn believes(generation: u32, newest_layer: u32, sheets: u64, pieces: Pieces) -> bool {
-    let (log, fingerprint) = (0usize, 0u64);
+    let (log, fingerprint, names) = (0usize, 0u64, 0usize);
     let layers = (newest_layer, BTreeMap::from([(1u32, sheets)]), BTreeMap::from([(SLOT.key(), pieces)]));
-    let head = encode(&((FORMAT, generation, log, fingerprint), layers));
+    let head = encode(&((FORMAT, generation, log, fingerprint, names), layers));
     let blobs = with_spare(HEAD.key(), SlotChange::Replaced(head.into())).map(|(key, blocks)| match blocks {
         SlotChange::Replaced(blocks) => (key, Some(blocks.into())),
         _ => unreachable!("it was replaced above"),

@@ -2,6 +2,7 @@
 //! A list of them is packed, so that it stays small with millions.
 
 use crate::bytes::{Reader, put_varint, unzigzag, zigzag};
+use crate::document::GAP;
 use crate::sequence::run::{self, LOWEST};
 use crate::{Id, Span, StreamId, Version};
 use smallvec::SmallVec;
@@ -21,6 +22,11 @@ pub struct Piece {
 impl Piece {
     pub fn is_live(&self) -> bool {
         self.deletes.is_empty()
+    }
+
+    /// Whether it stands for markers that were dropped. Then only its key counts, and nothing may name it.
+    pub fn is_gap(&self) -> bool {
+        self.deletes.contains(&GAP)
     }
 
     /// How much of the visible text it is.

@@ -39,7 +39,7 @@ impl Document {
             self.for_each_piece_of(run, &extra_targets, |mut rest| {
                 while rest.span.len > 0 {
                     let (mut piece, old) = rest.take_alike(since);
-                    let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.deletes.contains(&GAP);
+                    let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.is_gap();
                     piece.deletes.retain(|delete| since.contains(*delete));
                     if piece.is_live() && !rest.is_live() {
                         piece.deletes = smallvec![FORGOTTEN];

@@ -281,3 +281,31 @@ fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_
     assert_eq!(outcomes(&mut fleet, mate), [(" Ice.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_insert_keeps_its_side_of_stranded_text_that_a_shipmates_old_copy_had_deleted() {
+    for [typist, thief] in [[3, 4], [4, 3]] {
+        let (mut fleet, [base, _, _, crew @ ..]) = Fleet::with_text([0, 1, 2, 3, 3], "Day 1.");
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.append(typist, " Ice.");
+        fleet.splice(thief, 0..0, "Mutiny. ");
+        remove_and_outrun(&mut fleet, &crew);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| crew.iter().all(|&it| fleet.inspect(it, |it| it.health().stranded) > Some(0)));
+        crew.into_iter().for_each(|peer| fleet.isolate(&[peer]));
+        fleet.insert_after(typist, " I", "y");
+        fleet.delete(thief, "I");
+        fleet.connect(&crew);
+        fleet.settle();
+        assert!(fleet.text(typist).ends_with("Day 1. yce."));
+
+        fleet.isolate(&[thief]);
+        fleet.agree(base, Order::Revoke(vec![thief]));
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Log. Day 1. Iyce.", "typed on {typist}");
+        fleet.assert_promises_kept();
+    }
+}

@@ -142,6 +142,41 @@ showed on both within six real seconds of the link's return. Nothing was lost, a
 That was a stated limit, but also an exception to "delivery waits for nobody" that lasted as long as the outage. The story was not eased, and
 [shipmates now merge their old copies](a-crew-in-mid-return.md).
 
+## With two streams
+
+Another reader who wrote neither the program nor the check compared it with the promises, and ran it on the release build from random first seeds.
+The machine had about four times as much work as cores. No seed was run twice, but for 63894679, which passed after its fix.
+
+| Program | Seeds | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| `4e1e84a` | 63894679 | 1 | 13,875 | 0 |
+| `4e1e84a` | 357753450–357753507 | 58 | 709,370 | **1** |
+| `4e1e84a`, with the long split of the branch below | 379983629–379983641, every fourth | 4 | 85,606 | **1** |
+
+**Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
+arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
+that in time. We could have withheld an `exact` until a cut has it, but a ship would then be back with nothing to show. So the report now says that it
+is `provisional`. The judge lets only such a one be wrong, and newly fails any other that is taken back, and any that stays provisional. Someone else checked that change.
+
+**Seed 379983637 broke `between-neighbours`.** A script appended behind a character, and the typist beside it had just typed there. So the script's text
+hung on the typist's, and went along when that was issued again past the character, which two shipmates had deleted. The typist's edit was `moved`, and the script's `exact`.
+One peer showed both, with the deleted character on their other side, for less than a millisecond. It may have had the cause of 676129699. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
+
+### On the branch `markers-next`
+
+That branch keeps markers in segments, and shows a side's text ahead of its keystrokes. Its check ends a quarter of the runs with a split of ten minutes, to reach those.
+
+| Program | Seeds | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| `077db56`, with the long split | 1001 | 1 | 24,611 | **1** |
+| `ef02a82`, with the long split | 916171709–916171753, every fourth | 12 | 279,949 | **4** |
+| `8715f52`, with the long split | 676129663–676129702 | 40 | 615,654 | **2** |
+| `e3587a8` | 901761649–901761709, every fourth | 16 | 355,737 | **1** |
+
+Seven of those eight failures came of the branch's own mechanisms, and its copy of this file has them. **Seed 676129699 broke `between-neighbours` by a fault that was here too.**
+A shipmate's old copy had deleted the stranded character that an insert hung on. The merge put the insert before that marker, and it was issued there as `exact`.
+A script showed that it stays there for good if the delete is refused. An insert now keeps its side of such markers.
+
 ## A damaged ship
 
 [Trials of one harm each](../docs/promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
@@ -160,7 +195,7 @@ flipped bit, a zeroed sector and an unreadable one.
 | Lost edits with no report | 161 · 706 · 986 | 0 | 0 · 0 · 0 |
 | Did not recover | 0 · 0 · 986 | 0 | 0 · 0 · 0 |
 
-The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, and 579636005 at `32dc844`.
+The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, 579636005 at `32dc844`, and 0 at `4e1e84a`.
 Each time, **none of the 3 × 1,000 trials lost a keystroke**, reported a loss, left a wrong text or failed to recover.
 
 A keystroke counts as lost if it never reaches the shore, also if it is still on a ship that has stopped working. `9923177` had no reports of

@@ -82,6 +82,34 @@ fn a_lost_edit_is_named_though_the_peer_restarts_before_it_has_a_ledger_again() 
 }
 
 #[test]
+fn an_unfinished_delete_outlasts_a_revoked_delete_of_the_same_text() {
+    let mut fleet = at_sea("Day 1.\n");
+    fleet.append(MATE, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.delete(SHIP, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    fleet.stop(MATE);
+    fleet.lose_a_commit(SHIP, "Route is safe");
+    come_home(&mut fleet, SHIP);
+
+    let [base, camp, thief] = SHORE;
+    [SHIP, MATE, thief].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.connect(&[MATE, thief]);
+    fleet.start(MATE);
+    fleet.run_to_the_moment(|fleet| fleet.text(thief).contains("Route"));
+    fleet.delete(thief, "Route is safe.\n");
+    fleet.run_for(MOMENT);
+    // The text comes back to the ship together with the thief's delete.
+    fleet.connect(&[SHIP, MATE]);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(camp), "Day 1.\n");
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn an_unfinished_delete_outlasts_the_name_of_its_document() {
     let mut fleet = at_sea("Day 1.\n");
     fleet.append(MATE, "Route is safe.\n");

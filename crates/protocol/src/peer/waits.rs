@@ -4,6 +4,7 @@ use super::Inspector;
 use super::replica::Replica;
 use crate::api::State;
 use crate::change::Index;
+use crate::clients::read;
 use crate::documents::Metadata;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
@@ -122,8 +123,12 @@ impl Inspector<'_> {
         let (documents, roster) = (&self.0.replica.documents, ledger.roster());
         let purged = documents.progress.purged();
         if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
-            // An old copy keeps its markers.
-            return Vec::from_iter((documents.stranded.count() > 0).then(|| self.why_stranded(ledger)));
+            // An old copy keeps its markers, and so does a damaged base.
+            let is_damaged = documents.catalog.docs_where(Metadata::is_damaged).next().is_some();
+            return match documents.stranded.count() {
+                0 => Vec::from_iter((is_damaged && read::markers(documents) > 0).then(|| Cause::Damaged.into())),
+                _ => vec![self.why_stranded(ledger)],
+            };
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
         let blockers = ledger.silence().blockers().into_iter().map(|blocker| blocker.peer);

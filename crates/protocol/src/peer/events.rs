@@ -90,6 +90,7 @@ impl Peer {
                 if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
                     link.note_read(index);
                     self.read_ledger(Some(id));
+                    self.hear_stable(self.links.stable_of_crew());
                 }
             }
             Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),

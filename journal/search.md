@@ -52,3 +52,9 @@ search instead of 123.
 - A peer that was still joining, or on an old disk, passed over what it could not read yet and said "nothing found". It
   now answers 503, and the page asks again.
 - A document that matched only by its name came last, so the limit of 50 could hide the very one that was asked for.
+
+## Accents and phrases
+
+A search makes a copy of each text without its accents, matches that, and leads the hits back to the original. The other
+way, a class of letters such as `[eéèêë]` in the pattern, needs no copy, but leaves the matcher no plain string to skip
+ahead to. We did not measure it. A phrase is one pattern, with any run of spaces and line ends between its words.

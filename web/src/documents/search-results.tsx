@@ -42,7 +42,7 @@ export function SearchResults({ words }: { words: string }) {
   if (!answer) return null;
   const { found, error } = answer;
   if (error) return <Empty title="Cannot search just now">{error}</Empty>;
-  if (found.length === 0) return <Empty title="Nothing found">No document has all of “{answer.words}”.</Empty>;
+  if (found.length === 0) return <Empty title="Nothing found">No document has all of this: {answer.words}</Empty>;
   return (
     <section data-words={answer.words}>
       <p class="faint caption" role="status">

@@ -15,6 +15,7 @@ mod server;
 pub mod sign_in;
 mod socket;
 pub mod status;
+mod unaccented;
 pub mod waits;
 
 pub use guard::{Guard, admit};

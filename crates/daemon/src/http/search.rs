@@ -1,6 +1,7 @@
 //! Full-text search, with no index to keep. The peer's thread only fetches each document's bytes, a few at a time, and
 //! other threads turn those into text and match it.
 
+use super::unaccented::Unaccented;
 use super::{Answer, App};
 use axum::Json;
 use axum::extract::{Query, State};
@@ -28,11 +29,15 @@ const MAX_QUERY_BYTES: usize = 256;
 const MAX_COUNTED_MATCHES: usize = 100;
 const HITS: usize = 3;
 const CONTEXT_CHARS: usize = 40;
+/// A phone's keyboard types curly ones.
+const QUOTES: [char; 4] = ['"', '“', '”', '„'];
+/// Between the words of a phrase, which may run over the end of a line.
+const SPACES: &str = r"[ \t\r\n\u{a0}\u{202f}\u{3000}]+";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Question {
-    /// Words, all of which must be in a document's name or text.
+    /// Words, and phrases in double quotes, all of which must be in a document's name or text.
     q: String,
     /// How many documents to return; 50 if left out.
     limit: Option<usize>,
@@ -56,7 +61,7 @@ pub struct Hit {
     pub after: String,
 }
 
-/// Find documents by their words, ignoring case
+/// Find documents by their words, ignoring case and accents
 #[utoipa::path(get, path = "/v1/search", params(Question), responses((status = OK, body = [Found])))]
 pub(super) async fn search(State(app): State<App>, Query(question): Query<Question>) -> Answer<Vec<Found>> {
     let words = Arc::new(words(&question.q)?);
@@ -79,16 +84,23 @@ pub(super) async fn search(State(app): State<App>, Query(question): Query<Questi
     Ok(Json(found))
 }
 
+/// A phrase counts as one word. One whose quote is not closed yet runs to the end.
 fn words(query: &str) -> Result<Vec<Regex>, Problem> {
     if query.len() > MAX_QUERY_BYTES {
         return Err(Code::TooLarge.because(format!("a search has at most {MAX_QUERY_BYTES} bytes")));
     }
-    let compile = |word| RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build();
+    let query = Unaccented::new(query);
     let mut words: Vec<Regex> = Vec::new();
-    for word in query.split_whitespace() {
-        let is_repeated = words.iter().any(|earlier| earlier.find(word).is_some_and(|found| found.len() == word.len()));
-        if !is_repeated {
-            words.push(compile(word).map_err(|error| Code::Malformed.because(error))?);
+    for (index, stretch) in query.text().split(QUOTES).enumerate() {
+        let parts = Vec::from_iter(stretch.split_whitespace());
+        let is_quoted = index % 2 == 1;
+        for phrase in parts.chunks(if is_quoted { parts.len().max(1) } else { 1 }) {
+            let word = phrase.join(" ");
+            if !words.iter().any(|earlier| earlier.find(&word).is_some_and(|found| found.len() == word.len())) {
+                let pattern = Vec::from_iter(phrase.iter().map(|part| regex::escape(part))).join(SPACES);
+                let compiled = RegexBuilder::new(&pattern).case_insensitive(true).build();
+                words.push(compiled.map_err(|error| Code::Malformed.because(error))?);
+            }
         }
     }
     Ok(words)
@@ -114,12 +126,15 @@ fn read_some(node: &mut NodeView, unread: &mut Vec<Arc<str>>) -> Result<Vec<(Arc
 }
 
 fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
+    let (plain_name, plain) = (Unaccented::new(name), Unaccented::new(text));
     let mut matches = Vec::new();
     for word in words {
         let before = matches.len();
-        let found = word.find_iter(text).take(MAX_COUNTED_MATCHES);
-        matches.extend(found.enumerate().map(|(nth, found)| (nth, found.start(), found.end())));
-        if matches.len() == before && !word.is_match(name) {
+        let found = word.find_iter(plain.text()).take(MAX_COUNTED_MATCHES);
+        matches.extend(
+            found.enumerate().map(|(nth, found)| (nth, plain.original(found.start()), plain.original(found.end()))),
+        );
+        if matches.len() == before && !word.is_match(plain_name.text()) {
             return None;
         }
     }
@@ -133,7 +148,8 @@ fn find(words: &[Regex], name: &str, text: &str) -> Option<Found> {
         }
     }
     hits.sort_unstable_by_key(|(_, hit)| hit.position);
-    let (named, hits) = (words.iter().all(|word| word.is_match(name)), hits.into_iter().map(|(_, hit)| hit).collect());
+    let named = words.iter().all(|word| word.is_match(plain_name.text()));
+    let hits = hits.into_iter().map(|(_, hit)| hit).collect();
     Some(Found { name: name.into(), named, matches: matches.len(), hits })
 }
 
@@ -160,6 +176,29 @@ mod tests {
         assert_eq!(search("ålesund ICE").unwrap().hits, [hit]);
         assert!(search("ålesund krill").is_none());
         assert!(search("s..n").is_none());
+    }
+
+    fn hits(query: &str, text: &str) -> Vec<(usize, String)> {
+        let hits = find(&words(query).unwrap(), "log", text).into_iter().flat_map(|found| found.hits);
+        hits.map(|hit| (hit.position, hit.text)).collect()
+    }
+
+    #[test]
+    fn accents_count_on_neither_side_and_hits_are_as_written() {
+        assert_eq!(hits("tromso", "Été à Tromsø"), [(6, "Tromsø".into())]);
+        assert_eq!(hits("CAFÉ", "cafe"), [(0, "cafe".into())]);
+        assert_eq!(hits("cafe", "e\u{301} cafe\u{301}!"), [(3, "cafe\u{301}".into())]);
+        assert!(find(&words("meteo").unwrap(), "météo.md", "").unwrap().named);
+    }
+
+    #[test]
+    fn a_phrase_is_its_words_in_order_with_only_space_between() {
+        let text = "ice, fast\nand fast\r\n  ice";
+        for query in ["\"fast ice\"", "“FAST  ice”", "log \"fast ice", "\"fast ice\" \"fast ice\" \"\""] {
+            assert_eq!(hits(query, text), [(14, "fast\r\n  ice".into())], "{query}");
+        }
+        assert_eq!(hits("\"ice fast\"", text), []);
+        assert!(words("\" \" \u{301}").unwrap().is_empty());
     }
 
     #[test]

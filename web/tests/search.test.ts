@@ -1,0 +1,20 @@
+import { expect, test } from "vitest";
+import { visit } from "./support/browser";
+import { lonePeer } from "./support/fleet";
+
+test("search finds a phrase, needs no accents, and selects the words as they were written", async () => {
+  const peer = await lonePeer();
+  await peer.create("birds.md", "🐧 Près de Tromsø: one Ade\u0301lie colony.");
+  await peer.create("huts.md", "The colony is far from Adelie Land.");
+  const page = await visit(peer);
+  async function search(words: string) {
+    await page.locator("#search").fill(words);
+    await page.locator(`[data-words='${words}']`).waitFor();
+    return page.locator(".listing b").allTextContents();
+  }
+  expect(await search("adélie colony")).toEqual(["birds.md", "huts.md"]);
+  expect(await search("tromso")).toEqual(["birds.md"]);
+  expect(await search('"adelie colony"')).toEqual(["birds.md"]);
+  await page.locator(".hit").click();
+  await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("Ade\u0301lie colony");
+});

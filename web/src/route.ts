@@ -19,3 +19,18 @@ export function docLink(name: string, position?: number, length = 0): string {
   const selection = position === undefined ? "" : `&at=${position}&length=${length}`;
   return `#/doc?name=${encodeURIComponent(name)}${selection}`;
 }
+
+/** `anchor` names a heading to scroll to. */
+export function previewLink(name: string, anchor = ""): string {
+  return `${docLink(name)}&preview=${encodeURIComponent(anchor)}`;
+}
+
+export function folderLink(path: string): string {
+  return path ? `#/?folder=${encodeURIComponent(path)}` : "#/";
+}
+
+/** Goes there without giving Back another step. */
+export function replaceRoute(link: string): void {
+  history.replaceState(null, "", link);
+  followRoute();
+}

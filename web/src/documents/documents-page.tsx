@@ -1,7 +1,7 @@
 // Every document, by folder and by recency, under a search box.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import { ago, bytes, count, number, splitName } from "../format";
+import { ago, bytes, count, splitName } from "../format";
 import { Dialog } from "../parts/dialog";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useTitle } from "../parts/hooks";
@@ -10,7 +10,8 @@ import { ask, docPath } from "../peer/api";
 import { usePolled } from "../peer/polling";
 import { secondsSince } from "../peer/status";
 import type { Listed } from "../peer/types";
-import { docLink, followRoute, route } from "../route";
+import { docLink, replaceRoute, route } from "../route";
+import { FolderTree } from "./folder-tree";
 import { SearchResults } from "./search-results";
 import "./documents.css";
 
@@ -25,13 +26,12 @@ export function DocumentsPage() {
   const listings = usePolled<Listed[]>("/docs", 4000);
   const [isCreating, setCreating] = useState(false);
   const words = route.value.query.get("q") ?? "";
-  const folder = route.value.query.get("folder");
+  const folder = route.value.query.get("folder") ?? "";
   useTitle("Documents");
   useLayoutEffect(focusSearch, []);
 
   function search(words: string) {
-    history.replaceState(null, "", words ? `#/?q=${encodeURIComponent(words)}` : "#/");
-    followRoute();
+    replaceRoute(words ? `#/?q=${encodeURIComponent(words)}` : "#/");
   }
 
   return (
@@ -78,47 +78,47 @@ function stepThroughRows(event: KeyboardEvent) {
   stops[here + step]?.focus();
 }
 
-function Library({ listings, folder }: { listings: Listed[]; folder: string | null }) {
+function Library({ listings, folder }: { listings: Listed[]; folder: string }) {
+  // A phone has room for the tree only when it is asked for.
+  const [showsTree, setShowsTree] = useState(false);
+  useLayoutEffect(() => setShowsTree(false), [folder]);
   if (listings.length === 0) {
     return <Empty title="No documents yet">Make the first one. Every member of the fleet will get a copy.</Empty>;
   }
-  const folders = Map.groupBy(listings, (listing) => splitName(listing.name).folder);
-  const listed = (folder === null ? listings : (folders.get(folder) ?? [])).toSorted((a, b) => b.changed - a.changed);
-  const link = (to: string | null, label: string, size: number) => (
-    <a href={to === null ? "#/" : `#/?folder=${encodeURIComponent(to)}`} aria-current={to === folder}>
-      <span>{label}</span>
-      <small>{number(size)}</small>
-    </a>
-  );
+  const prefix = folder && `${folder}/`;
+  const listed = listings.filter(({ name }) => name.startsWith(prefix)).sort((a, b) => b.changed - a.changed);
   return (
     <div class="library">
-      <nav class="folders" aria-label="Folders">
-        {link(null, "Recent", listings.length)}
-        {[...folders.keys()].sort().map((name) => link(name, name || "No folder", folders.get(name)!.length))}
-      </nav>
+      <button class="choose-folder" aria-expanded={showsTree} onClick={() => setShowsTree(!showsTree)}>
+        <span class="faint">Folder</span> {folder || "All documents"}
+      </button>
+      <FolderTree listings={listings} chosen={folder} />
       <div>
+        {listed.length === 0 && <p class="faint">There are no documents in {prefix}</p>}
         <Some key={folder} of={listed} first={50}>
-          {(shown) => (
-            <ul class="rows card">
-              {shown.map(({ name, live_bytes, changed }) => (
-                <li key={name}>
-                  <a class="listing" href={docLink(name)}>
-                    <b>{splitName(name).file}</b>
-                    <span class="faint">{splitName(name).folder}</span>
-                    <small class="wide-only">{bytes(live_bytes)}</small>
-                    <small>{ago(secondsSince(changed))}</small>
-                  </a>
-                </li>
-              ))}
-            </ul>
-          )}
+          {(shown) =>
+            shown.length > 0 && (
+              <ul class="rows card">
+                {shown.map(({ name, live_bytes, changed }) => (
+                  <li key={name}>
+                    <a class="listing" href={docLink(name)}>
+                      <b>{splitName(name).file}</b>
+                      <span class="faint">{splitName(name.slice(prefix.length)).folder}</span>
+                      <small class="wide-only">{bytes(live_bytes)}</small>
+                      <small>{ago(secondsSince(changed))}</small>
+                    </a>
+                  </li>
+                ))}
+              </ul>
+            )
+          }
         </Some>
       </div>
     </div>
   );
 }
 
-function NewDocument({ folder, onClose }: { folder: string | null; onClose: () => void }) {
+function NewDocument({ folder, onClose }: { folder: string; onClose: () => void }) {
   async function run(form: FormData) {
     const name = String(form.get("name")).trim();
     await ask("PUT", docPath(name));

@@ -7,6 +7,8 @@ import { afterAll, beforeAll, expect, onTestFinished } from "vitest";
 import { docLink } from "../../src/route";
 import type { Peer } from "./fleet";
 
+export const PHONE = { viewport: { width: 375, height: 667 }, hasTouch: true };
+
 let browser: Browser;
 
 beforeAll(async () => {

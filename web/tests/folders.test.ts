@@ -1,0 +1,88 @@
+import { mkdirSync, writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import type { Page } from "playwright-core";
+import { expect, test } from "vitest";
+import { folderLink } from "../src/route";
+import { isUsable, newProfile, PHONE, visit } from "./support/browser";
+import { lonePeer, type Peer, scratchFolder } from "./support/fleet";
+
+const NAMES = ["logs/day 10/a.md", "logs/day 9/night/b.md", "logs/c.md", "logs old/d.md", "welcome.md"];
+
+async function peerWith(names: string[]): Promise<Peer> {
+  const [peer, library] = [await lonePeer(), scratchFolder()];
+  for (const name of names) {
+    mkdirSync(dirname(join(library, name)), { recursive: true });
+    writeFileSync(join(library, name), "The pack is seven tenths here, with a lead opening to the south-east.");
+  }
+  await peer.command("import", library);
+  return peer;
+}
+
+const tree = (page: Page) => expect.poll(() => page.getByRole("treeitem").allTextContents());
+const list = (page: Page) => expect.poll(async () => (await page.locator(".listing b").allTextContents()).sort());
+
+test("folders nest, unfold by keyboard and by mouse, and stay as they were left", async () => {
+  const page = await visit(await peerWith(NAMES));
+  const press = async (...keys: string[]) => {
+    for (const key of keys) await page.keyboard.press(key);
+  };
+  const folded = ["All documents 5", "logs 3", "logs old 1"];
+  const unfolded = ["All documents 5", "logs 3", "day 9 1", "day 10 1", "logs old 1"];
+  await tree(page).toEqual(folded);
+  await press("Tab", "Tab", "ArrowDown", "ArrowRight");
+  await tree(page).toEqual(unfolded);
+  await press("ArrowRight", "Enter");
+  await list(page).toEqual(["b.md"]);
+  await press("ArrowLeft", "Enter");
+  await list(page).toEqual(["a.md", "b.md", "c.md"]);
+  await isUsable(page);
+  await press("End", "Enter");
+  await list(page).toEqual(["d.md"]);
+
+  await page.reload();
+  await tree(page).toEqual(unfolded);
+  await page.locator('[title="logs"] i').click();
+  await tree(page).toEqual(folded);
+  await list(page).toEqual(["d.md"]);
+  await page.reload();
+  await tree(page).toEqual(folded);
+
+  await page.goto(new URL(folderLink("logs/day 9/night"), page.url()).href);
+  await page.getByRole("treeitem", { name: "night", selected: true }).waitFor();
+});
+
+test("of 2,000 documents, only what is unfolded and the latest are drawn", async () => {
+  const names = Array.from({ length: 2000 }, (_, index) => `site-${index % 20}/week-${index % 400}/${index}.md`);
+  const page = await visit(await peerWith(names));
+  await page.getByRole("treeitem", { name: "All documents 2,000" }).waitFor();
+  expect([await page.getByRole("treeitem").count(), await page.locator(".listing").count()]).toEqual([21, 50]);
+  await page.locator('[title="site-7"] i').click();
+  await page.locator('[title="site-7/week-27"]').click();
+  await list(page).toEqual(["1227.md", "1627.md", "27.md", "427.md", "827.md"]);
+  expect(await page.getByRole("treeitem").count()).toBe(41);
+});
+
+test("on a phone, names and hits are shown whole, and the folders are behind a button", async () => {
+  const long = "manuals/power and heating/generator_two_five_hundred_hour_service_checklist.md";
+  const page = await visit(await peerWith([long, ...NAMES]), "#/", await newProfile(PHONE));
+  const cutShort = () =>
+    page
+      .locator(".listing > *, .hit")
+      .evaluateAll((all) => all.filter((part) => part.scrollWidth > part.clientWidth).map((part) => part.textContent));
+  await list(page).toHaveLength(6);
+  expect(await cutShort()).toEqual([]);
+  await tree(page).toEqual([]);
+  await isUsable(page);
+
+  await page.getByRole("button", { name: "Folder All documents" }).tap();
+  await page.locator('[title="logs"] i').tap();
+  await isUsable(page);
+  await page.getByRole("treeitem", { name: "day 10" }).tap();
+  await list(page).toEqual(["a.md"]);
+  await tree(page).toEqual([]);
+
+  await page.locator("#search").fill("lead");
+  await list(page).toHaveLength(6);
+  expect(await cutShort()).toEqual([]);
+  await isUsable(page);
+});

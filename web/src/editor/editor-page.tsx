@@ -5,14 +5,14 @@ import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
 import { isFinal, isCutOff, status } from "../peer/status";
-import { route } from "../route";
+import { docLink, folderLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
 import { createEditor, makeReadOnly, reveal } from "./editor";
 import { addLogEntry } from "./log-entry";
 import { Preview } from "./preview";
-import { Printed } from "./printed";
+import { PrintedText, PrintedWhen } from "./printed";
 import "./editor.css";
 
 const AUTHORS_NAMED = 12;
@@ -20,12 +20,13 @@ const AUTHORS_NAMED = 12;
 export function EditorPage({ name }: { name: string }) {
   const [session] = useState(() => thisTab.open(name));
   const [view, setView] = useState<EditorView>();
-  const [isPreview, setPreview] = useState(false);
   const [showsAuthors, setShowsAuthors] = useState(false);
   const host = useRef<HTMLDivElement>(null);
   const me = status.peek()!.name;
   const { folder, file } = splitName(name);
   const { query } = route.value;
+  const isPreview = query.has("preview");
+  const setPreview = (isOn: boolean) => replaceRoute(isOn ? previewLink(name) : docLink(name));
   const isReadOnly = useComputed(() => session.isRevoked.value || isFinal(status.value!.state)).value;
   useTitle(file);
   useShortcut("e", () => setPreview(!isPreview));
@@ -60,7 +61,7 @@ export function EditorPage({ name }: { name: string }) {
     <div class="editor-page">
       <div class="doc-bar">
         <h1>
-          {folder && <a href={`#/?folder=${encodeURIComponent(folder)}`}>{folder}/</a>}
+          {folder && <a href={folderLink(folder)}>{folder}/</a>}
           {file}
         </h1>
         {view && (!session.isFresh.value || isCutOff.value) && (
@@ -69,6 +70,7 @@ export function EditorPage({ name }: { name: string }) {
           </span>
         )}
         {view && isReadOnly && <span class="tag">Read only</span>}
+        <PrintedWhen />
         {view && (
           <div class="tools">
             <button
@@ -102,7 +104,7 @@ export function EditorPage({ name }: { name: string }) {
         </Empty>
       )}
       <div class="editor" ref={host} hidden={isPreview} />
-      {view && (isPreview ? <Preview view={view} /> : <Printed view={view} />)}
+      {view && (isPreview ? <Preview key={isReadOnly} view={view} name={name} /> : <PrintedText view={view} />)}
     </div>
   );
 }

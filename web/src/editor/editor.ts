@@ -2,7 +2,7 @@
 
 import { historyKeymap, insertNewline, standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
-import { Compartment, EditorSelection, EditorState, Transaction } from "@codemirror/state";
+import { type ChangeDesc, Compartment, EditorSelection, EditorState, Transaction } from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import { toOffset } from "../sync/positions";
 import type { Session } from "../sync/session";
@@ -24,6 +24,7 @@ const FIND_LABELS = {
 };
 
 const access = new Compartment();
+const follower = new Compartment();
 
 export function createEditor(parent: HTMLElement, session: Session, me: string): EditorView {
   const newEntry = (view: EditorView) => (addLogEntry(view, me), true);
@@ -33,6 +34,7 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
     extensions: [
       ownHistory,
       access.of([]),
+      follower.of([]),
       lineEnds,
       markdown,
       authorColours,
@@ -65,6 +67,12 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
 
 export function makeReadOnly(view: EditorView): void {
   view.dispatch({ effects: access.reconfigure(EditorState.readOnly.of(true)) });
+}
+
+/** Tells one listener of every change, whoever made it. Returns how to stop. */
+export function followChanges(view: EditorView, listener: (changes: ChangeDesc) => void): () => void {
+  view.dispatch({ effects: follower.reconfigure(EditorView.updateListener.of(({ changes }) => listener(changes))) });
+  return () => view.dispatch({ effects: follower.reconfigure([]) });
 }
 
 /** Selects a stretch given in code points, and brings it to the middle of the screen. */

@@ -1,12 +1,25 @@
 import type { EditorView } from "@codemirror/view";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { utc } from "../format";
+import { status } from "../peer/status";
 
-/** The editor draws only what is on the screen, so paper gets a plain copy of the whole text, made when it is needed. */
-export function Printed({ view }: { view: EditorView }) {
+/** The editor draws only what is on the screen, so paper gets a plain copy of the whole text. */
+export function PrintedText({ view }: { view: EditorView }) {
+  return <OnPaper class="printed" text={() => view.state.doc.toString().replace(/\r(?!\n)/g, "[CR]")} />;
+}
+
+/** Paper goes out of date without saying so. */
+export function PrintedWhen() {
+  const { name, site } = status.peek()!;
+  return <OnPaper class="printed-when" text={() => `Printed ${utc(Date.now() / 1000)} by ${name} at ${site}`} />;
+}
+
+/** Text that is made only when it is about to be printed. */
+function OnPaper(props: { class: string; text: () => string }) {
   const paper = useRef<HTMLDivElement>(null);
   useLayoutEffect(() => {
     const printing = matchMedia("print");
-    const fill = () => (paper.current!.textContent = view.state.doc.toString().replace(/\r(?!\n)/g, "[CR]"));
+    const fill = () => (paper.current!.textContent = props.text());
     const clear = () => printing.matches || paper.current!.replaceChildren();
     const ending = new AbortController();
     const options = { signal: ending.signal };
@@ -16,6 +29,6 @@ export function Printed({ view }: { view: EditorView }) {
     printing.addEventListener("change", () => (printing.matches ? fill() : clear()), options);
     if (printing.matches) fill();
     return () => ending.abort();
-  }, [view]);
-  return <div class="printed" ref={paper} />;
+  }, []);
+  return <div class={props.class} ref={paper} />;
 }

@@ -3,9 +3,9 @@
 
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { docLink } from "../src/route";
+import { docLink, folderLink, previewLink } from "../src/route";
 import type { Fleet } from "../src/peer/types";
-import { comesToSay, isUsable, newProfile, openDoc, visit } from "./support/browser";
+import { comesToSay, isUsable, newProfile, openDoc, PHONE, visit } from "./support/browser";
 import { openTour, takeStep } from "./support/demo";
 import { lonePeer, stationAndShip } from "./support/fleet";
 
@@ -15,8 +15,10 @@ const LOOKS = [
   { name: "light", colorScheme: "light", width: 1280, height: 760 },
 ] as const;
 
-async function shoot(page: Page, state: string) {
-  for (const { name, colorScheme, width, height } of LOOKS) {
+const AND_PHONE = [{ name: "phone", colorScheme: "light", ...PHONE.viewport } as const, ...LOOKS];
+
+async function shoot(page: Page, state: string, looks: Readonly<typeof AND_PHONE> = LOOKS) {
+  for (const { name, colorScheme, width, height } of looks) {
     await page.emulateMedia({ colorScheme });
     await page.setViewportSize({ width, height });
     await page.screenshot({ path: `screenshots/${state}-${name}.png` });
@@ -195,4 +197,27 @@ test("the demo's tour", async () => {
     }
     await takeStep(page, (await page.locator(".next button").textContent())!);
   }
+});
+
+test("finding one's way in the demo's documents", async () => {
+  const tour = await openTour(await newProfile());
+  await tour.frameLocator('[title="The ship"]').getByText("Launch the glider").waitFor();
+  const page = await tour.context().newPage();
+  const go = (link: string) => page.goto(`${new URL(tour.frames()[1].url()).origin}/${link}`);
+  await go("#/");
+  await page.locator('[title="manuals"] i').click();
+  await shoot(page, "folders", AND_PHONE);
+  await go(folderLink("manuals"));
+  await page.setViewportSize(PHONE.viewport);
+  await page.locator(".choose-folder").click();
+  await shoot(page, "folder", AND_PHONE);
+  await page.locator("#search").fill('adelie "fast ice"');
+  await page.locator(".hit").first().waitFor();
+  await shoot(page, "phrase", AND_PHONE);
+  await go(previewLink("welcome.md"));
+  await page.getByRole("link", { name: "daily round" }).click();
+  await page.getByRole("heading", { name: "Daily round" }).hover();
+  await shoot(page, "checklist", AND_PHONE);
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.pdf({ path: "screenshots/checklist.pdf", format: "A4" });
 });

@@ -18,6 +18,8 @@ pub fn documents() -> Vec<(String, String)> {
         ("logs/cape-petrel.md", include_str!("logs/cape-petrel.md")),
         ("science/ice-core.md", include_str!("logs/ice-core.md")),
         ("plans/cargo.md", include_str!("logs/cargo.md")),
+        ("manuals/power/generator.md", include_str!("logs/generator.md")),
+        ("manuals/field/sea-ice-travel.md", include_str!("logs/sea-ice-travel.md")),
         (WEATHER, WEATHER_HEADING),
     ];
     documents.map(|(name, text)| (name.into(), text.into())).into()

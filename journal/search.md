@@ -58,3 +58,15 @@ search instead of 123.
 A search makes a copy of each text without its accents, matches that, and leads the hits back to the original. The other
 way, a class of letters such as `[eéèêë]` in the pattern, needs no copy, but leaves the matcher no plain string to skip
 ahead to. We did not measure it. A phrase is one pattern, with any run of spaces and line ends between its words.
+
+The copy is not free. These are milliseconds of a real peer's CPU, over all its threads, for one search of 2,000 documents
+and 40 MB of made-up words. Each is the mean of ten searches, with the dev profile on a busy machine.
+
+| | Before | After |
+|---|--:|--:|
+| English, with a few signs such as ° | 208 | 224 |
+| French, with an accent in every seventh character | 270 | 431 |
+| Russian | 226 | 328 |
+
+Russian took 546 until the usual letters were looked up in a table. `make bench-page` has not been run on a quiet machine
+since. Under a load of 80 to 100 its search missed the aim both before and after.

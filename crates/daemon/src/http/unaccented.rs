@@ -1,32 +1,40 @@
 //! Text without its accents, for search, and the way back from an offset in it to the text as it was written.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use unicode_normalization::char::decompose_canonical;
 
 /// Those of Latin, Greek and Cyrillic. The marks of other scripts make other letters, and stay.
 const ACCENTS: RangeInclusive<char> = '\u{300}'..='\u{36f}';
+/// [`without_accents`] of those scripts' usual letters, by code point.
+static COMMON: LazyLock<Vec<Option<char>>> = LazyLock::new(|| ('\0'..'\u{500}').map(without_accents).collect());
 
 pub struct Unaccented {
     text: String,
-    /// After each character that became shorter: the offset in `text`, and that in the original.
+    /// After each character that changed: the offset in `text`, and that in the original.
     shifts: Vec<(usize, usize)>,
 }
 
 impl Unaccented {
     pub fn new(original: &str) -> Unaccented {
         let (mut text, mut shifts) = (String::with_capacity(original.len()), Vec::new());
-        let mut rest = original;
-        loop {
-            let (ascii, others) = rest.split_at(ascii_len(rest.as_bytes()));
-            text.push_str(ascii);
-            let Some(written) = others.chars().next() else { return Unaccented { text, shifts } };
-            rest = &others[written.len_utf8()..];
-            let plain = without_accents(written);
-            text.extend(plain);
-            if plain.map(char::len_utf8) != Some(written.len_utf8()) {
-                shifts.push((text.len(), original.len() - rest.len()));
+        let (mut rest, mut copied) = (original.chars(), 0);
+        while let Some(written) = rest.next() {
+            if written.is_ascii() {
+                rest = after_ascii(rest.as_str()).chars();
+                continue;
+            }
+            let plain = COMMON.get(written as usize).copied().unwrap_or_else(|| without_accents(written));
+            if plain != Some(written) {
+                let end = original.len() - rest.as_str().len();
+                text.push_str(&original[copied..end - written.len_utf8()]);
+                text.extend(plain);
+                shifts.push((text.len(), end));
+                copied = end;
             }
         }
+        text.push_str(&original[copied..]);
+        Unaccented { text, shifts }
     }
 
     pub fn text(&self) -> &str {
@@ -40,10 +48,10 @@ impl Unaccented {
     }
 }
 
-/// Most text is ASCII, and a block of it is checked as quickly as a byte.
-fn ascii_len(bytes: &[u8]) -> usize {
-    let blocks = 16 * bytes.as_chunks::<16>().0.iter().take_while(|block| block.is_ascii()).count();
-    blocks + bytes[blocks..].iter().take_while(|byte| byte.is_ascii()).count()
+/// Skips whole blocks of ASCII, since most text is that, and a block is checked as quickly as a byte.
+fn after_ascii(text: &str) -> &str {
+    let blocks = text.as_bytes().as_chunks::<8>().0.iter().take_while(|block| block.is_ascii()).count();
+    &text[8 * blocks..]
 }
 
 /// None for an accent that stands by itself.

@@ -215,7 +215,7 @@ test("finding one's way in the demo's documents", async () => {
   await page.locator(".hit").first().waitFor();
   await shoot(page, "phrase", AND_PHONE);
   await go(previewLink("welcome.md"));
-  await page.getByRole("link", { name: "daily round" }).click();
+  await page.getByRole("link", { name: "this link" }).click();
   await page.getByRole("heading", { name: "Daily round" }).hover();
   await shoot(page, "checklist", AND_PHONE);
   await page.emulateMedia({ colorScheme: "dark" });

@@ -152,6 +152,7 @@ The machine had about four times as much work as cores. No seed was run twice, b
 | `4e1e84a` | 63894679 | 1 | 13,875 | 0 |
 | `4e1e84a` | 357753450–357753507 | 58 | 709,370 | **1** |
 | `4e1e84a`, with the long split of the branch below | 379983629–379983641, every fourth | 4 | 85,606 | **1** |
+| `dd49335` | 975918379–975918418 | 40 | 517,496 | **1** |
 
 **Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
 arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
@@ -161,6 +162,10 @@ is `provisional`. The judge lets only such a one be wrong, and newly fails any o
 **Seed 379983637 broke `between-neighbours`.** A script appended behind a character, and the typist beside it had just typed there. So the script's text
 hung on the typist's, and went along when that was issued again past the character, which two shipmates had deleted. The typist's edit was `moved`, and the script's `exact`.
 One peer showed both, with the deleted character on their other side, for less than a millisecond. It may have had the cause of 676129699. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
+
+**Seed 975918387 broke `reports-true`, and is not mended.** A ship was admitted again, cut off before it had caught up, and removed once more. Cleanup passed it, so no marker was left to say
+that the shore had deleted what the ship had deleted too. It called at least four such edits `exact`. Every text was right. That is [a stated limit](../docs/limits.md#absence), which the lab's checker knows.
+The judge does not, and is as it was.
 
 ### On the branch `markers-next`
 

@@ -53,6 +53,15 @@ In seed 2141465716 (at `077db56`) two members changed parents every few seconds,
 Its tree was the lesser, so three seconds later they went back, and the ledger needed longer than that at 2 kbit/s. A peer already waited for its parent's newer roster,
 but not if that parent was cut off from the majority. That exception is gone.
 
+## A ledger for each shipmate
+
+**Still open.** In seed 3571168332 (at `cdeb6e8`) four peers of one site were removed while in contact. Each heard that a peer ashore had a newer roster, and each left
+its shipmates for that one. So five links shared its 2 kbit/s, and each carried the whole ledger, with cuts of 2,000 streams. That took 730 s, and a wait must end
+within 600 s of its advice being followed. The transfers did end, but the run stops at its first failure, before those four have returned. The check is right: status said to connect peers that shared a network.
+
+Only the gateway should go. But a shipmate cannot tell that its gateway is fetching that roster, and may itself be the only one that can reach it. So a longer wait for it
+would either be too short here, or hold up a fleet that is connected in a chain. The gateway must say what it is waiting for, which changes the wire.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

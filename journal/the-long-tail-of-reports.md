@@ -46,6 +46,7 @@ Each has a scripted test that fails without its fix.
 | `already-gone`, of a delete that a shipmate had carried. Found by reading. | Another change died while the document was a preview, and the delete was judged by that. | It gets a second look when the markers have come. |
 | Two characters changed sides, unreported (3132955400). | A refresh put an insert before text that a thief had deleted, and that came back. | In a refresh, any marker whose delete is not settled can be an anchor. |
 | `moved`, of an insert that kept its place (1302725220). | It had changed sides with text that only its carrier's old copy had, and nobody was shown that. | Only an old copy that is shown is compared. |
+| A user's own text vanished for a while (3571233210). | Its new version came while the old copy was shown, so nothing had found out that a preview hid it. | The old copy stays, if making the fleet's copy shows that. |
 
 ## Faults of the checks
 

@@ -265,6 +265,17 @@ fn a_stranded_change_that_comes_back_hidden_and_dies_again_is_kept_once() {
 }
 
 #[test]
+fn an_old_copy_stays_while_a_preview_hides_the_version_that_has_come_back() {
+    let mut shelf = Shelf::new();
+    let ids = shelf.append(" floe");
+    shelf.kill(ids);
+    shelf.preview_of_snow().unwrap();
+    shelf.receive(ids.start, Some(1), " floe");
+    assert_eq!(shelf.claim(FRESH), None);
+    assert_eq!(shelf.peek(), "ice floe");
+}
+
+#[test]
 fn stranded_edits_outlive_their_old_copy() {
     let mut shelf = Shelf::new();
     let ids = shelf.append(" floe");

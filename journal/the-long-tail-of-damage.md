@@ -62,6 +62,21 @@ within 600 s of its advice being followed. The transfers did end, but the run st
 Only the gateway should go. But a shipmate cannot tell that its gateway is fetching that roster, and may itself be the only one that can reach it. So a longer wait for it
 would either be too short here, or hold up a fleet that is connected in a chain. The gateway must say what it is waiting for, which changes the wire.
 
+## Damage that waited for a lone voter
+
+**Still open.** In seed 1550335511 (at `cdeb6e8`) three journals vanished under a running peer, while another member still held all that it had. Before it noticed, it had become
+the only voter and cut two edits that nobody else had. A crash, 62 s after the damage, left every document incomplete there. It would take no base older than checkpoint 128,
+and the others were at 125. They could not get further without it, and it still counted as holding the cut, so nothing was written off. All three stayed `rejoining`.
+
+That is the [stated limit](../docs/protocol.md#damage) of a cut that only a damaged peer held. The fuzzer means to avoid it by sparing a sound member, but looks only at the moment of the blow.
+Status at the damaged peer named the damage, though the others said only that work was under way. When we had the operator give up the three documents, all became members, and got their texts as reports.
+
+| Option | |
+|---|---|
+| The fuzzer stops such a peer, or its operator gives up | The seed might pass, and a fleet would be no better off. |
+| A peer reads its whole disk before it votes alone | Closes this way in, but not damage that comes a moment later. |
+| Mend from an older base, if the loose changes make up the rest of the cut | The real cure, where they can be read. But a sender goes by the checkpoint that its neighbour holds, and loose changes would have to return to the journal. Not built. |
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

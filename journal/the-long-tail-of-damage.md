@@ -55,12 +55,19 @@ but not if that parent was cut off from the majority. That exception is gone.
 
 ## A ledger for each shipmate
 
-**Still open.** In seed 3571168332 (at `cdeb6e8`) four peers of one site were removed while in contact. Each heard that a peer ashore had a newer roster, and each left
+In seed 3571168332 (at `cdeb6e8`) four peers of one site were removed while in contact. Each heard that a peer ashore had a newer roster, and each left
 its shipmates for that one. So five links shared its 2 kbit/s, and each carried the whole ledger, with cuts of 2,000 streams. That took 730 s, and a wait must end
 within 600 s of its advice being followed. The transfers did end, but the run stops at its first failure, before those four have returned. The check is right: status said to connect peers that shared a network.
 
-Only the gateway should go. But a shipmate cannot tell that its gateway is fetching that roster, and may itself be the only one that can reach it. So a longer wait for it
-would either be too short here, or hold up a fleet that is connected in a chain. The gateway must say what it is waiting for, which changes the wire.
+Only one should go. A shipmate cannot tell that its gateway is fetching that roster, so we first took this for a change to the wire. But the host can tell, and now has a
+site's removed peers take turns. Simulated, with 1,000 streams at 2 kbit/s, where one peer alone hears of its removal in 41 s:
+
+| A crew of four | |
+|---|--:|
+| Each fetches the ledger | 148 s |
+| The host refuses the others while it has a transfer with the first | 98 s |
+| And makes them no offers | 87 s |
+| **And counts whatever it has queued for the first as a transfer** | 61 s |
 
 ## Damage that waited for a lone voter
 

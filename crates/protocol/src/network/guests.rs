@@ -2,18 +2,42 @@
 //!
 //! Anyone can make a key, so strangers could take any number of places. Each kind of guest therefore has places of its
 //! own, and a newcomer shows its invitation in its first packet.
+//!
+//! A removed crew takes turns. The first is sent the ledger, and the others can then have it from that one.
 
+use super::event::LinkId;
 use super::links::Link;
 use super::neighbours::Neighbours;
 use super::overlay::Topology;
 use crate::identity::{Invitation, Key};
 use crate::ledger::Tickets;
 use crate::time::Time;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const PLACES_OF_EACH_KIND: usize = 32;
 /// A link costs far more to open than the packet that asks for it.
 const UNINVITED_GAP: Duration = Duration::from_millis(20);
+
+/// A new link is given this long, beyond its round trips, to show whether it has a transfer to make.
+const SHORTEST_TURN: Duration = Duration::from_secs(3);
+
+/// The link of the removed peer that last came from a site.
+struct Turn {
+    site: [u8; 8],
+    link: LinkId,
+    earliest_end: Time,
+    /// Its shipmates that have been refused.
+    waiting: BTreeSet<Key>,
+}
+
+impl Turn {
+    fn lasts(&self, now: Time, neighbours: &Neighbours) -> bool {
+        let link = neighbours.links.get(self.link).filter(|link| link.is_guest() && !link.session.is_stalled());
+        let is_sending = |link: &Link| link.session.queued_bytes() > 0 || !link.session.time_in_transfer().is_zero();
+        link.is_some_and(|link| now < self.earliest_end || is_sending(link))
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -32,6 +56,7 @@ pub struct Guests {
     newcomer: Option<Key>,
     /// No guest that is neither trusted nor invited gets a place before this.
     next_uninvited_at: Time,
+    turns: Vec<Turn>,
 }
 
 impl Guests {
@@ -60,6 +85,21 @@ impl Guests {
         } else {
             Kind::Stranger
         }
+    }
+
+    /// Has a removed peer of that site wait, if a shipmate may be fetching the ledger that it needs too.
+    pub fn hold_back(&mut self, now: Time, neighbours: &Neighbours, key: Key, site: [u8; 8]) -> bool {
+        self.turns.retain(|turn| turn.lasts(now, neighbours));
+        self.turns.iter_mut().find(|turn| turn.site == site).map(|turn| turn.waiting.insert(key)).is_some()
+    }
+
+    /// Such a peer is made no offers, which would take the link from its shipmate.
+    pub fn is_held_back(&self, now: Time, neighbours: &Neighbours, key: &Key) -> bool {
+        self.turns.iter().any(|turn| turn.waiting.contains(key) && turn.lasts(now, neighbours))
+    }
+
+    pub fn begin_turn(&mut self, now: Time, site: [u8; 8], link: LinkId, rtt: Duration) {
+        self.turns.push(Turn { site, link, earliest_end: now + (2 * rtt + SHORTEST_TURN), waiting: BTreeSet::new() });
     }
 
     /// Whether this guest can have a link. One of its kind that has fallen silent gives way.

@@ -120,8 +120,12 @@ impl Handshake {
         let has_priority =
             self.joining.as_ref().is_some_and(|joining| joining.key == from && *neighbours.topology.key() > from);
         let makes_cycle = neighbours.place().lineage().is_cycle_for(peer) || has_priority;
+        let takes_turns = end.site != self.end.site
+            && neighbours.topology.me().is_some()
+            && neighbours.topology.removed().contains(&from);
         let is_one_too_many = match peer {
             Some(_) => end.site != self.end.site && !insists && neighbours.is_full_for(&from),
+            None if takes_turns && self.guests.hold_back(now, neighbours, from, end.site) => true,
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
         let may_host = neighbours.topology.me().is_some() || neighbours.topology.may_be_told(&from);
@@ -133,6 +137,9 @@ impl Handshake {
         let terms = self.terms(neighbours, (from, Role::Child), session, end, rtt);
         let id = neighbours.open_link(now, from, Role::Child, nonce, &terms);
         neighbours.links.get_mut(id)?.invitation = invitation;
+        if takes_turns {
+            self.guests.begin_turn(now, end.site, id, rtt);
+        }
         Some(session)
     }
 

@@ -100,6 +100,7 @@ impl Upkeep {
             self.handshake.note_starts(from, &control);
         }
         match control {
+            Control::Solicit { .. } if self.handshake.guests.is_held_back(now, neighbours, &from) => {}
             Control::Solicit { sent_micros, tree, epoch, orphaned, invitation, join } => {
                 self.handshake.guests.note_invitation(&neighbours.topology, from, invitation);
                 self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned, join })

@@ -132,6 +132,35 @@ fn a_member_and_a_removed_peer_keep_the_link_that_is_bringing_the_news() {
 }
 
 #[test]
+fn a_crew_of_four_hears_of_its_removal_about_as_soon_as_one_peer_would() {
+    let time_to_hear = |sites: &[usize]| {
+        let mut fleet = Fleet::new(Plan { site_kbit: vec![2, 10_000], ..Plan::new(sites, "Fog.") });
+        let (base, crew) = (0, Vec::from_iter(1..sites.len()));
+        fleet.agree(base, Order::SetVoters(vec![base]));
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.agree(base, Order::Remove(crew.clone()));
+        // Each start is a stream, and makes the ledger's update longer.
+        for _ in 0..1000 {
+            fleet.crash(base, Crash::Kill);
+            fleet.start(base);
+            fleet.append(base, ".");
+        }
+        fleet.settle();
+        fleet.connect(&Vec::from_iter(0..sites.len()));
+        let (mut unaware, mut seconds) = (crew, 0);
+        while !unaware.is_empty() && seconds < 3600 {
+            fleet.run_for(Duration::from_secs(1));
+            unaware.retain(|&peer| fleet.standing(peer, peer) != Some(Standing::Removed));
+            seconds += 1;
+        }
+        seconds
+    };
+    let (one, four) = (time_to_hear(&[0, 1]), time_to_hear(&[0, 1, 1, 1, 1]));
+    assert!(one < 3600 && four < 2 * one, "one peer took {one} s, and four took {four} s");
+}
+
+#[test]
 fn removed_peers_that_hold_different_checkpoints_presume_nothing_of_each_other() {
     // Neither is the other's parent, so both presume. The more streams the ship has, the later its subscription is complete.
     for streams in [1, 30, 150] {

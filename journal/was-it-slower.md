@@ -155,6 +155,16 @@ A second series had 8715f52, from the unmerged work on markers. All six passed, 
 | 9923177 | 2.35, 2.37, 2.37 | 9, 31, 38 | 3.55, 3.54, 3.55 | 3,442, 3,087, 3,129 |
 | 8715f52 | 2.23, 2.22, 2.17 | 37, 19, 18 | 3.76, 3.75, 3.74 | 3,410, 3,372, 3,548 |
 
+**The bytes were the lab's fault.** It founded the roster with a guess at each peer's local address. All 600 corrected theirs at the first start, and so a whole roster
+crossed each link in the first seconds of the run. With that mended (a072e18), all six runs passed, and they waited 115 to 622 s for the host:
+
+| In turns | `delay_p99`, s | `save_p99`, ms | `bytes_per_edit` | Processor, s |
+|---|--:|--:|--:|--:|
+| 9923177 | 2.40, 2.31, 2.40 | 10, 8, 18 | 3.57, 3.53, 3.57 | 3,461, 3,050, 3,127 |
+| **a2d4e45** | 2.14, 2.10, 2.06 | 43, 70, 61 | 3.58, 3.56, 3.57 | 3,557, 3,399, 3,426 |
+
+By the medians the delay is 13% less, for the same bytes. The processor's time is still 10% up, and saving is slower in each pair. We have not found out why.
+
 ## Wrong guesses
 
 - That the copy dirtied the file system's journal. This one has none. Each sync is three writes to the device, with the copy or without.

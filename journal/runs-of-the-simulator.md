@@ -59,7 +59,7 @@ The command prints all the counts. `make test` runs the first 600 seeds.
 
 ## Since it draws damage, administration and thin links
 
-The fuzzer now asks far more, and **200,000 seeds in a row have not passed**. These are all the long runs since `28d556f`. Each began at a fresh random seed.
+The fuzzer now asks far more, and **200,000 seeds in a row pass only now and then**. These are all the long runs since `28d556f`. Each began at a fresh random seed.
 
 | Commits | Seeds | Failed | |
 |---|--:|--:|---|
@@ -71,9 +71,21 @@ The fuzzer now asks far more, and **200,000 seeds in a row have not passed**. Th
 | `7820241`, `7becfd6` | 150,000 | 5 | |
 | `dc7f660` | 137,500 | 1 | The first 123,933 from 982828813 passed. |
 | `1f41f03` | 100,000 | 4 | From 4043187307. |
+| `d15adc8` | 212,500 | 13 | This and the next two were many short stretches, and took in the two streams and the fitted tree. |
+| `1021a3f` | 283,500 | 16 | |
+| `ddf650c` | 303,000 | 2 | |
+| `46d53aa` to `80bd57c`, five commits | 90,000 | 1 | A document that had vanished with its name was never fetched again. |
+| `cdeb6e8` | 200,000 | 2 | From 3571156105. Both faults are mended. |
+| The same | 40,000 | 1 | From 1550301967. |
+| A first form of `5822b79` | 200,000 | 0 | From 4080235042. Its own new test failed, so the code changed again. |
+| `5822b79` | 200,000 | 2 | From 3125471585. |
 
-So the rate fell from 13 in 100,000 to 3 or 4, and has stayed there. Nearly every failure is now of a new kind, which means that many kinds are left.
-At that rate a run of 200,000 passes less than once in 400 tries. Some were faults of the checks, but among the last were a delete that was lost after damage, saved edits
+Two seeds are known to fail, and are not mended. In 1550335511 [only a damaged lone voter held the cut](the-long-tail-of-damage.md#damage-that-waited-for-a-lone-voter).
+3571168332 takes another course since its fault was mended. After 2,000 starts each cut needs over a minute on its links of 2 kbit/s, so cleanup does not end in time, and
+status names peers as behind whose acknowledgements are on their way. Retiring old streams would be the cure.
+
+So the rate fell from 13 in 100,000 to about 1. Nearly every failure is of a new kind, which means that more kinds are left, and that a run of 200,000
+which passes is partly luck. Some were faults of the checks, but among the last were a delete that was lost after damage, saved edits
 that were handed back for no reason, and a removal that went round for ever. [Reports](the-long-tail-of-reports.md) and [waits](waits.md) have the causes.
 A fuzzer that was biased towards one kind of fault found its siblings far sooner than more seeds did.
 

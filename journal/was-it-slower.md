@@ -155,8 +155,22 @@ A second series had 8715f52, from the unmerged work on markers. All six passed, 
 | 9923177 | 2.35, 2.37, 2.37 | 9, 31, 38 | 3.55, 3.54, 3.55 | 3,442, 3,087, 3,129 |
 | 8715f52 | 2.23, 2.22, 2.17 | 37, 19, 18 | 3.76, 3.75, 3.74 | 3,410, 3,372, 3,548 |
 
-**The bytes were the lab's fault.** It founded the roster with a guess at each peer's local address. All 600 corrected theirs at the first start, and so a whole roster
-crossed each link in the first seconds of the run. With that mended (a072e18), all six runs passed, and they waited 115 to 622 s for the host:
+## It was the lab
+
+Sums over a run had hidden it. We ran 186 real peers at 62 sites, twice with each version, and compared them five seconds at a time:
+
+| MB between sites | First 5 s | The next 20 s | `bytes_per_edit` |
+|---|--:|--:|--:|
+| 9923177 | 1.00, 0.98 | 4.73, 4.73 | 3.85, 3.83 |
+| 2b76327 | 2.61, 2.62 | 4.97, 4.92 | 3.95, 3.95 |
+
+That is 26 kB more for each site, or 140 bytes for each peer: a whole roster. The lab founded its fleet with the default settings, under which a peer guesses
+its local address, and then started each peer on loopback, where it has none. So every peer corrected its line as the run began. The cost is peers times sites, which is why
+small fleets never showed it: 10 MB with 600 peers, or 7%. It came with local addresses, at the same time as the new links that we blamed.
+
+Since a072e18 the lab founds the fleet as it will run. Nothing in a peer changed, and a laptop that really moves still costs each site one line of the roster.
+
+All six runs then passed. They waited 115 to 622 s for the host.
 
 | In turns | `delay_p99`, s | `save_p99`, ms | `bytes_per_edit` | Processor, s |
 |---|--:|--:|--:|--:|
@@ -167,5 +181,6 @@ By the medians the delay is 13% less, for the same bytes. The processor's time i
 
 ## Wrong guesses
 
+- That bytes which only real peers send must come from the transport, or from lateness. Two searches went that way. The set-up, too, is only real.
 - That the copy dirtied the file system's journal. This one has none. Each sync is three writes to the device, with the copy or without.
 - That the presumed cut would gain a quarter of a second. The two subscriptions cross at the same time, so their costs do not add up.

@@ -84,6 +84,12 @@ Status at the damaged peer named the damage, though the others said only that wo
 | A peer reads its whole disk before it votes alone | Closes this way in, but not damage that comes a moment later. |
 | Mend from an older base, if the loose changes make up the rest of the cut | The real cure, where they can be read. But a sender goes by the checkpoint that its neighbour holds, and loose changes would have to return to the journal. Not built. |
 
+## A write-off that the revoked never noticed
+
+In seed 3125663608 (at `5822b79`) both peers that held a cut were revoked, and the last voter wrote it off. They read of that, but reported no loss: a peer
+found its loss by comparing with its next base, and a retired or revoked one gets none. Now such a peer reports, once, its text of the ids that the write-off names.
+We could have excused it in the checker, since it still shows that text. But nothing would have told its user that the fleet no longer has it.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

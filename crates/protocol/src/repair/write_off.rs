@@ -9,7 +9,8 @@ use crate::catch_up::{Installed, install_base};
 use crate::change::{Change, DocId, Index};
 use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
 use crate::env::{DocEvent, Env};
-use crate::ledger::Checkpoint;
+use crate::identity::PeerId;
+use crate::ledger::{Checkpoint, EpochKind, Ledger};
 use crate::recovery::erase_if_unwritten;
 use crate::reports::Reports;
 use crate::store::Kind;
@@ -84,6 +85,27 @@ pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Re
         if !documents.stranded.contains(doc) {
             erase_if_unwritten(&mut env.store, documents, reports, doc);
         }
+    }
+}
+
+/// A retired or revoked peer gets no base to compare with, so on reading `ledger` it reports all that may have been given up.
+pub fn report_if_expelled(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    ledger: &Ledger,
+    me: PeerId,
+) {
+    if !ledger.roster().get(me).is_some_and(|me| me.standing.is_final()) {
+        return;
+    }
+    let read = documents.progress.read();
+    let mut heeded = ledger.history().iter().take_while(|epoch| epoch.index <= read);
+    let knew = heeded.any(|it| matches!(it.event, EpochKind::Retired | EpochKind::Revoked) && it.peers.contains(&me));
+    // Until it knew, it was waiting for a base.
+    let reported = if knew { read } else { Index(0) };
+    for doc in Vec::from_iter(documents.catalog.docs()) {
+        reports.losses.compare_between(env, documents, doc, &Document::new(), reported, ledger.newest().index);
     }
 }
 

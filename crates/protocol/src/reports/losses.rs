@@ -81,7 +81,20 @@ impl Losses {
         newer: &Document,
         at: Index,
     ) {
-        let passed = documents.progress.write_offs(documents.shown(doc).index, at);
+        self.compare_between(env, documents, doc, newer, Index(0), at);
+    }
+
+    /// The same, leaving out the write-offs up to `after`.
+    pub fn compare_between(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        newer: &Document,
+        after: Index,
+        at: Index,
+    ) {
+        let passed = documents.progress.write_offs(documents.shown(doc).index.max(after), at);
         if passed.is_empty() || !documents.catalog[doc].exists() {
             return;
         }

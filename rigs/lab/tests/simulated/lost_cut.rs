@@ -104,3 +104,25 @@ fn nobody_is_told_that_it_holds_a_lost_cut_because_it_has_one_document_of_it() {
     assert_eq!(write_offs(&mut fleet, hut), Some(1));
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_ship_that_can_never_return_gets_the_text_that_was_written_off_as_one_report() {
+    for expel in [Order::Retire, Order::Revoke] {
+        let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+        fleet.agree(camp, expel(vec![ship]));
+        fleet.settle();
+        assert_eq!(write_offs(&mut fleet, base), Some(1));
+
+        for _ in 0..2 {
+            fleet.start(ship);
+            fleet.append(base, " NW");
+            fleet.settle();
+            let losses = fleet.inspect(ship, |it| Vec::from_iter(it.losses().map(|loss| loss.what.clone())));
+            assert!(losses == Some(vec![Lost::Text(readings())]), "{:?} losses", losses.map(|all| all.len()));
+            fleet.stop(ship);
+        }
+        fleet.assert_promises_kept();
+    }
+}

@@ -59,10 +59,13 @@ impl Reports {
     }
 
     /// Whether this is an `exact` that may yet be corrected. Until a cut has the edit it can die again, since the peer
-    /// may have been removed once more without knowing. Or the peer has still to take its second look.
+    /// may have been removed once more without knowing. Or the peer has still to take another look, now or on its return.
     pub fn is_provisional(&self, documents: &Documents, report: &Report) -> bool {
         let ids = documents.renames.current(report.ids);
-        let awaits_a_look = || self.unreported.docs().any(|doc| **documents.name(doc) == *report.doc);
+        let awaits_a_look = || {
+            self.absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(ids))
+                || self.unreported.docs().any(|doc| **documents.name(doc) == *report.doc)
+        };
         report.outcome == Outcome::Exact
             && (!documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids) || awaits_a_look())
     }

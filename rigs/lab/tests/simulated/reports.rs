@@ -804,3 +804,28 @@ fn an_insert_has_not_moved_by_changing_sides_with_text_that_only_its_carrier_had
     assert_eq!(outcomes(&mut fleet, ship), [("b".into(), Exact)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_exact_stays_provisional_if_its_edit_entered_a_cut_only_after_a_second_removal() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    fleet.isolate(&[ship, camp]);
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    call_ashore(&mut fleet, camp);
+    fleet.settle();
+    assert!(fleet.text(base).ends_with(" Ice."));
+    hear_from(&mut fleet, camp, &[ship]);
+    let report = fleet.reports(ship).remove(0);
+    assert_eq!((report.outcome, fleet.inspect(ship, |it| it.is_provisional(&report))), (Exact, Some(true)));
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.inspect(ship, |it| it.is_provisional(&report)), Some(false));
+    fleet.assert_promises_kept();
+}

@@ -22,6 +22,10 @@ One command served two opposite needs, and failed both.
 The price is that an honest laptop, revoked by mistake, loses what it wrote at sea. So whoever drops such text keeps it as a report.
 It also removed a wait: a carrier no longer needs to know whether a revoked author's change may be alive somewhere.
 
+**A ticket that two operators issued** (seed 3125557179). The second record replaced the first, so revoking the second operator killed a ticket
+that the first still stood behind, and the newcomer never got in. Each issuer now keeps its own record. The newest good one decides,
+and a join counts against them all, so a ticket for one still admits one.
+
 ## A removed crew
 
 A crew synced for as long as it did not know of its removal, and stopped when it heard. Withdrawing was the obstacle. An author with

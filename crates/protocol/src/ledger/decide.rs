@@ -43,7 +43,8 @@ impl Transition<'_> {
             Motion::Invite { invitation, uses, expires, operator } => {
                 let expires = Wall { unix_seconds: wall.unix_seconds.saturating_add(expires.as_secs()) };
                 let (hash, tickets) = (digest(&invitation.0), &mut self.ledger.settings.change(index).tickets);
-                tickets.retain(|ticket| ticket.expires >= wall && ticket.hash != hash);
+                // Another operator's record of it stays, or revoking this one would take back what the other gave.
+                tickets.retain(|ticket| ticket.expires >= wall && (ticket.hash, ticket.by) != (hash, from));
                 tickets.push(Ticket { hash, by: from, uses, expires, operator });
             }
             Motion::Join { profile, invitation } => match self.ledger.roster.by_key(&profile.key) {
@@ -82,7 +83,9 @@ impl Transition<'_> {
             return Err(Denial::BadTicket);
         }
         let tickets = &mut self.ledger.settings.change(self.ledger.head.position.index).tickets;
-        tickets[at].uses = ticket.uses.saturating_sub(1);
+        for record in tickets.iter_mut().filter(|record| record.hash == ticket.hash) {
+            record.uses = record.uses.saturating_sub(1);
+        }
         tickets.retain(|ticket| ticket.uses > 0);
         Ok(ticket)
     }

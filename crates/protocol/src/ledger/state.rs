@@ -297,9 +297,10 @@ impl Ledger {
         self.ticket(invitation).is_some()
     }
 
+    /// If several operators issued it, the newest record that still has one behind it.
     pub(super) fn ticket(&self, invitation: &Invitation) -> Option<usize> {
         let hash = digest(&invitation.0);
-        self.settings.value.tickets.iter().position(|ticket| ticket.hash == hash && self.stands_behind(ticket))
+        self.settings.value.tickets.iter().rposition(|ticket| ticket.hash == hash && self.stands_behind(ticket))
     }
 
     /// A ticket is only as good as the operator who issued it.

@@ -110,6 +110,20 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
 }
 
 #[test]
+fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() {
+    for (issuers, is_revoked) in [([0, 3], true), ([3, 0], true), ([0, 3], false)] {
+        let mut ledger = found(3);
+        ledger.ask(0, 0, Motion::Invite { invitation: TICKET, uses: 1, expires: Duration::ZERO, operator: true });
+        assert_eq!(ledger.join(3), Some(Ok(())));
+        assert_eq!(issuers.map(|by| ledger.ask(by, by, invite(1))), [Some(Ok(())); 2]);
+        if is_revoked {
+            assert_eq!(ledger.ask(0, 0, revoke(3)), Some(Ok(())));
+        }
+        assert_eq!([4, 5].map(|peer| ledger.join(peer).unwrap()), [Ok(()), Err(Denial::BadTicket)], "{issuers:?}");
+    }
+}
+
+#[test]
 fn a_newcomer_is_refused_whose_site_differs_from_another_only_in_case() {
     let mut ledger = found(3);
     ledger.ask(0, 0, invite(1));

@@ -138,3 +138,4 @@ report was also judged as though it had the other outcome, in 1,500 seeds from 7
 | A wait has ended if its peer is out for good | Yes: nobody looks for such a peer. | A retired or revoked peer that goes on stating the wait. | Kept. It has no scripted test. |
 | A real fleet is founded with the addresses that its peers will have (a072e18) | Yes: the lab's wrong guess made every peer change the roster as a run began. | What such a change costs, which no real run now shows. | Kept. Bytes of real runs before and after it cannot be compared. |
 | The check from outside lets a `provisional` report be wrongly `exact` (1592cc3) | The report was: it claimed more than a peer can know, and now says so. | One that stays provisional for long, though not to the end. The page does not show the mark. | Kept. This reader made it, and another checked it. |
+| A crew of four must hear of its removal in under twice the time of one peer (5822b79) | There was none. | Nothing: no other test or check changed with it. | Kept. |

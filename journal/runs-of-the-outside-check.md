@@ -145,7 +145,7 @@ That was a stated limit, but also an exception to "delivery waits for nobody" th
 ## With two streams
 
 Another reader who wrote neither the program nor the check compared it with the promises, and ran it on the release build from random first seeds.
-The machine had about four times as much work as cores. No seed was run twice, but for 63894679, which passed after its fix.
+The machine had about four times as much work as cores. No seed was run twice, but for 63894679, which passed each time since its fix.
 
 | Program | Seeds | Runs | Saved edits | Failed |
 |---|---|--:|--:|--:|
@@ -153,6 +153,9 @@ The machine had about four times as much work as cores. No seed was run twice, b
 | `4e1e84a` | 357753450–357753507 | 58 | 709,370 | **1** |
 | `4e1e84a`, with the long split of the branch below | 379983629–379983641, every fourth | 4 | 85,606 | **1** |
 | `dd49335` | 975918379–975918418 | 40 | 517,496 | **1** |
+| `6ad6180` | 236158455–236158512 | 58 | 756,260 | 0 |
+| `3e86d56` | 685739872–685739911, 63894679 | 41 | 527,817 | **1** |
+| `5822b79` | 927937314–927937371, 63894679 | 59 | 752,392 | **1** |
 
 **Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
 arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
@@ -166,6 +169,12 @@ One peer showed both, with the deleted character on their other side, for less t
 **Seed 975918387 broke `reports-true`, and is not mended.** A ship was admitted again, cut off before it had caught up, and removed once more. Cleanup passed it, so no marker was left to say
 that the shore had deleted what the ship had deleted too. It called at least four such edits `exact`. Every text was right. That is [a stated limit](../docs/limits.md#absence), which the lab's checker knows.
 The judge does not, and is as it was.
+
+**Seed 685739895 broke `reports-true`**, by the new rule that only a provisional `exact` may be corrected. A ship's edits entered a cut just after its second removal. So they were no longer provisional,
+but it looked at them again on its return, and called two of them `moved`. They now stay provisional until that look (`6f8a876`). That fix has a test, and came after the last of these runs.
+
+**Seed 927937336 broke `waits-show`, by a fault of the check that is not mended.** The member that was to stay away had just been removed by the story before, and had not yet heard when it was chosen.
+So cleanup rightly did not wait for it. The check should ask the others whether it is a member.
 
 ### On the branch `markers-next`
 
@@ -200,7 +209,7 @@ flipped bit, a zeroed sector and an unreadable one.
 | Lost edits with no report | 161 · 706 · 986 | 0 | 0 · 0 · 0 |
 | Did not recover | 0 · 0 · 986 | 0 | 0 · 0 · 0 |
 
-The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, 579636005 at `32dc844`, and 0 at `4e1e84a`.
+The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, 579636005 at `32dc844`, 0 at `4e1e84a`, and 360760949 at `6ad6180`.
 Each time, **none of the 3 × 1,000 trials lost a keystroke**, reported a loss, left a wrong text or failed to recover.
 
 A keystroke counts as lost if it never reaches the shore, also if it is still on a ship that has stopped working. `9923177` had no reports of

@@ -156,6 +156,7 @@ The machine had about four times as much work as cores. No seed was run twice, b
 | `6ad6180` | 236158455–236158512 | 58 | 756,260 | 0 |
 | `3e86d56` | 685739872–685739911, 63894679 | 41 | 527,817 | **1** |
 | `5822b79` | 927937314–927937371, 63894679 | 59 | 752,392 | **1** |
+| `614c80e` | 1070036980–1070036999 | 20 | 252,346 | 0 |
 
 **Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
 arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
@@ -171,7 +172,7 @@ that the shore had deleted what the ship had deleted too. It called at least fou
 The judge does not, and is as it was.
 
 **Seed 685739895 broke `reports-true`**, by the new rule that only a provisional `exact` may be corrected. A ship's edits entered a cut just after its second removal. So they were no longer provisional,
-but it looked at them again on its return, and called two of them `moved`. They now stay provisional until that look (`6f8a876`). That fix has a test, and came after the last of these runs.
+but it looked at them again on its return, and called two of them `moved`. They now stay provisional until that look (`6f8a876`). That fix has a test.
 
 **Seed 927937336 broke `waits-show`, by a fault of the check that is not mended.** The member that was to stay away had just been removed by the story before, and had not yet heard when it was chosen.
 So cleanup rightly did not wait for it. The check should ask the others whether it is a member.

@@ -78,9 +78,11 @@ The fuzzer now asks far more, and **200,000 seeds in a row pass only now and the
 | `cdeb6e8` | 200,000 | 2 | From 3571156105. Both faults are mended. |
 | The same | 40,000 | 1 | From 1550301967. |
 | A first form of `5822b79` | 200,000 | 0 | From 4080235042. Its own new test failed, so the code changed again. |
-| `5822b79` | 200,000 | 2 | From 3125471585. |
+| `5822b79` | 200,000 | 2 | From 3125471585. Both faults are mended. |
+| `614c80e` | 200,000 | 1 | From 1521781604. The first 160,036 passed. |
 
-Two seeds are known to fail, and are not mended. In 1550335511 [only a damaged lone voter held the cut](the-long-tail-of-damage.md#damage-that-waited-for-a-lone-voter).
+Three seeds fail at `614c80e`. In 1521941640 an edit waits ten minutes for delivery, and status does not say why; its cause has not been found.
+In 1550335511 [only a damaged lone voter held the cut](the-long-tail-of-damage.md#damage-that-waited-for-a-lone-voter).
 3571168332 takes another course since its fault was mended. After 2,000 starts each cut needs over a minute on its links of 2 kbit/s, so cleanup does not end in time, and
 status names peers as behind whose acknowledgements are on their way. Retiring old streams would be the cure.
 

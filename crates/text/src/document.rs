@@ -7,6 +7,7 @@
 use crate::fingerprint::Fingerprint;
 use crate::sequence::run::{self, Run};
 use crate::sequence::{self, Sequence};
+use crate::thin::Dropped;
 use crate::{Error, Id, Span, StreamId};
 use std::fmt;
 use std::ops::Range;
@@ -43,6 +44,8 @@ pub struct Document {
     pub(crate) last_local_key: u64,
     /// Only in a thin document: no marker that it lacks has a key above this.
     pub(crate) thinned_at: Option<u64>,
+    /// The markers that it lacks, and that whoever made it still has. A snapshot leaves this out.
+    pub(crate) dropped: Dropped,
 }
 
 impl Document {
@@ -80,6 +83,11 @@ impl Document {
     /// How many deleted characters it still keeps a place for.
     pub fn markers(&self) -> u64 {
         self.sequence.markers()
+    }
+
+    /// How many more the segments that it was made from had dropped.
+    pub fn dropped_markers(&self) -> u64 {
+        self.dropped.count
     }
 
     /// Everything that it has allocated, spare room included. Costs a few nanoseconds a leaf.

@@ -40,6 +40,7 @@
 //! | forget deleted text | [`Document::purge`] |
 //! | save and load | [`Document::snapshot`], [`Document::from_snapshot`] |
 //! | catch a replica up without the history | [`Document::delta`], [`Document::with_delta`] |
+//! | keep a long history out of memory | [`Segment`] |
 //! | take edits back, and make them again on a newer text | [`Document::withdraw`], [`Document::reanchor`] |
 //!
 //! `docs/text.md` explains how it works. The order of characters is that of RGA (Roh, Jeon, Kim and Lee, "Replicated
@@ -60,6 +61,7 @@ mod error;
 mod fingerprint;
 mod id;
 mod local;
+mod merge;
 mod outline;
 mod pieces;
 mod purge;
@@ -68,6 +70,7 @@ mod remote;
 mod rename;
 mod rivals;
 mod runs;
+mod segment;
 mod sequence;
 mod snapshot;
 mod span_map;
@@ -86,5 +89,6 @@ pub use purge::PurgeCursor;
 pub use reanchor::{Carrying, Outcome};
 pub use rename::Renaming;
 pub use rivals::{OwnSide, Rivals};
+pub use segment::Segment;
 pub use version::Version;
 pub use withdraw::Undo;

@@ -8,6 +8,7 @@ use crate::fingerprint::Fingerprint;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{LIVE, LOWEST, Run};
 use crate::sequence::{Sequence, Streams};
+use crate::thin::Dropped;
 use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -15,7 +16,7 @@ use std::ops::Range;
 /// The targets of extra deletes, sorted and cut so that none overlap, each with all of its extra deletes.
 type ExtraTargets = Vec<(Span, SmallVec<[Id; 1]>)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Outline {
     pub pieces: Pieces,
     pub text: String,
@@ -25,6 +26,7 @@ pub struct Outline {
     pub floor: u64,
     pub purged: Fingerprint,
     pub thin: bool,
+    pub dropped: Dropped,
 }
 
 impl Outline {
@@ -42,7 +44,7 @@ impl Outline {
 
     /// Checks everything, since an outline may come from bytes.
     pub fn into_document(self) -> Result<Document, Error> {
-        let Outline { pieces, text, frontier, clock, floor, purged, thin } = self;
+        let Outline { pieces, text, frontier, clock, floor, purged, thin, dropped } = self;
         let (streams, mut extra_deletes) = (Streams::up_to(&frontier)?, Vec::new());
         let runs = pieces.drain().map(|Piece { span, key, deletes }| {
             extra_deletes.extend(deletes.iter().skip(1).map(|&delete| ExtraDelete { target: span, delete }));
@@ -59,6 +61,7 @@ impl Outline {
             purged,
             last_local_key: LOWEST,
             thinned_at: thin.then_some(clock),
+            dropped,
         }
         .checked()
     }
@@ -84,8 +87,9 @@ impl Document {
     /// `pieces` must have the same live text.
     pub(crate) fn outline_of(&self, pieces: Pieces) -> Outline {
         let frontier = self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
-        let Document { clock, floor, purged, .. } = *self;
-        Outline { pieces, text: self.text(), frontier: frontier.collect(), clock, floor, purged, thin: self.is_thin() }
+        let Document { clock, floor, purged, dropped, .. } = *self;
+        let (text, frontier) = (self.text(), frontier.collect());
+        Outline { pieces, text, frontier, clock, floor, purged, thin: self.is_thin(), dropped }
     }
 
     /// Cuts a run where its deletes differ. Some pieces may be empty.

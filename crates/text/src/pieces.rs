@@ -2,6 +2,7 @@
 //! A list of them is packed, so that it stays small with millions.
 
 use crate::bytes::{Reader, put_varint, unzigzag, zigzag};
+use crate::document::GAP;
 use crate::sequence::run::{self, LOWEST};
 use crate::{Id, Span, StreamId, Version};
 use smallvec::SmallVec;
@@ -21,6 +22,21 @@ pub struct Piece {
 impl Piece {
     pub fn is_live(&self) -> bool {
         self.deletes.is_empty()
+    }
+
+    /// Whether it stands for markers that were dropped. Then only its key counts, and nothing may name it.
+    pub fn is_gap(&self) -> bool {
+        self.deletes.contains(&GAP)
+    }
+
+    /// The id of its last character.
+    pub fn last(&self) -> Id {
+        self.span.start.plus(self.span.len - 1)
+    }
+
+    /// What a scan compares its first character by.
+    pub fn rank(&self) -> (u64, StreamId) {
+        (self.key, self.span.start.stream)
     }
 
     /// How much of the visible text it is.
@@ -46,7 +62,7 @@ impl Piece {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pieces {
     /// The earlier pieces, each as its differences from the one before.
     blocks: Vec<Box<[u8]>>,

@@ -1,13 +1,81 @@
 //! A **thin** copy of a document lacks most of its markers. It crosses a link much sooner than the whole, and so can
 //! show the text while the rest is on its way.
 
+use crate::bytes::{Reader, put_varint};
 use crate::document::{FORGOTTEN, GAP};
+use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
-use crate::{Document, Edit, Id, Span, Version};
+use crate::{Document, Edit, Error, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
 
+/// The markers that thinning has taken out.
+#[derive(Clone, Copy, Default)]
+pub struct Dropped {
+    pub count: u64,
+    pub fingerprint: Fingerprint,
+}
+
+impl Dropped {
+    pub fn and(self, other: Dropped) -> Dropped {
+        Dropped { count: self.count.saturating_add(other.count), fingerprint: self.fingerprint + other.fingerprint }
+    }
+
+    pub fn write(self, out: &mut Vec<u8>) {
+        [self.count, self.fingerprint.0.into()].into_iter().for_each(|number| put_varint(out, number));
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Dropped, Error> {
+        Ok(Dropped { count: reader.varint()?, fingerprint: Fingerprint(reader.varint()? as u32) })
+    }
+}
+
+impl Outline {
+    /// Drops the markers that are not in `keep` and that do not have to `stay`.
+    ///
+    /// Of each gap it keeps just the lowest key, and only if that could stop a scan which its right neighbour would not.
+    /// So an insert whose anchor it has lands exactly where it would among all the markers.
+    pub(crate) fn thinned(mut self, keep: &Version, stays: impl Fn(&Piece) -> bool) -> Outline {
+        let mut lowest = None::<Piece>;
+        let mut dropped = Dropped::default();
+        let mut drop = |span: Span| dropped = dropped.and(Dropped { count: span.len, fingerprint: span.into() });
+        for mut rest in std::mem::take(&mut self.pieces).drain() {
+            let stays = rest.is_live() || stays(&rest);
+            while rest.span.len > 0 {
+                let (mut piece, is_kept) = if stays { (rest.take(rest.span.len), true) } else { rest.take_alike(keep) };
+                if is_kept && !piece.is_gap() {
+                    match lowest.take() {
+                        Some(gap) if gap.rank() < piece.rank() => self.pieces.push(gap),
+                        gap => gap.into_iter().for_each(|gap| drop(gap.span)),
+                    }
+                    self.pieces.push(piece);
+                    continue;
+                }
+                self.thin = true;
+                if lowest.as_ref().is_none_or(|lowest| piece.rank() < lowest.rank()) {
+                    let gap = Piece { deletes: smallvec![GAP], ..piece.take(1) };
+                    lowest.replace(gap).into_iter().for_each(|gap| drop(gap.span));
+                }
+                drop(piece.span);
+            }
+        }
+        lowest.into_iter().for_each(|gap| drop(gap.span));
+        Outline { dropped: self.dropped.and(dropped), ..self }
+    }
+}
+
 impl Document {
+    /// For a document whose edits are all stable: drops its markers for good, except those in `keep`.
+    ///
+    /// Unlike a purge it lowers no key, so segments of edits that were made before those were stable still apply, if
+    /// `keep` has their anchors. It stays thin until [`Document::into_whole`].
+    pub fn settled(self, keep: &Version) -> Document {
+        let outline = self.into_outline().thinned(keep, |_| false).with_least_frontier();
+        let (floor, purged) = (outline.clock, outline.purged + outline.dropped.fingerprint);
+        let outline = Outline { floor, purged, dropped: Dropped::default(), thin: true, ..outline };
+        outline.into_document().expect("a document's own outline is sound")
+    }
+
     /// A thin copy, whose delta from `since` costs little more than the new visible text.
     ///
     /// It drops the markers that were inserted after `since` and deleted within `recent`. Of each gap it keeps just the

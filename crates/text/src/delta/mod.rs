@@ -106,6 +106,7 @@ impl Outline {
             floor: header.floor.max(self.floor),
             purged: Fingerprint::default(),
             thin: header.thin || self.thin,
+            dropped: Default::default(),
         };
         new.purged = history - new.fingerprint(since);
         // A fuzzer cannot forge this checksum, though an attacker could, so its build goes on without.

@@ -1,0 +1,240 @@
+//! A **segment** is the net change of some edits: the characters that they inserted, in order, and what they deleted.
+//!
+//! It needs no document. What the edits name of older text is *outside* it, and is there only as placeholders: markers
+//! with the lowest key, which no inserted character has. Each stops every scan, so whatever follows one is just what
+//! was inserted at that character. A segment is thus itself a small document, and is made and stored as one.
+//!
+//! Segments compose, and can be thinned at any time. So a long history can lie on disk as a row of them, and its text
+//! can be had without ever holding all its markers.
+
+use crate::bytes::{Reader, put_varint};
+use crate::document::{FORGOTTEN, GAP};
+use crate::outline::Outline;
+use crate::pieces::{Piece, Pieces};
+use crate::sequence::run::{COUNTER_LIMIT, LOWEST};
+use crate::thin::Dropped;
+use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, utf8};
+use smallvec::smallvec;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The net change of some edits to one document. It is *whole* until it has been [thinned](Segment::thinned).
+#[derive(Clone, Default)]
+pub struct Segment {
+    /// Its frontier is not kept up.
+    outline: Outline,
+    /// One range for each stream, from its first edit here to its last.
+    ids: Version,
+}
+
+impl Segment {
+    /// Compacts edits that are in causal order. Of each stream they must leave out none between the first and the last.
+    ///
+    /// Those that a document would refuse are skipped, except that a delete takes whichever of its targets exist.
+    pub fn of<'a>(edits: impl Iterator<Item = &'a Edit> + Clone) -> Segment {
+        let own = hull(edits.clone().map(Edit::span));
+        let is_outside = |named: Span| {
+            let first = own.ranges(named.start.stream).first().map_or(COUNTER_LIMIT - 1, |range| range.start);
+            let counters = named.start.counter..named.end().counter.min(first);
+            (!counters.is_empty() && named.start.stream != FORGOTTEN.stream)
+                .then(|| Span::new(named.start.stream, counters))
+        };
+        let mut pieces = Pieces::default();
+        for span in Version::from(Vec::from_iter(edits.clone().flat_map(Edit::names).filter_map(is_outside))).spans() {
+            pieces.push(Piece { span, key: LOWEST, deletes: smallvec![FORGOTTEN] });
+        }
+        let placeholders = Outline { pieces, thin: true, ..Outline::default() };
+        let mut document = placeholders.with_least_frontier().into_document().expect("placeholders are sound");
+        edits.for_each(|edit| drop(document.apply(edit)));
+        Segment { outline: Outline { thin: false, ..document.into_outline() }, ids: own }.without(&Version::default())
+    }
+
+    /// For each stream, the ids from its first edit here to its last. Those between may belong to other documents.
+    pub fn ids(&self) -> &Version {
+        &self.ids
+    }
+
+    /// The highest key that any of its edits had.
+    pub fn clock(&self) -> u64 {
+        self.outline.clock
+    }
+
+    /// Whether it lacks any of its markers.
+    pub fn is_thin(&self) -> bool {
+        self.outline.thin
+    }
+
+    /// The outside characters at which it inserts. Whatever it is applied to must have them.
+    pub fn anchors(&self) -> Version {
+        let (mut anchors, mut last) = (Vec::new(), None);
+        for piece in self.outline.pieces.iter() {
+            let placeholder = is_outside(&piece).then(|| Span::from(piece.last()));
+            anchors.extend(std::mem::replace(&mut last, placeholder).filter(|_| placeholder.is_none()));
+        }
+        anchors.into()
+    }
+
+    /// Whether it has a place for each of these characters that it inserted.
+    pub fn has_all(&self, characters: &Version) -> bool {
+        let wanted = if self.is_thin() { characters.intersection(&self.ids) } else { return true };
+        let present = self.outline.pieces.iter().filter(|piece| !piece.is_gap() && wanted.touches(piece.span));
+        wanted.is_empty() || Version::from(Vec::from_iter(present.map(|piece| piece.span))).includes(&wanted)
+    }
+
+    /// The markers that it has kept.
+    pub fn markers(&self) -> Version {
+        let is_marker = |piece: &Piece| !piece.is_live() && !piece.is_gap() && !is_outside(piece);
+        Vec::from_iter(self.outline.pieces.iter().filter(is_marker).map(|piece| piece.span)).into()
+    }
+
+    /// The net change of its edits and of `newer`'s, which came after them.
+    ///
+    /// It must [have](Segment::has_all) `newer`'s anchors. Text at any that it has dropped is left out.
+    pub fn then(self, newer: Segment) -> Segment {
+        let ids = hull(self.ids.spans().chain(newer.ids.spans()));
+        Segment { outline: merge::apply(self.outline, newer.outline, Some(&self.ids)), ids }
+    }
+
+    /// Without its markers, except those in `keep`.
+    pub fn thinned(self, keep: &Version) -> Segment {
+        let outline = self.outline.thinned(keep, is_outside);
+        Segment { outline: without_idle_placeholders(outline), ..self }
+    }
+
+    /// What is left of it for a document that holds `since`, which must have none of the markers that it has dropped.
+    pub fn without(self, since: &Version) -> Segment {
+        let Outline { pieces: all, text: all_text, .. } = &self.outline;
+        let (mut pieces, mut text, mut rest_of_text) = (Pieces::default(), String::new(), all_text.as_str());
+        let mut new_ids = Hull::default();
+        for mut rest in all.iter() {
+            while rest.span.len > 0 {
+                let (mut piece, is_old) = rest.take_alike(since);
+                let characters = utf8::take(&mut rest_of_text, piece.live());
+                if is_old || is_outside(&piece) {
+                    piece.deletes.retain(|delete| delete.stream != FORGOTTEN.stream && !since.contains(*delete));
+                    piece.deletes.extend(piece.deletes.is_empty().then_some(FORGOTTEN));
+                    piece.key = LOWEST;
+                } else {
+                    text.push_str(characters);
+                    new_ids.add(piece.span);
+                }
+                piece.deletes.iter().for_each(|&delete| new_ids.add(delete.into()));
+                pieces.push(piece);
+            }
+        }
+        let ids = if self.is_thin() { hull(self.ids.without(since).spans()) } else { new_ids.into_version() };
+        Segment { outline: without_idle_placeholders(Outline { pieces, text, ..self.outline }), ids }
+    }
+
+    /// In as few bytes as it can manage: about two for each keystroke of a whole one.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.encode(Document::snapshot)
+    }
+
+    /// In several times as many bytes, and a tenth of the time.
+    pub fn to_bytes_fast(&self) -> Vec<u8> {
+        self.encode(Document::snapshot_fast)
+    }
+
+    /// Reads either form, and checks all of it. Whether it fits a document shows only when it is applied.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Segment, Error> {
+        let mut reader = Reader(bytes);
+        let dropped = Dropped::read(&mut reader)?;
+        let mut ids = Vec::new();
+        for _ in 0..reader.count(usize::MAX)? {
+            ids.push(Span { start: crate::wire::read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
+        }
+        let outline = Outline { dropped, ..Document::from_snapshot(reader.0)?.into_outline() };
+        Ok(Segment { outline, ids: hull(ids.into_iter()) })
+    }
+
+    fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.outline.dropped.write(&mut bytes);
+        put_varint(&mut bytes, self.ids.streams().len() as u64);
+        for span in self.ids.spans() {
+            crate::wire::put_id(&mut bytes, span.start);
+            put_varint(&mut bytes, span.len);
+        }
+        // Only segments that contradict each other can be composed into one that is no document. It then reads as damaged.
+        if let Ok(document) = self.outline.clone().with_least_frontier().into_document() {
+            bytes.extend(snapshot(&document));
+        }
+        bytes
+    }
+}
+
+impl Document {
+    /// Applies the edits that `segment` stands for, of which it must hold none. It is thin afterwards if either was.
+    ///
+    /// Text at an anchor that it lacks is left out, and a delete skips the targets that are missing. Costs a pass
+    /// through both.
+    pub fn with_segment(self, segment: Segment) -> Result<Document, Error> {
+        let mut outline = merge::apply(self.into_outline(), segment.outline, None);
+        let ends = outline.frontier.iter().map(|next| Span::new(next.stream, 0..next.counter));
+        let mut frontier = Hull::default();
+        ends.chain(segment.ids.spans()).for_each(|span| frontier.add(span));
+        outline.frontier = frontier.into_version().spans().map(Span::end).chain([GAP.plus(1)]).collect();
+        outline.frontier.pop_if(|_| !outline.thin);
+        outline.into_document()
+    }
+
+    /// Whether an insert could be anchored at each of these characters.
+    pub fn has_all(&self, characters: &Version) -> bool {
+        characters.spans().all(|span| (0..span.len).all(|offset| self.position_of(span.start.plus(offset)).is_some()))
+    }
+}
+
+fn is_outside(piece: &Piece) -> bool {
+    piece.key == LOWEST
+}
+
+/// Leaves out the placeholders that are neither deleted nor followed by anything.
+fn without_idle_placeholders(mut outline: Outline) -> Outline {
+    let mut anchor = None;
+    for piece in std::mem::take(&mut outline.pieces).drain() {
+        if is_outside(&piece) && piece.deletes[..] == [FORGOTTEN] {
+            anchor = Some(Piece { span: piece.last().into(), ..piece });
+        } else {
+            let anchor = anchor.take().filter(|_| !is_outside(&piece));
+            anchor.into_iter().chain([piece]).for_each(|piece| outline.pieces.push(piece));
+        }
+    }
+    outline
+}
+
+/// For each stream, the one range that includes all that was added of it.
+#[derive(Default)]
+pub(crate) struct Hull(BTreeMap<StreamId, Range<u64>>);
+
+impl Hull {
+    pub fn add(&mut self, span: Span) {
+        let new = span.counters();
+        let range = self.0.entry(span.start.stream).or_insert(new.clone());
+        *range = range.start.min(new.start)..range.end.max(new.end);
+    }
+
+    /// Without the stream of the deletes that are made up.
+    pub fn into_version(mut self) -> Version {
+        self.0.remove(&FORGOTTEN.stream);
+        self.0.into_iter().map(|(stream, counters)| Span::new(stream, counters)).collect()
+    }
+}
+
+fn hull(spans: impl Iterator<Item = Span>) -> Version {
+    let mut hull = Hull::default();
+    spans.for_each(|span| hull.add(span));
+    hull.into_version()
+}
+
+impl Outline {
+    /// With a frontier of just the streams that it names, each as far as it does.
+    pub(crate) fn with_least_frontier(self) -> Outline {
+        let mut named = Hull::default();
+        for piece in self.pieces.iter() {
+            piece.deletes.iter().map(|&delete| delete.into()).chain([piece.span]).for_each(|span| named.add(span));
+        }
+        let frontier: Vec<Id> = named.into_version().spans().map(Span::end).chain([GAP.plus(1)]).collect();
+        Outline { frontier, ..self }
+    }
+}

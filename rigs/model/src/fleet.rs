@@ -1,6 +1,6 @@
 //! The whole fleet: everything that can happen to it, and what must hold whatever does.
 
-use crate::ledger::{Index, Ledger, PEERS, Set, has, includes, members_of};
+use crate::ledger::{Index, Ledger, PEERS, Page, Set, has, includes, members_of};
 use crate::peer::{Edit, IDS, Peer};
 use crate::{Rule, World};
 
@@ -10,6 +10,9 @@ pub enum Action {
     Delete { peer: usize, target: u8 },
     Send { from: usize, to: usize, id: u8 },
     Snapshot { from: usize, to: usize },
+    Preview { from: usize, to: usize, is_wide: bool },
+    Lead { from: usize, to: usize },
+    GiveUpLead { peer: usize },
     Read { peer: usize, through: Index },
     Purge { peer: usize },
     Checkpoint { voter: usize, stable: Index },
@@ -31,6 +34,7 @@ pub struct Fleet {
     intents: [Edit; IDS],
     edits: u8,
     old_disks: u8,
+    net_changes: u8,
     hasty: bool,
 }
 
@@ -38,7 +42,7 @@ impl Fleet {
     pub fn found(world: &World) -> Fleet {
         let ledger = Ledger::found((1 << world.bounds.peers) - 1);
         let (peers, intents) = (std::array::from_fn(Peer::first), [Edit::default(); IDS]);
-        Fleet { ledger, peers, rows: [0; PEERS], intents, edits: 0, old_disks: 0, hasty: false }
+        Fleet { ledger, peers, rows: [0; PEERS], intents, edits: 0, old_disks: 0, net_changes: 0, hasty: false }
     }
 
     pub fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -51,9 +55,14 @@ impl Fleet {
                 actions.extend(members_of(state.visible()).map(|target| Action::Delete { peer, target }));
             }
             for (to, other) in self.peers().iter().enumerate().filter(|&(to, _)| to != peer) {
-                actions.extend(members_of(state.have & !other.have).map(|id| Action::Send { from: peer, to, id }));
+                actions.extend(members_of(sendable(state, other)).map(|id| Action::Send { from: peer, to, id }));
                 actions.push(Action::Snapshot { from: peer, to });
+                if self.net_changes < world.bounds.net_changes {
+                    actions.extend([false, true].map(|is_wide| Action::Preview { from: peer, to, is_wide }));
+                    actions.push(Action::Lead { from: peer, to });
+                }
             }
+            actions.extend((state.lead != 0).then_some(Action::GiveUpLead { peer }));
             actions.extend((state.read + 1..=self.ledger.last).map(|through| Action::Read { peer, through }));
             actions.extend([Action::Purge { peer }, Action::Reissue { peer }]);
             if self.ledger.last < world.bounds.records && !has(page.revoked, peer as u8) {
@@ -81,6 +90,9 @@ impl Fleet {
             Action::Delete { peer, target } => self.make(world, peer, true, Some(target)),
             Action::Send { from, to, id } => self.send(world, from, to, id)?,
             Action::Snapshot { from, to } => self.snapshot(world, from, to)?,
+            Action::Preview { from, to, is_wide } => self.preview(world, from, to, is_wide)?,
+            Action::Lead { from, to } => self.lead(world, from, to)?,
+            Action::GiveUpLead { peer } => self.give_up_lead(world, peer),
             Action::Read { peer, through } => self.peers[peer].learn(world, &self.ledger, through),
             Action::Purge { peer } => self.purge(world, peer),
             Action::Checkpoint { voter, stable } => self.checkpoint(world, voter, stable)?,
@@ -96,7 +108,10 @@ impl Fleet {
                 require(self.ledger.now().members != 0 && self.holds_the_cut())?;
             }
             Action::Claim { peer } => self.claim(world, peer)?,
-            Action::Reissue { peer } => self.peers[peer].reissue(world, &self.ledger, &self.intents)?,
+            Action::Reissue { peer } => {
+                let elsewhere = if self.net_changes > 0 { self.saved() } else { 0 };
+                self.peers[peer].reissue(world, &self.ledger, &self.intents, elsewhere)?
+            }
             Action::OldDisk { peer } => {
                 (self.peers[peer], self.old_disks) = (Peer::first(peer), self.old_disks + 1);
                 require(self.holds_the_cut())?;
@@ -119,9 +134,18 @@ impl Fleet {
         self.honest().fold(0, |set, peer| set | of(peer))
     }
 
-    /// A majority holds every cut, so one disk is never its last copy.
+    /// The edits that must reach everyone in the end.
+    fn saved(&self) -> Set {
+        let last = self.ledger.now();
+        self.union(|peer| peer.originals() | peer.stranded) & !self.ledger.outlawed(last) | last.cut
+    }
+
+    /// A majority holds every cut, so one disk is never its last copy. Nor is it the last to have a preview's markers.
+    /// Where that fails a cut is written off, which is not modelled.
     fn holds_the_cut(&self) -> bool {
-        includes(self.union(|peer| peer.have), self.ledger.now().cut)
+        let living = |peer: &Peer| peer.journalled() & !self.ledger.claimed(peer.read, self.ledger.last);
+        includes(self.union(living), self.ledger.now().cut)
+            && self.honest().any(|peer| includes(peer.journalled(), self.union(|peer| peer.previewed)))
     }
 
     fn make(&mut self, world: &World, peer: usize, deletes: bool, names: Option<u8>) {
@@ -141,8 +165,65 @@ impl Fleet {
         let is_in_order =
             (page.newest_claim..=receiver.read).contains(&sender.read) && !receiver.is_late(world, page, id, edit);
         require(is_in_order || !world.holds(Rule::LedgerFirst))?;
-        receiver.apply(world, &self.ledger, id, edit);
+        if has(receiver.lead, id) {
+            require(edit.names.is_none_or(|item| !has(receiver.lead | receiver.on_lead, item)))?;
+            receiver.backfill(id);
+        } else {
+            require(receiver.can_place(world, edit))?;
+            receiver.apply(world, &self.ledger, id, edit);
+        }
         Some(())
+    }
+
+    /// Both ends of a net change have read alike, and withdrawn the same.
+    fn begin_net_change(&mut self, from: usize, to: usize) -> Option<(Peer, Page)> {
+        let (sender, receiver) = (self.peers[from], self.peers[to]);
+        let page = self.ledger.at(sender.read);
+        self.net_changes += 1;
+        let agree = (sender.read, sender.stable) == (receiver.read, receiver.stable);
+        (agree && receiver.lead == 0 && !has(page.revoked, sender.number)).then_some((sender, page))
+    }
+
+    /// The receiver takes the net change of the sender's checkpoint. A wide one keeps the markers that later edits name.
+    fn preview(&mut self, world: &World, from: usize, to: usize, is_wide: bool) -> Option<()> {
+        let (sender, _) = self.begin_net_change(from, to)?;
+        let (cut, receiver) = (self.ledger.at(sender.basis).cut, &mut self.peers[to]);
+        let ids = cut & !receiver.originals();
+        require(ids != 0 && cut & (sender.lead | sender.on_lead) == 0 && includes(cut, receiver.previewed))?;
+        require(sender.previewed == 0 || !world.holds(Rule::PreviewsFromWhole))?;
+        let later =
+            members_of(sender.have & !cut | receiver.have & !ids).filter(|&id| is_wide || has(receiver.have, id));
+        let edit = |id| if has(receiver.have, id) { receiver.edit(id) } else { sender.edit(id) };
+        let inserts = later.map(edit).filter(|edit| !edit.deletes);
+        let anchors = inserts.filter_map(|edit| edit.names).fold(0, |all, anchor| all | 1 << anchor) & ids;
+        require(includes(sender.items(), anchors))?;
+        receiver.take_net(&sender, ids, anchors);
+        receiver.previewed = ids;
+        receiver.learn(world, &self.ledger, receiver.read);
+        Some(())
+    }
+
+    /// The receiver takes the net change of all that it lacks, whether a cut has that or not.
+    fn lead(&mut self, world: &World, from: usize, to: usize) -> Option<()> {
+        let (sender, page) = self.begin_net_change(from, to)?;
+        let receiver = &mut self.peers[to];
+        let ids = sender.have & !receiver.have;
+        require(!includes(page.cut, ids) && ids & sender.previewed == 0 && receiver.stranded == 0)?;
+        require(includes(ids, sender.lead) || ids & sender.lead == 0)?;
+        let names_nothing_gone = |edit: Edit| edit.names.is_none_or(|item| !has(receiver.purged, item));
+        let mut edits = members_of(ids).map(|id| sender.edit(id));
+        require(edits.all(|edit| receiver.can_place(world, edit) && names_nothing_gone(edit)))?;
+        receiver.take_net(&sender, ids, 0);
+        receiver.lead = ids;
+        receiver.learn(world, &self.ledger, receiver.read);
+        Some(())
+    }
+
+    /// At any time, as after damage, or when its originals never come.
+    fn give_up_lead(&mut self, world: &World, peer: usize) {
+        let peer = &mut self.peers[peer];
+        let outlawed = self.ledger.outlawed(self.ledger.at(peer.read));
+        peer.withdraw(world, &self.ledger, peer.lead | peer.on_lead, outlawed);
     }
 
     /// The receiver takes the donor's copy, with its markers gone, and puts its own edits on top.
@@ -153,7 +234,8 @@ impl Fleet {
             old.learn(world, &self.ledger, old.read);
             require(old.stable == donor.stable)?;
         }
-        require(donor.read == old.read && !includes(old.have, self.ledger.at(self.ledger.at(old.read).stable).cut))?;
+        let is_behind = old.previewed != 0 || !includes(old.have, self.ledger.at(self.ledger.at(old.read).stable).cut);
+        require(donor.read == old.read && is_behind && old.lead == 0 && donor.have == donor.journalled())?;
         require(includes(donor.have, self.ledger.at(donor.read).cut))?;
         let new = &mut self.peers[to];
         *new = Peer { number: old.number, stable: old.stable, stranded: old.stranded, claim: old.claim, ..donor };
@@ -183,7 +265,7 @@ impl Fleet {
                 page.fresh_from = index;
             }
             (page.newest, page.cut, page.stable, page.acknowledged) =
-                (index, page.cut | voter.have, stable, acknowledged);
+                (index, page.cut | voter.vote(world), stable, acknowledged);
         });
         Some(())
     }
@@ -223,11 +305,17 @@ impl Fleet {
     pub fn heals(&self, world: &World) -> bool {
         let (mut fleet, peers) = (*self, self.peers().len());
         let last = self.ledger.now();
-        let saved = self.union(|peer| peer.have | peer.stranded) & !self.ledger.outlawed(last) | last.cut;
+        let saved = self.saved();
         let honest = Vec::from_iter(self.honest().map(|peer| usize::from(peer.number)));
         fleet.ledger.record(|page, _| page.members = self.ledger.at(0).members & !last.revoked);
         fleet.meet(world);
-        for &peer in &honest {
+        if fleet.union(|peer| peer.lead) != 0 {
+            // Its originals are lost. It has no cut, so cleanup passes it by, unless someone gives it up sooner.
+            (0..peers).for_each(|peer| fleet.give_up_lead(world, peer));
+            fleet.meet(world);
+        }
+        // A delete may wait for a target that another peer must issue again first.
+        for &peer in honest.iter().cycle().take(honest.len() * if self.net_changes > 0 { 2 } else { 1 }) {
             for action in [Action::Claim { peer }, Action::Reissue { peer }] {
                 if fleet.peers[peer].lacking() != 0 && fleet.attempt(world, action) {
                     fleet.meet(world);
@@ -257,9 +345,15 @@ impl Fleet {
     fn meet(&mut self, world: &World) {
         let peers = self.peers().len();
         (0..peers).for_each(|peer| self.peers[peer].learn(world, &self.ledger, self.ledger.last));
-        for (from, to) in (0..peers).flat_map(|from| (0..peers).map(move |to| (from, to))) {
-            for id in members_of(self.peers[from].have & !self.peers[to].have) {
-                self.send(world, from, to, id);
+        // A net change may hold an edit up until its originals have come, and those may come from anyone.
+        for _ in 0..if self.union(|peer| peer.previewed | peer.lead) == 0 { 1 } else { IDS } {
+            for (from, to) in (0..peers).flat_map(|from| (0..peers).map(move |to| (from, to))) {
+                for id in members_of(sendable(&self.peers[from], &self.peers[to])) {
+                    self.send(world, from, to, id);
+                }
+                if self.peers[to].previewed != 0 {
+                    self.attempt(world, Action::Snapshot { from, to });
+                }
             }
         }
         self.rows = std::array::from_fn(|peer| self.rows[peer].max(self.peers[peer].basis));
@@ -269,10 +363,29 @@ impl Fleet {
         self.union(|peer| peer.purged) != 0 && self.rows[..self.peers().len()].contains(&0)
     }
 
+    pub fn purged_past_a_preview(&self) -> bool {
+        self.union(|peer| peer.purged) & self.union(|peer| peer.omitted) != 0
+    }
+
+    /// Whether some disk has the originals of the cut, and of all that they name.
+    pub fn can_supply_the_cut(&self) -> bool {
+        let (cut, journalled) = (self.ledger.now().cut, self.peers().iter().fold(0, |all, it| all | it.journalled()));
+        let is_closed = |peer: &Peer| {
+            let mut named = members_of(peer.journalled() & cut).filter_map(|id| peer.edit(id).names);
+            peer.read < self.ledger.last || named.all(|item| has(cut, item))
+        };
+        includes(journalled, cut) && self.peers().iter().all(is_closed)
+    }
+
     pub fn has_cut_a_reissue(&self) -> bool {
         let cut = self.ledger.now().cut;
         self.peers().iter().any(|peer| members_of(peer.have & cut).any(|id| peer.edit(id).claim > 0))
     }
+}
+
+/// What the receiver lacks, and the originals of its lead.
+fn sendable(sender: &Peer, receiver: &Peer) -> Set {
+    sender.originals() & !receiver.have | sender.journalled() & receiver.lead
 }
 
 fn require(condition: bool) -> Option<()> {

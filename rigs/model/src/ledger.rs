@@ -12,7 +12,7 @@ pub type Index = u8;
 pub const PEERS: usize = Bounds::MOST.peers as usize;
 
 /// Enough for the longest history, and the records that heal it.
-const CAPACITY: usize = 16;
+const CAPACITY: usize = 18;
 
 pub fn members_of(set: Set) -> impl Iterator<Item = u8> {
     (0..8 - set.leading_zeros() as u8).filter(move |&n| has(set, n))

@@ -5,6 +5,8 @@
 //! allow. It shows no courtesy, takes a cut from any single peer, and removes anyone at any time. A message that is
 //! late is one from a peer that has not read on since.
 //!
+//! Edits also travel as net changes, which lack markers: a *preview* of a cut, or a *lead* beyond it. A row counts both.
+//!
 //! This shares no code with the protocol, so it checks the rules, and the simulator checks that the code keeps them.
 
 mod fleet;
@@ -14,7 +16,8 @@ mod peer;
 use fleet::{Action, Fleet};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Those about net changes come last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
     /// A checkpoint is stable only once every member has acknowledged it.
     AllAcknowledge,
@@ -37,10 +40,22 @@ pub enum Rule {
     DeferPurge,
     /// It takes a copy only from a crewmate that goes by the same one.
     CrewAgrees,
+    /// An insert is shown only once its anchor is there, which a net change may have left out.
+    AnchorsFirst,
+    /// No vote counts a lead, or an edit that came on top of one.
+    LeadsAreNotVoted,
+    /// If any edit of its document dies, a lead goes, and the edits on top of it are stranded.
+    LeadDiesWhole,
+    /// A peer that gives up a lead no longer writes on a basis that it showed only thanks to that.
+    BasisIsShown,
+    /// A delete that is issued again still takes effect on a target that was only in a lead.
+    MissingIsNotGone,
+    /// Only a peer that has the markers makes a preview, so that someone can always send them.
+    PreviewsFromWhole,
 }
 
 impl Rule {
-    pub const ALL: [Rule; 14] = [
+    pub const ALL: [Rule; 20] = [
         Rule::AllAcknowledge,
         Rule::CurrentEpoch,
         Rule::LateEditsDie,
@@ -55,6 +70,12 @@ impl Rule {
         Rule::RevokedEditsDie,
         Rule::DeferPurge,
         Rule::CrewAgrees,
+        Rule::AnchorsFirst,
+        Rule::LeadsAreNotVoted,
+        Rule::LeadDiesWhole,
+        Rule::BasisIsShown,
+        Rule::MissingIsNotGone,
+        Rule::PreviewsFromWhole,
     ];
 }
 
@@ -70,11 +91,20 @@ pub struct Bounds {
     /// How often a peer may be put back on its first disk.
     pub old_disks: u8,
     pub revocations: u8,
+    /// How many previews and leads may be sent.
+    pub net_changes: u8,
 }
 
 impl Bounds {
-    pub const MOST: Bounds =
-        Bounds { peers: 3, edits: 3, records: 7, epochs: u8::MAX, old_disks: u8::MAX, revocations: 2 };
+    pub const MOST: Bounds = Bounds {
+        peers: 3,
+        edits: 3,
+        records: 7,
+        epochs: u8::MAX,
+        old_disks: u8::MAX,
+        revocations: 2,
+        net_changes: u8::MAX,
+    };
 }
 
 #[derive(Clone, Copy)]
@@ -148,6 +178,10 @@ impl Model for World {
                 fleet.heals(world)
             }),
             Property::always("no cut gains an edit of a revoked key", |_, fleet: &Fleet| fleet.shuts_out()),
+            Property::always("the originals of the cut are on a disk", |_, fleet: &Fleet| fleet.can_supply_the_cut()),
+            Property::sometimes("a marker goes that a member never had", |_, fleet: &Fleet| {
+                fleet.purged_past_a_preview()
+            }),
             Property::sometimes("a marker goes without a removed peer", |_, fleet: &Fleet| fleet.purged_past_someone()),
             Property::sometimes("an edit is issued again, and cut", |_, fleet: &Fleet| fleet.has_cut_a_reissue()),
         ]

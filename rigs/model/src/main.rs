@@ -1,11 +1,11 @@
-//! `driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS]` checks every history within those bounds.
+//! `driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS NET_CHANGES [THREADS]` checks every history within those bounds.
 
 use driftline_model::{Bounds, World};
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
     let Some((bounds, threads)) = arguments() else {
-        eprintln!("usage: driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS [THREADS]");
+        eprintln!("usage: driftline-model PEERS EDITS RECORDS EPOCHS OLD_DISKS REVOCATIONS NET_CHANGES [THREADS]");
         let Bounds { peers, edits, records, .. } = Bounds::MOST;
         eprintln!("with at most {peers} peers, {edits} edits and {records} records");
         return ExitCode::FAILURE;
@@ -23,10 +23,10 @@ fn main() -> ExitCode {
 
 fn arguments() -> Option<(Bounds, usize)> {
     let numbers: Vec<u8> = std::env::args().skip(1).map(|number| number.parse().ok()).collect::<Option<_>>()?;
-    let (&[peers, edits, records, epochs, old_disks, revocations], rest) = numbers.split_first_chunk()?;
+    let (&[peers, edits, records, epochs, old_disks, revocations, net_changes], rest) = numbers.split_first_chunk()?;
     let most = Bounds::MOST;
     let fits = (1..=most.peers).contains(&peers) && edits <= most.edits && records <= most.records;
     let threads =
         rest.first().map_or(std::thread::available_parallelism().map_or(1, usize::from), |&n| n.max(1).into());
-    fits.then_some((Bounds { peers, edits, records, epochs, old_disks, revocations }, threads))
+    fits.then_some((Bounds { peers, edits, records, epochs, old_disks, revocations, net_changes }, threads))
 }

@@ -22,9 +22,18 @@ pub struct Peer {
     pub read: Index,
     /// The ledger's, or while it is removed, the one that it or a crewmate last knew as a member.
     pub stable: Index,
-    /// The newest checkpoint that it holds in full.
+    /// The newest checkpoint that it shows in full.
     pub basis: Index,
+    /// The edits that it shows, whether it has them as originals or inside a net change.
     pub have: Set,
+    /// Those that it has only inside a preview, which is the net change of a cut.
+    pub previewed: Set,
+    /// Those that it has only inside a lead, which is the net change of edits that no cut had.
+    pub lead: Set,
+    /// The originals that came while it had a lead, and may rest on that.
+    pub on_lead: Set,
+    /// The markers that those net changes left out.
+    pub omitted: Set,
     pub edits: [Edit; IDS],
     pub purged: Set,
     pub stranded: Set,
@@ -51,7 +60,42 @@ impl Peer {
 
     /// Characters and markers.
     pub fn items(&self) -> Set {
-        members_of(self.have & !self.purged).filter(|&id| !self.edit(id).deletes).fold(0, |items, id| items | 1 << id)
+        let present = members_of(self.have & !self.purged & !self.omitted);
+        present.filter(|&id| !self.edit(id).deletes).fold(0, |items, id| items | 1 << id)
+    }
+
+    /// The edits that it can send one by one.
+    pub fn originals(&self) -> Set {
+        self.have & !self.previewed & !self.lead
+    }
+
+    /// The originals that rest on no lead.
+    pub fn journalled(&self) -> Set {
+        self.originals() & !self.on_lead
+    }
+
+    pub fn vote(&self, world: &World) -> Set {
+        if world.holds(Rule::LeadsAreNotVoted) { self.journalled() } else { self.originals() }
+    }
+
+    /// Whether an edit that is new here has its anchor. A delete needs no target that has gone already.
+    pub fn can_place(&self, world: &World, edit: Edit) -> bool {
+        edit.deletes || edit.names.is_none_or(|anchor| !has(self.omitted, anchor)) || !world.holds(Rule::AnchorsFirst)
+    }
+
+    /// Takes `ids` as one net change, which keeps no marker of its own but those in `kept`.
+    pub fn take_net(&mut self, sender: &Peer, ids: Set, kept: Set) {
+        members_of(ids).for_each(|id| self.edits[usize::from(id)] = sender.edit(id));
+        self.omitted = (self.omitted | sender.deleted_by(ids) & ids) & !kept;
+        self.have |= ids;
+    }
+
+    /// The original of one of its lead's edits has come. After the last, what is on the lead is journalled.
+    pub fn backfill(&mut self, id: u8) {
+        self.lead &= !(1 << id);
+        if self.lead == 0 {
+            (self.on_lead, self.omitted) = (0, self.omitted & self.previewed);
+        }
     }
 
     pub fn visible(&self) -> Set {
@@ -60,6 +104,8 @@ impl Peer {
 
     pub fn apply(&mut self, world: &World, ledger: &Ledger, id: u8, edit: Edit) {
         self.confused |= edit.names.is_some_and(|item| has(self.purged, item));
+        self.confused |= !edit.deletes && edit.names.is_some_and(|anchor| has(self.omitted, anchor));
+        self.on_lead |= Set::from(self.lead != 0) << id;
         self.have |= 1 << id;
         self.edits[usize::from(id)] = edit;
         self.learn(world, ledger, self.read);
@@ -79,11 +125,30 @@ impl Peer {
             let depends = world.holds(Rule::DependentsDie) && edit.names.is_some_and(|item| has(dead, item));
             dead |= Set::from(depends || self.is_late(world, page, id, edit)) << id;
         }
-        members_of(dead).for_each(|id| self.edits[usize::from(id)] = Edit::default());
-        (self.read, self.have, self.stranded) =
-            (through, self.have & !dead, (self.stranded | dead) & !page.cut & !outlawed);
+        self.read = through;
+        // A lead cannot be taken apart, and nothing says what in it rests on what.
+        let with_lead = if dead != 0 { dead | self.lead | self.on_lead } else { 0 };
+        self.withdraw(
+            world,
+            ledger,
+            if world.holds(Rule::LeadDiesWhole) { with_lead } else { dead & !self.lead },
+            outlawed,
+        );
+    }
+
+    /// Only originals can be stranded.
+    pub fn withdraw(&mut self, world: &World, ledger: &Ledger, ids: Set, outlawed: Set) {
+        let page = ledger.at(self.read);
+        self.stranded = (self.stranded | ids & self.originals()) & !page.cut & !outlawed;
+        members_of(ids).for_each(|id| self.edits[usize::from(id)] = Edit::default());
+        self.have &= !ids;
+        if includes(ids, self.lead) {
+            (self.lead, self.on_lead, self.omitted) = (0, 0, self.omitted & self.previewed);
+        }
         if includes(self.have, page.cut) {
             self.basis = page.newest;
+        } else if !includes(self.have, ledger.at(self.basis).cut) && world.holds(Rule::BasisIsShown) {
+            self.basis = 0;
         }
     }
 
@@ -91,7 +156,7 @@ impl Peer {
     pub fn purgeable(&self, world: &World, ledger: &Ledger) -> Set {
         let page = ledger.at(self.read);
         let all_acknowledged = includes(page.acknowledged, page.members) || !world.holds(Rule::CurrentEpoch);
-        let holds_cut = includes(self.have, page.cut) || !world.holds(Rule::HoldBeforePurge);
+        let holds_cut = includes(self.journalled(), page.cut) || !world.holds(Rule::HoldBeforePurge);
         let stable = if world.holds(Rule::DeferPurge) { self.stable } else { page.stable };
         if all_acknowledged && holds_cut { self.deleted_by(ledger.at(stable).cut) & !self.purged } else { 0 }
     }
@@ -101,12 +166,19 @@ impl Peer {
         self.stranded & !self.have
     }
 
-    /// `intents` are the edits as their authors first made them.
-    pub fn reissue(&mut self, world: &World, ledger: &Ledger, intents: &[Edit; IDS]) -> Option<()> {
+    /// `intents` are the edits as their authors first made them. Those in `elsewhere` are on some disk.
+    pub fn reissue(&mut self, world: &World, ledger: &Ledger, intents: &[Edit; IDS], elsewhere: Set) -> Option<()> {
         let claim = self.claim.take().filter(|&claim| claim <= self.read)?;
         let (ids, page) = (ledger.at(claim).claimed, ledger.at(self.read));
         let is_newest = ledger.claimed(claim, self.read) & ids == 0 || !world.holds(Rule::NewestClaimOnly);
-        if !is_newest || ids != self.lacking() || self.basis != page.newest {
+        if !is_newest || ids != self.lacking() || self.basis != page.newest || self.have != self.journalled() {
+            return None;
+        }
+        // A delete that was made on a lead may lack a target which is yet to come. Here it waits. The real one is issued
+        // without it, and finished by another when the target comes.
+        let deletes = members_of(ids).map(|id| intents[usize::from(id)]).filter(|edit| edit.deletes);
+        let mut targets = deletes.filter_map(|edit| edit.names);
+        if targets.any(|it| has(elsewhere & !self.have & !ids, it)) && world.holds(Rule::MissingIsNotGone) {
             return None;
         }
         for id in members_of(ids) {

@@ -2,7 +2,8 @@
 
 use driftline_model::{Bounds, Rule, World};
 
-const SMALL: Bounds = Bounds { peers: 2, edits: 2, records: 3, epochs: 3, old_disks: 0, revocations: 0 };
+const SMALL: Bounds =
+    Bounds { peers: 2, edits: 2, records: 3, epochs: 3, old_disks: 0, revocations: 0, net_changes: 0 };
 
 /// Long enough for rival claims.
 const LONG: Bounds = Bounds { records: 4, epochs: 0, ..SMALL };
@@ -12,11 +13,24 @@ const LONGEST: Bounds = Bounds { edits: 1, records: 5, epochs: 2, ..SMALL };
 
 const THEFT: Bounds = Bounds { epochs: 0, revocations: 1, ..SMALL };
 
+/// A preview and a lead can meet.
+const NET_CHANGES: Bounds = Bounds { records: 2, epochs: 2, net_changes: 2, ..SMALL };
+
+/// Room for an edit on a lead that names something beneath it.
+const BUSY_LEAD: Bounds = Bounds { edits: 3, records: 1, epochs: 0, net_changes: 1, ..SMALL };
+
+/// It takes a third peer, and a third edit, to name a marker that a net change has left out.
+const LATE_ANCHOR: Bounds = Bounds { peers: 3, records: 0, ..BUSY_LEAD };
+
+/// Long enough for a lead to die, and for cleanup to pass a preview.
+const DYING_LEAD: Bounds = Bounds { epochs: 1, net_changes: 1, ..SMALL };
+
 #[test]
 fn the_rules_keep_the_promises() {
     let more = [Bounds { records: 2, old_disks: 1, ..SMALL }, Bounds { records: 2, peers: 3, ..SMALL }];
     let mut unreached = None::<Vec<_>>;
-    for bounds in [SMALL, LONG, LONGEST, THEFT].into_iter().chain(more) {
+    for bounds in [SMALL, LONG, LONGEST, THEFT, NET_CHANGES, BUSY_LEAD, LATE_ANCHOR, DYING_LEAD].into_iter().chain(more)
+    {
         let verdict = World { bounds, dropped: None }.check(4);
         println!("{bounds:?}: {} states", verdict.states);
         assert_eq!(verdict.broken, None, "{bounds:?}");
@@ -26,8 +40,11 @@ fn the_rules_keep_the_promises() {
 }
 
 fn assert_needed(rule: Rule) {
-    let mut verdicts =
-        [LONGEST, SMALL, THEFT, LONG].into_iter().map(|bounds| World { bounds, dropped: Some(rule) }.check(1));
+    let bounds = match rule >= Rule::AnchorsFirst {
+        false => [LONGEST, SMALL, THEFT, LONG].as_slice(),
+        true => &[LATE_ANCHOR, BUSY_LEAD, NET_CHANGES, DYING_LEAD],
+    };
+    let mut verdicts = bounds.iter().map(|&bounds| World { bounds, dropped: Some(rule) }.check(1));
     let (promise, history) = verdicts.find_map(|verdict| verdict.broken).unwrap_or_else(|| panic!("{rule:?} is idle"));
     println!("without {rule:?}, it is false that {promise}:\n  {}", history.join("\n  "));
 }

@@ -88,7 +88,7 @@ impl Installing {
         };
         reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
         if form.is_preview() {
-            return install_preview(env, documents, doc, base, since, &at).map(|()| Installed::Newer);
+            return install_preview(env, documents, doc, base, &at).map(|()| Installed::Newer);
         }
         documents.catalog[doc].fetch = Fetch::Difference;
         if purged_here.index > purged.index {
@@ -127,7 +127,6 @@ fn install_preview(
     documents: &mut Documents,
     doc: DocId,
     text: Document,
-    since: Index,
     at: &Checkpoint,
 ) -> Result<(), Unfit> {
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
@@ -140,7 +139,7 @@ fn install_preview(
     }
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
     documents.catalog.create(&mut env.store, doc);
-    documents.previews.save(&mut env.store, doc, &text, at, since);
+    documents.previews.save(&mut env.store, doc, &text, at, documents.level(doc).clone());
     env.counts.bump("preview");
     documents.show_base(env, doc, text);
     documents.previews.tell_if_hiding(&mut env.effects, doc);
@@ -175,7 +174,7 @@ fn purge_for(
     form: Form,
 ) -> Result<Option<Checkpoint>, Unfit> {
     let (meta, level) = (&documents.catalog[doc], documents.level(doc).index);
-    if form.is_preview() && at.index <= documents.shown(doc).index {
+    if form.is_preview() && at.index <= documents.ground(doc).index {
         return Ok(None);
     } else if !form.is_preview() && at.index <= level && !meta.is_damaged() {
         documents.catalog[doc].fetch = Fetch::Difference;

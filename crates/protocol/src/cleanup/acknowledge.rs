@@ -22,12 +22,14 @@ enum RowState {
 pub struct Acknowledger {
     /// Spans that have arrived are only taken off its end, which costs a poll next to nothing.
     lacking: Vec<Span>,
+    /// A neighbour has sent all of this checkpoint, and it could not be held yet.
+    told: Option<Checkpoint>,
     row: RowState,
 }
 
 impl Acknowledger {
     pub(super) fn new() -> Acknowledger {
-        Acknowledger { lacking: Vec::new(), row: RowState::Due }
+        Acknowledger { lacking: Vec::new(), told: None, row: RowState::Due }
     }
 
     pub(super) fn read_ledger(&mut self, documents: &Documents) {
@@ -42,14 +44,24 @@ impl Acknowledger {
         self.row = RowState::Due;
     }
 
-    /// The newest checkpoint, if it is not held yet though all its ids have come. Past a write-off that is not enough.
+    /// A neighbour says that it has sent all of this checkpoint.
+    pub fn note_told(&mut self, checkpoint: Checkpoint) {
+        if self.told.as_ref().is_none_or(|told| told.index < checkpoint.index) {
+            self.told = Some(checkpoint);
+        }
+    }
+
+    /// A newer checkpoint to hold, if there is one.
     pub fn completed(&mut self, documents: &Documents) -> Option<Checkpoint> {
-        let (held, newest) = (documents.progress.held(), documents.progress.newest());
-        if held.index >= newest.index || !documents.progress.write_offs(held.index, newest.index).is_empty() {
+        let (held, newest) = (documents.progress.held().index, documents.progress.newest());
+        self.told.take_if(|told| told.index <= held || told.index > newest.index);
+        if held >= newest.index || !previews_will_do(documents) {
             return None;
         }
         while self.lacking.pop_if(|span| documents.have().covers(*span)).is_some() {}
-        self.lacking.is_empty().then(|| newest.clone())
+        // Past a write-off it is not enough that all the ids have come.
+        let has_all = self.lacking.is_empty() && documents.progress.write_offs(held, newest.index).is_empty();
+        has_all.then(|| newest.clone()).or_else(|| self.told.take())
     }
 
     /// A row for the council, if one is due.
@@ -67,6 +79,15 @@ impl Acknowledger {
         let missing = documents.progress.newest().cut.without(documents.have());
         assert!(Version::from(self.lacking.clone()).includes(&missing), "it would acknowledge what it lacks");
     }
+}
+
+/// Whether the previews may stand for their bases. One that hides a change may be hiding a delete. A peer that has just been
+/// admitted reads its reports from the markers, which may go once it acknowledges. And a write-off takes every base whole.
+fn previews_will_do(documents: &Documents) -> bool {
+    let (progress, in_full) = (&documents.progress, documents.held_in_full());
+    let is_settled = in_full >= progress.admitted().max(Index(1))
+        && progress.write_offs(in_full, progress.newest().index).is_empty();
+    documents.previews.iter().all(|(_, preview)| is_settled && preview.hidden.is_empty())
 }
 
 /// None unless this peer is a member that holds a checkpoint.

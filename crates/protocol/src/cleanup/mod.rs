@@ -49,6 +49,11 @@ impl Cleanup {
         self.compactor.review_soon(env, documents);
     }
 
+    /// It may have replaced the last preview, for which a purge was waiting.
+    pub fn note_new_base(&mut self) {
+        self.gate.recheck();
+    }
+
     /// Lets the markers of a newer stable checkpoint go, if that has become safe.
     pub fn advance_purge(&mut self, env: &mut Env, documents: &mut Documents, ledger: &Ledger) {
         if self.gate.advance(env, documents, ledger) {

@@ -32,7 +32,7 @@ impl PurgeGate {
         if !std::mem::take(&mut self.needs_check) || (documents.stability.is_deferred() && Rule::DeferPurge.holds()) {
             return false;
         }
-        let holds = |by: Index| documents.progress.held().index >= by || !Rule::HoldBeforePurge.holds();
+        let holds = |by: Index| documents.held_in_full() >= by || !Rule::HoldBeforePurge.holds();
         if self.awaited.is_none() || holds(ledger.newest().index) {
             self.awaited = Some((ledger.stable().clone(), ledger.newest().index));
         }

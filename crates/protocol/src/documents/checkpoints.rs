@@ -21,20 +21,11 @@ impl Documents {
         self.stability.read(store, &self.catalog, standing, self.progress.read(), ledger.stable().index);
     }
 
-    /// Every document now holds this checkpoint.
+    /// Every document now shows this checkpoint, if only as a preview.
     pub fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
         self.inventory.add_held(&checkpoint.cut);
         env.effects.observe(|| Observation::Acknowledged { checkpoint: checkpoint.index, cut: checkpoint.cut.clone() });
-        let held = checkpoint.index;
         self.progress.set_held(&mut env.store, checkpoint);
-
-        // A document's own base and journal can catch up with its preview.
-        let overtaken = self.previews.iter().filter(|(_, preview)| preview.at.index <= held);
-        for doc in Vec::from_iter(overtaken.map(|(doc, _)| doc)) {
-            self.previews.remove(&mut env.store, doc);
-            self.rebuild_view(env, doc);
-            self.observe_growth(env, doc);
-        }
         self.demand.cool();
         // Start new coding contexts: a journal's entries refer back to earlier ones to save bytes, and may do so only
         // among changes with the same basis.
@@ -56,7 +47,7 @@ impl Documents {
     }
 
     fn forget_unused_cuts(&mut self, store: &mut Store) {
-        let held = self.progress.held().index;
+        let held = self.held_in_full();
         let is_in_use = |index: Index| {
             self.catalog.iter().any(|(_, meta)| (meta.base.at == index && index > held) || meta.base.purged == index)
         };

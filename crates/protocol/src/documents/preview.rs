@@ -1,8 +1,9 @@
 //! Previews: the visible text first, and its markers after.
 //!
 //! After a long absence, most of a busy document's net change is markers for text that came and went meanwhile. A
-//! preview is the sender's base without those. It is a true state of the document and safe to edit, but it is kept
-//! beside the base and never counts as holding a checkpoint, so nothing about cleanup rests on it.
+//! preview is the sender's base without those. It is a true state of the document and safe to edit, and it has every delete
+//! of its checkpoint. So the peer may acknowledge that. The markers matter only to a late edit that names one, and they
+//! follow at leisure. If every member acknowledges meanwhile, they never need to.
 
 use super::journal;
 use crate::change::{Change, DocId, Index};
@@ -16,8 +17,8 @@ use std::collections::BTreeMap;
 pub struct Preview {
     /// The checkpoint whose text it shows.
     pub at: Checkpoint,
-    /// Base and journal are known to hold this checkpoint.
-    pub since: Index,
+    /// The document's level when its first preview came. Only a newer base raises that.
+    pub(super) since: Checkpoint,
     /// Journalled changes that need the markers before they can be shown.
     pub hidden: Version,
     /// The links have heard that there are some.
@@ -37,13 +38,12 @@ impl Previews {
     }
 
     /// In place of any earlier one.
-    pub fn save(&mut self, store: &mut Store, doc: DocId, text: &Document, at: &Checkpoint, since: Index) {
-        let since = self.get(doc).map_or(since, |earlier| earlier.since.max(since));
-        store.save(Kind::Preview.slot(doc.0), &(at, since, text.snapshot_fast()));
+    pub fn save(&mut self, store: &mut Store, doc: DocId, text: &Document, at: &Checkpoint, since: Checkpoint) {
+        store.save(Kind::Preview.slot(doc.0), &(at, &since, text.snapshot_fast()));
         self.insert(doc, at.clone(), since);
     }
 
-    fn insert(&mut self, doc: DocId, at: Checkpoint, since: Index) {
+    fn insert(&mut self, doc: DocId, at: Checkpoint, since: Checkpoint) {
         self.0.insert(doc, Preview { at, since, hidden: Version::default(), has_told: false });
     }
 
@@ -101,7 +101,7 @@ impl Previews {
 /// The text of a preview that exists, without the journal.
 pub fn load(store: &mut Store, doc: DocId) -> Document {
     let slot = Kind::Preview.slot(doc.0);
-    let stored = store.load::<(Checkpoint, Index, Vec<u8>)>(slot);
+    let stored = store.load::<(Checkpoint, Checkpoint, Vec<u8>)>(slot);
     let preview = stored.and_then(|(.., bytes)| Document::from_own_snapshot(&bytes).ok());
     preview.unwrap_or_else(|| store.fail(store::damaged(slot)))
 }

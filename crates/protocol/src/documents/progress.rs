@@ -77,7 +77,7 @@ impl Progress {
         &self.newest
     }
 
-    /// The newest checkpoint that every document holds in full.
+    /// The newest checkpoint that every document shows, and so the one to acknowledge. A preview may lack its markers.
     pub fn held(&self) -> &Checkpoint {
         &self.held
     }

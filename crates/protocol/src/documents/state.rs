@@ -1,6 +1,6 @@
 //! The parts of [`Documents`], and the questions that take more than one of them to answer.
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Condition};
 use super::demand::Demand;
 use super::inventory::Inventory;
 use super::preview::Previews;
@@ -101,18 +101,25 @@ impl Documents {
 
     /// The newest checkpoint that this document holds in full, markers and all.
     pub fn level(&self, doc: DocId) -> &Checkpoint {
-        self.ahead(doc).unwrap_or(self.progress.held())
+        let (at, least) = (self.catalog[doc].base.at, self.previews.get(doc).map(|preview| &preview.since));
+        let least = least.unwrap_or(self.progress.held());
+        (at > least.index).then(|| self.progress.cut(at)).flatten().unwrap_or(least)
     }
 
-    /// The base's checkpoint, if it has come ahead of the other documents.
-    pub fn ahead(&self, doc: DocId) -> Option<&Checkpoint> {
-        let at = self.catalog[doc].base.at;
-        (at > self.progress.held().index).then(|| self.progress.cut(at)).flatten()
+    /// The newest checkpoint that every document holds in full. It is behind the held one while there are previews.
+    pub fn held_in_full(&self) -> Index {
+        self.previews.iter().map(|(doc, _)| self.level(doc).index).fold(self.progress.held().index, Index::min)
     }
 
-    /// The newest checkpoint whose edits the fleet's copy shows: the preview's, or else the document's level.
-    pub fn shown(&self, doc: DocId) -> &Checkpoint {
+    /// The checkpoint beneath the fleet's copy: the preview's, or else the document's level.
+    pub fn ground(&self, doc: DocId) -> &Checkpoint {
         self.previews.at(doc).unwrap_or_else(|| self.level(doc))
+    }
+
+    /// The newest checkpoint whose edits the fleet's copy shows.
+    pub fn shown(&self, doc: DocId) -> &Checkpoint {
+        let (ground, held) = (self.ground(doc), self.progress.held());
+        if ground.index >= held.index || self.catalog[doc].condition() == Condition::Incomplete { ground } else { held }
     }
 
     /// The newest checkpoint whose markers this document may lose.
@@ -144,7 +151,12 @@ impl Documents {
 
     /// Whether the fleet's copy has this change, even if a preview hides it.
     pub fn holds(&self, doc: DocId, ids: Span) -> bool {
-        self.have().touches(ids) || self.previews.at(doc).or(self.ahead(doc)).is_some_and(|at| at.cut.touches(ids))
+        self.have().touches(ids) || self.is_ahead_with(doc, ids)
+    }
+
+    fn is_ahead_with(&self, doc: DocId, ids: Span) -> bool {
+        let ground = self.ground(doc);
+        ground.index > self.progress.held().index && ground.cut.touches(ids)
     }
 
     /// Which copy a read gives.

@@ -94,10 +94,10 @@ impl Peer {
             Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),
             Some(ForPeer::Stable(stable)) => self.hear_stable(stable),
             Some(ForPeer::Denied(denial, read)) => self.denied = Some((denial, read)),
-            Some(ForPeer::Hold(checkpoint)) => match self.replica.hold_as_told(&mut self.env, checkpoint) {
-                Ok(()) => _ = self.forked_from.remove(&key),
-                Err(_unfit) => link.intake.reset(),
-            },
+            Some(ForPeer::Hold(checkpoint)) => {
+                self.replica.hold_as_told(&mut self.env, checkpoint);
+                self.forked_from.remove(&key);
+            }
             None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}
         }

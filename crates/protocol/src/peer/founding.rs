@@ -66,7 +66,7 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
         replica.documents.found(env, name, &document, ledger.index());
         next = next.plus(ids_of(text));
     }
-    replica.hold(env, ledger.newest().clone());
+    replica.hold_as_told(env, ledger.newest().clone());
     replica.advance_cleanup(env, &ledger);
     env.store.want_flush();
     env.store.commit()

@@ -76,7 +76,7 @@ impl Inspector<'_> {
         self.0.is_confirmed()
     }
 
-    /// The newest checkpoint that it holds in full.
+    /// The newest checkpoint that it has acknowledged.
     pub fn held(&self) -> Index {
         self.0.replica.documents.progress.held().index
     }

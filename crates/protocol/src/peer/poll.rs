@@ -129,7 +129,7 @@ impl Peer {
                 self.submissions.submit(now, &mut self.council, Purpose::Claim, claim.by, Motion::Claim(claim))
             });
 
-            let (held, lacks_in_vain) = (self.replica.documents.progress.held().index, self.lacks_in_vain());
+            let (held, lacks_in_vain) = (self.replica.documents.held_in_full(), self.lacks_in_vain());
             let is_ahead_of_ledger = lacks_in_vain && held == Index(0) && self.is_ahead_of_ledger();
             let read_in_full = self.replica.documents.read_in_full();
             let (store, have) = (&mut self.env.store, self.replica.documents.have());
@@ -176,7 +176,7 @@ impl Peer {
 
     /// It lacks part of the newest cut, and no link has anything left to carry.
     fn lacks_in_vain(&self) -> bool {
-        self.council.ledger().is_some_and(|ledger| self.replica.documents.progress.held().index < ledger.newest().index)
+        self.council.ledger().is_some_and(|ledger| self.replica.documents.held_in_full() < ledger.newest().index)
             && self.me().is_some_and(Member::is_member)
             && !self.replica.net_changes.encoder.is_busy()
             && self.links.iter().all(|link| link.freshness(&self.network).is_none() || link.is_idle())

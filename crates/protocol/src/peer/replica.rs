@@ -100,9 +100,7 @@ impl Replica {
 
     /// Holds the newest checkpoint and allows a purge, as far as that has become possible. Returns a row if one is due.
     pub(super) fn advance_cleanup(&mut self, env: &mut Env, ledger: &Ledger) -> Option<Row> {
-        if let Some(newest) = self.cleanup.acknowledger.completed(&self.documents) {
-            self.hold(env, newest);
-        }
+        self.hold_what_is_complete(env);
         // Reports come before the row, since the markers that they are read from may go once that is sent.
         let Replica { documents, reports, cleanup, .. } = self;
         if let Some(me) = documents.me().filter(|_| reports.are_owed()).and_then(|me| ledger.roster().get(me)) {
@@ -113,24 +111,17 @@ impl Replica {
         cleanup.acknowledger.take_row(documents, ledger)
     }
 
-    /// Every document holds this checkpoint.
-    pub(super) fn hold(&mut self, env: &mut Env, checkpoint: Checkpoint) {
-        let Replica { documents, reports, .. } = self;
-        if documents.progress.held().index < checkpoint.index && checkpoint.index <= documents.progress.newest().index {
-            write_off::drop_documents(env, documents, reports, checkpoint.index);
-            self.note_held(env, checkpoint);
-        }
+    /// A neighbour says that it has sent all of this checkpoint.
+    pub(super) fn hold_as_told(&mut self, env: &mut Env, checkpoint: Checkpoint) {
+        self.cleanup.acknowledger.note_told(checkpoint);
+        self.hold_what_is_complete(env);
     }
 
-    /// A neighbour says that it has sent all of this checkpoint. It may not know that some of that was dropped here
-    /// because a preview seemed to have it.
-    pub(super) fn hold_as_told(&mut self, env: &mut Env, checkpoint: Checkpoint) -> Result<(), Unfit> {
-        let documents = &self.documents;
-        if documents.previews.iter().any(|(doc, it)| it.since.max(documents.level(doc).index) < checkpoint.index) {
-            return Err(Unfit);
+    fn hold_what_is_complete(&mut self, env: &mut Env) {
+        while let Some(checkpoint) = self.cleanup.acknowledger.completed(&self.documents) {
+            write_off::drop_documents(env, &mut self.documents, &mut self.reports, checkpoint.index);
+            self.note_held(env, checkpoint);
         }
-        self.hold(env, checkpoint);
-        Ok(())
     }
 
     /// This peer proposed the write-off that made `checkpoint`, and so holds it with whatever it has.
@@ -160,6 +151,7 @@ impl Replica {
             // No further checkpoint need come to set cleanup going.
             self.cleanup.compactor.review_soon(env, &self.documents);
         }
+        self.cleanup.note_new_base();
     }
 
     /// The background work of one poll.

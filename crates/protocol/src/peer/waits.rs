@@ -149,7 +149,7 @@ impl Inspector<'_> {
             .filter(|&peer| Some(peer) != self.me() && !self.0.network.contact().contains(peer));
         reasons.extend(Some(Cause::PolicyLimit.about_peers(roster, spared)).filter(|it| !it.whom.is_empty()));
         if reasons.is_empty() || is_blocker {
-            let holds_all = documents.progress.held().index >= ledger.newest().index;
+            let holds_all = documents.held_in_full() >= ledger.newest().index;
             reasons.push(if holds_all { self.why_undecided(ledger, purged.index.0) } else { self.why_behind(ledger) });
         }
         reasons

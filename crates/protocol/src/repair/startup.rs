@@ -98,7 +98,8 @@ fn load_changes(
     let has_lost_its_cut = base.at > level && documents.catalog[doc].condition() != Condition::Incomplete;
     if is_broken || has_lost_its_cut {
         // Nothing says whether what is missing was in a cut.
-        documents.catalog.mark_incomplete(&mut env.store, doc, level.max(base.at));
+        let least = level.max(base.at).max(documents.progress.held().index);
+        documents.catalog.mark_incomplete(&mut env.store, doc, least);
     }
 
     let stranded = env.store.load_each::<Change>(Kind::Stranded.slot(doc.0));

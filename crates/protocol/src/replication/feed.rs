@@ -131,10 +131,11 @@ impl Feed {
     /// The neighbour has this base, or has been sent it.
     pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, form: Form) {
         let (whole, preview) = (self.whole_level(doc).clone(), form.is_preview());
-        if at.index > self.level(doc).index {
+        let is_newer = at.index > self.theirs.previews.get(&doc).map_or(whole.index, |known| known.at);
+        if is_newer {
             self.hiding.remove(&doc);
         }
-        if preview && at.index > self.level(doc).index {
+        if preview && is_newer {
             if self.theirs.previews.insert(doc, TheirPreview { at: at.index, whole }).is_none() {
                 self.marker_queue.push_back(doc);
             }
@@ -153,7 +154,6 @@ impl Feed {
         if held.index > self.theirs.held.index {
             self.theirs.have.merge(&held.cut);
             self.theirs.ahead.retain(|_, at| at.index > held.index);
-            self.theirs.previews.retain(|_, preview| preview.at > held.index);
             self.theirs.held = held.clone();
         }
     }
@@ -215,16 +215,13 @@ impl Feed {
 
     /// The newest checkpoint that the neighbour's copy is sure to hold, markers and all.
     pub(super) fn whole_level(&self, doc: DocId) -> &Checkpoint {
-        match self.theirs.previews.get(&doc) {
-            Some(preview) => newest([Some(&preview.whole)], &self.theirs.held),
-            None => self.level(doc),
-        }
+        self.theirs.previews.get(&doc).map_or_else(|| self.level(doc), |preview| &preview.whole)
     }
 
     /// Whether to send a newer preview of a wanted document whose present one cannot show some changes. Any newer one
     /// will do: its cut has those changes, or else it keeps the markers that they name.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
-        let is_newer = || turn.cx.docs.shown(doc).index > self.level(doc).index;
+        let is_newer = || self.theirs.previews.get(&doc).is_some_and(|it| turn.cx.docs.ground(doc).index > it.at);
         turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
     }
 

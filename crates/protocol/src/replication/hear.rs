@@ -193,19 +193,19 @@ impl Link {
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, ahead, previews, lost, partial, .. } = subscription;
+        let Subscription { serial, read, held, have, levels, previews, lost, partial, .. } = subscription;
         let held = held.map(|held| self.resolve(held)).transpose()?;
-        let (ahead, previews) = (self.resolve_all(ahead, docs)?, self.resolve_all(previews, docs)?);
+        let (levels, previews) = (self.resolve_all(levels, docs)?, self.resolve_all(previews, docs)?);
         // Of a parent's first subscription there may be two, and the first that can be read counts.
         let is_new = self.feed.as_ref().is_none_or(|feed| feed.serial != serial);
         let Some(held) = held.or_else(|| self.presumption.checkpoint().cloned()).filter(|_| is_new) else {
             return Ok(());
         };
         let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
-        theirs.ahead.extend(ahead);
+        theirs.ahead.extend(levels);
         for (doc, at) in previews {
-            let (index, base) = (at.index, theirs.ahead.insert(doc, at));
-            theirs.previews.insert(doc, TheirPreview { at: index, whole: base.unwrap_or_default() });
+            let (at, whole) = (at.index, theirs.ahead.insert(doc, at).unwrap_or_else(|| theirs.held.clone()));
+            theirs.previews.extend((whole.index < at).then_some((doc, TheirPreview { at, whole })));
         }
         for (name, least) in lost {
             theirs.lost.insert(intern(docs, &name)?, least);

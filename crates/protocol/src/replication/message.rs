@@ -108,7 +108,7 @@ pub enum Message<'a> {
     },
     /// Stands for the last large change on this link, once more.
     Repeat,
-    /// The receiver has now been sent all of this checkpoint.
+    /// The receiver has now been sent all of this checkpoint, but for the markers of its previews.
     Holds(CheckpointRef),
     /// Goes ahead of the changes that it speaks of.
     Backlog(Backlog),
@@ -154,8 +154,8 @@ pub struct Subscription {
     pub held: Option<CheckpointRef>,
     /// Coded against the held cut.
     pub have: Vec<u8>,
-    /// The documents whose bases are ahead of it, and those that have previews.
-    pub ahead: Vec<(CheckpointRef, Vec<String>)>,
+    /// The documents whose levels are ahead of it or behind it, and those that have previews.
+    pub levels: Vec<(CheckpointRef, Vec<String>)>,
     pub previews: Vec<(CheckpointRef, Vec<String>)>,
     /// The documents that only a whole base will do for, such as those whose own is damaged, and how new it must be.
     pub lost: Vec<(String, Index)>,

@@ -179,7 +179,8 @@ impl Link {
             stable: docs.stability.stable(),
             held,
             have: encode_version(docs.have(), &docs.progress.held().cut),
-            ahead: self.by_checkpoint(docs, Documents::ahead),
+            levels: self
+                .by_checkpoint(docs, |it, doc| Some(it.level(doc)).filter(|at| at.index != it.progress.held().index)),
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
             lost: lost.map(|(_, meta)| (meta.name.to_string(), meta.least_base())).collect(),
             partial: docs.partial_bases(),

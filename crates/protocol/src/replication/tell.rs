@@ -21,11 +21,10 @@ impl Feed {
         if newer {
             self.unpark();
         }
-        let indebted = !self.owed.is_empty() || !self.theirs.previews.is_empty();
-        if held.index <= self.theirs.held.index || (indebted && !newer) {
+        if held.index <= self.theirs.held.index || !(self.owed.is_empty() || newer) {
             return;
         }
-        let levels = self.owed.keys().chain(self.theirs.previews.keys()).map(|&doc| self.whole_level(doc));
+        let levels = self.owed.keys().map(|&doc| self.level(doc));
         let least = levels.fold(held, |least, level| if level.index < least.index { level } else { least }).clone();
         // From before a write-off, this peer may not even know of all the documents that the checkpoint had.
         let is_written_off = !turn.cx.docs.progress.write_offs(least.index, held.index).is_empty();

@@ -178,7 +178,10 @@ impl Feed {
             (true, false) => Priority::Normal,
             (true, true) => Priority::High,
         };
-        let change = self.net_change(doc, self.whole_level(doc), Index(level.index.0 + 1), priority, turn);
+        let beaten = self.theirs.previews.get(&doc).filter(|_| unhides).map_or(level.index, |preview| preview.at);
+        let change = self.net_change(doc, self.whole_level(doc), Index(beaten.0 + 1), priority, turn);
+        // After damage, a preview may be all that is left here, and older than what the neighbour lacks.
+        let change = change.filter(|change| !change.form.is_preview() || change.at.index > beaten);
         let is_newcomer = self.theirs.held.index == Index(0);
         let change = change.or_else(|| catch_up::missing(&turn.cx.docs, doc).filter(|_| is_newcomer));
         self.begin_base(lane, doc, change, turn)

@@ -54,7 +54,7 @@ impl Shelf {
         let ((mut env, mut replica), ledger) = (open(disk.clone(), 0, Wall::default()), found(3));
         replica.read_ledger(&mut env, &ledger, Some(ME));
         replica.documents.found(&mut env, "log", &text_by(PeerId(0), "ice"), ledger.index());
-        replica.hold(&mut env, ledger.newest().clone());
+        replica.hold_as_told(&mut env, ledger.newest().clone());
         Shelf { env, replica, ledger, disk }
     }
 

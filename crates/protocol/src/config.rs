@@ -39,8 +39,10 @@ pub struct Thresholds {
     pub replay_bytes: usize,
     /// Fewer markers than this cross any link in a moment, and are not worth a preview.
     pub preview_markers: u64,
-    /// More markers than this take megabytes. A view sheds them, and coding them is a job.
+    /// A base with more markers than this keeps all further ones in segments.
     pub many_markers: u64,
+    /// About how much of a journal makes one segment.
+    pub segment_bytes: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
     /// A base of more than this, on a thin link, goes on from where it was if its transfer is cut short.
@@ -94,7 +96,8 @@ impl Thresholds {
         replay_changes: 150,
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
-        many_markers: 250_000,
+        many_markers: 50_000,
+        segment_bytes: 512 << 10,
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
@@ -111,6 +114,7 @@ impl Thresholds {
         replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
+        segment_bytes: 120,
         piece_bytes: 40,
         resumable_bytes: 40,
         batch_bytes: 60,

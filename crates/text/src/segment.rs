@@ -81,6 +81,11 @@ impl Segment {
         wanted.is_empty() || Version::from(Vec::from_iter(present.map(|piece| piece.span))).includes(&wanted)
     }
 
+    /// The characters that it inserted and did not delete.
+    pub fn live(&self) -> Version {
+        Vec::from_iter(self.outline.pieces.iter().filter(Piece::is_live).map(|piece| piece.span)).into()
+    }
+
     /// The markers that it has kept.
     pub fn markers(&self) -> Version {
         let is_marker = |piece: &Piece| !piece.is_live() && !piece.is_gap() && !is_outside(piece);

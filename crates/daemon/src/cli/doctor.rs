@@ -135,6 +135,8 @@ fn lost(examination: &Examination) -> impl Iterator<Item = String> {
         match slot.kind {
             Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),
             Kind::Journal | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
+            Kind::Segments | Kind::Segment => "Some of the older text of a document is damaged.".into(),
+            Kind::JournalParts | Kind::JournalPart => "Some recent edits to a document are damaged.".into(),
             Kind::Metadata => format!("The name of {doc} is damaged."),
             kind => format!("Part of this peer's own records is damaged ({}).", format!("{kind:?}").to_lowercase()),
         }

@@ -7,7 +7,7 @@ use super::net_change::{Form, NetChange, Priority, Recipient};
 use super::thin::thin_out;
 use crate::change::{DocId, Index};
 use crate::cleanup::compact;
-use crate::documents::{Condition, Documents, preview};
+use crate::documents::{Condition, Documents, Keep, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -84,7 +84,7 @@ impl Encoder {
             let LargeDelta { change, bytes, .. } = self.deltas[at].done.map(|_| self.deltas.swap_remove(at))?;
             return Some(NetChange { bytes: bytes.result().into(), ..change });
         }
-        let must_wait = documents.is_large(doc, &env.thresholds) && self.is_busy();
+        let must_wait = documents.has_segments(doc) && self.is_busy();
         if must_wait && priority == Priority::Low {
             return None;
         }
@@ -99,7 +99,7 @@ impl Encoder {
         }
         let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
         let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable));
-        if !documents.is_large(doc, &env.thresholds) {
+        if !documents.has_segments(doc) {
             change.bytes = code().into();
             return Some(change);
         }
@@ -136,10 +136,11 @@ pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
 fn settled_image(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Vec<u8>> {
     let meta = &documents.catalog[doc];
     if meta.base.at > Index(0)
+        && !meta.base.has_segments()
         && meta.condition() != Condition::Incomplete
         && (meta.base.at, meta.base.purged) == (documents.level(doc).index, documents.purge_level(doc).index)
     {
-        return documents.read_base(env, doc, |bytes| Some(bytes.into_owned()));
+        return documents.read_root(env, doc, |bytes| Some(bytes.into_owned()));
     }
     Some(settled_copy(env, documents, reports, doc)?.into_snapshot_fast())
 }
@@ -150,8 +151,8 @@ fn settled_copy(env: &mut Env, documents: &mut Documents, reports: &mut Reports,
     if meta.condition() == Condition::Incomplete {
         return None;
     }
-    if !documents.is_large(doc, &env.thresholds) || meta.base.purged < documents.purge_level(doc).index {
+    if !documents.has_segments(doc) || meta.base.purged < documents.purge_level(doc).index {
         return compact(env, documents, reports, doc).and_then(|()| documents.load_base(env, doc));
     }
-    documents.copy_at(env, doc, &documents.level(doc).clone())
+    documents.copy_at(env, doc, &documents.level(doc).clone(), Keep::All)
 }

@@ -2,7 +2,7 @@
 
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Fetch, preview};
+use crate::documents::{Documents, Fetch, Keep, preview};
 use crate::env::{DocEvent, Env};
 use crate::job::Pending;
 use crate::ledger::Checkpoint;
@@ -55,7 +55,7 @@ impl Installing {
                 env.counts.bump("delta for a base that was purged further");
                 return Err(ask_for_whole_base(documents, doc));
             }
-            Form::Delta | Form::PreviewDelta => Some(documents.copy_at(env, doc, &since).ok_or(Unfit)?),
+            Form::Delta | Form::PreviewDelta => Some(documents.copy_at(env, doc, &since, Keep::All).ok_or(Unfit)?),
         };
         // A marker takes about a byte of a delta, and four of an image.
         let markers = old.as_ref().map_or(bytes.len() as u64 / 4, |old| old.markers() + bytes.len() as u64);
@@ -65,7 +65,6 @@ impl Installing {
             None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
         };
         let decoded = if markers > env.thresholds.many_markers {
-            documents.shed_views(env);
             env.effects.queue_job(markers, decode)
         } else {
             Pending::done(decode())
@@ -117,7 +116,7 @@ pub fn install_base(
     documents.replace_base(env, doc, &base, at, purged.index);
     documents.previews.remove_up_to(&mut env.store, doc, at.index);
     if documents.previews.get(doc).is_none() {
-        documents.show_base(env, doc, base);
+        documents.show_base(env, doc, Some(base));
     }
     installed
 }
@@ -141,7 +140,7 @@ fn install_preview(
     documents.catalog.create(&mut env.store, doc);
     documents.previews.save(&mut env.store, doc, &text, at, documents.level(doc).clone());
     env.counts.bump("preview");
-    documents.show_base(env, doc, text);
+    documents.show_base(env, doc, Some(text));
     documents.previews.tell_if_hiding(&mut env.effects, doc);
     Ok(())
 }

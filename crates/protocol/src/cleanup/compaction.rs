@@ -33,19 +33,10 @@ const PAUSE: Duration = Duration::from_millis(25);
 
 /// Compacts one document now. None if its base is damaged.
 pub fn compact(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<()> {
-    let base = documents.load_base(env, doc)?;
+    let root = documents.load_root(env, doc)?;
     reports.keep_survivors(&mut env.store, documents, doc, |span| documents.level(doc).cut.covers(span));
-    documents.compact(env, doc, base);
-    Some(())
-}
-
-/// Whether memory has room for a large base.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LargeBases {
-    /// One may be loaded.
-    Allowed,
-    /// A job has one already.
-    Postponed,
+    documents.compact(env, doc, root);
+    (!documents.catalog[doc].is_damaged()).then_some(())
 }
 
 /// The work that the last review found.
@@ -105,16 +96,15 @@ impl Compactor {
     fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
         let (now, level, visible) = (env.now, documents.purge_level(doc).index, documents.visible(doc));
         let Some(view) = documents.views.get(doc) else { return };
-        if view.is_idle(now) && !(view.has_shed() && view.purged.0 >= level) {
+        if view.is_idle(now) {
             return documents.views.evict(doc);
         }
-        documents.shed_view(env, doc);
         let Some(view) = documents.views.get_mut(doc) else { return };
         if view.watchers == 0 {
             view.weight = view.heap_bytes();
         }
         let is_unpurged = view.purged.0 < level && visible == Visible::Base;
-        let has_many = view.markers() * 8 > view.document.live_bytes() as u64;
+        let has_many = view.document.markers() * 8 > view.document.live_bytes() as u64;
         if is_unpurged && view.purging.is_none() && (has_many || now - view.purged.1 >= patience) {
             (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));
             self.to_purge.push(doc);
@@ -124,21 +114,17 @@ impl Compactor {
     }
 
     /// Does some of the listed work, if that is due.
-    pub fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports, large: LargeBases) {
+    pub fn step(&mut self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         if self.step_at > env.now {
             return;
         }
         let mut spent = 0;
         while spent < STEP_BYTES {
-            // A view that has shed its markers is built again, which is quick once its base has been purged.
-            let shed = self.to_purge.last().filter(|&&doc| documents.views.has_shed(doc));
-            if let Some(at) = shed.and_then(|shed| self.to_compact.iter().position(|doc| doc == shed)) {
-                let doc = self.to_compact.swap_remove(at);
-                spent += self.compact(env, documents, reports, doc, large);
-            } else if let Some(doc) = self.to_purge.pop() {
+            if let Some(doc) = self.to_purge.pop() {
                 spent += self.purge_view(env, documents, doc);
             } else if let Some(doc) = self.to_compact.pop() {
-                spent += self.compact(env, documents, reports, doc, large);
+                spent += 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
+                compact(env, documents, reports, doc);
             } else {
                 if std::mem::take(&mut self.flush_after) {
                     env.store.want_thorough_flush();
@@ -151,37 +137,16 @@ impl Compactor {
     }
 
     /// Returns the work done, in bytes.
-    fn compact(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        doc: DocId,
-        large: LargeBases,
-    ) -> u64 {
-        if large == LargeBases::Postponed && documents.is_large(doc, &env.thresholds) {
-            self.review_later(env.now);
-            return 0;
-        }
-        let work = 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
-        compact(env, documents, reports, doc);
-        work
-    }
-
-    /// Returns the work done, in bytes.
     fn purge_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId) -> u64 {
         let stable = documents.purge_level(doc).clone();
         let Some(view) = documents.views.get_mut(doc) else { return 0 };
         let Some(mut cursor) = view.purging.take() else { return 0 };
-        let (markers, bytes) = (view.markers(), view.document.live_bytes() as u64);
-        if view.has_shed() {
-            // It no longer knows which deletes made its markers. If the base is damaged, the repair will replace it.
-            let _same_text = documents.make_view_whole(env, doc);
-        } else if !view.document.purge_some(&stable.cut, &mut cursor, STEP_RUNS) {
+        let (markers, bytes) = (view.document.markers(), view.document.live_bytes() as u64);
+        if !view.document.purge_some(&stable.cut, &mut cursor, STEP_RUNS) {
             view.purging = Some(cursor);
             self.to_purge.push(doc);
         }
-        if documents.views.get(doc).is_some_and(|view| view.markers() < markers) {
+        if documents.views.get(doc).is_some_and(|view| view.document.markers() < markers) {
             env.effects
                 .observe(|| Observation::Discarded { doc: documents.name(doc).clone(), checkpoint: stable.index });
         }
@@ -205,8 +170,12 @@ fn is_quiet(documents: &Documents) -> bool {
 /// Whether a compaction is worth its cost even under load.
 fn pays(env: &Env, documents: &Documents, meta: &Metadata) -> bool {
     let (base, journal, progress) = (&meta.base, &meta.journal, &documents.progress);
-    let has_outgrown = journal.bytes > env.thresholds.journal_bytes.max(base.bytes / REPLAY_COST);
+    let enough = match base.oldest_segment {
+        Some(_) => env.thresholds.segment_bytes,
+        None => env.thresholds.journal_bytes.max(base.bytes / REPLAY_COST).min(env.thresholds.segment_bytes),
+    };
+    let can_purge = base.purged < progress.purged().index && base.oldest_segment <= Some(progress.purged().index);
     let has_many = (base.markers + journal.deleted) * 2 > base.live_bytes.max(4096);
     let is_overdue = env.now - meta.dirty_since > if has_many { MANY_MARKERS_WAIT } else { FEW_MARKERS_WAIT };
-    (has_outgrown && base.at < progress.held().index) || (is_overdue && base.purged < progress.purged().index)
+    (journal.bytes > enough && base.at < progress.held().index) || (is_overdue && can_purge)
 }

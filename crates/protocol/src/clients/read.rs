@@ -44,8 +44,7 @@ pub fn listing(env: &mut Env, documents: &mut Documents, doc: DocId) -> Listing 
         _ if meta.is_clean() && documents.visible(doc) == Visible::Base => of_base,
         Some(it) if it.revision == revision && (it.purged == purged || it.markers == 0) => (it.live_bytes, it.markers),
         _ => {
-            let shed = documents.views.get(doc).map(|view| view.shed.markers);
-            let measure = |text: &Document| (text.live_bytes() as u64, text.markers() + shed.unwrap_or(0));
+            let measure = |text: &Document| (text.live_bytes() as u64, text.markers() + text.dropped_markers());
             let (live_bytes, markers) = look_at(env, documents, doc, measure).unwrap_or(of_base);
             let measured = Measurement { revision, purged, live_bytes, markers };
             documents.catalog[doc].measured = documents.views.get(doc).is_none().then_some(measured);

@@ -13,8 +13,17 @@ use std::ops;
 use std::sync::Arc;
 
 /// The kinds of slot that are numbered by document.
-pub const DOCUMENT_SLOTS: [Kind; 7] =
-    [Kind::Metadata, Kind::Base, Kind::Journal, Kind::Preview, Kind::Stranded, Kind::OldCopy, Kind::Unreported];
+pub const DOCUMENT_SLOTS: [Kind; 9] = [
+    Kind::Metadata,
+    Kind::Base,
+    Kind::Segments,
+    Kind::Journal,
+    Kind::JournalParts,
+    Kind::Preview,
+    Kind::Stranded,
+    Kind::OldCopy,
+    Kind::Unreported,
+];
 
 /// Whether a document is there, and can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +62,15 @@ pub struct BaseInfo {
     pub live_bytes: u64,
     /// Deleted characters that it still keeps.
     pub markers: u64,
+    /// Only if it has segments: the checkpoint that must be stable before any of its markers can go.
+    pub oldest_segment: Option<Index>,
+}
+
+impl BaseInfo {
+    /// Whether its snapshot is only the root, and the rest is in [`Segments`](super::Segments).
+    pub fn has_segments(&self) -> bool {
+        self.oldest_segment.is_some()
+    }
 }
 
 /// The size of a document that has no view, kept so that a listing need not load it again.
@@ -233,6 +251,15 @@ impl Catalog {
         self.save(store, doc);
     }
 
+    /// The caller saves it.
+    pub(super) fn set_base(&mut self, now: Time, doc: DocId, base: BaseInfo) {
+        let meta = &mut self[doc];
+        if base.purged > meta.base.purged {
+            meta.dirty_since = now;
+        }
+        meta.base = base;
+    }
+
     /// Its base cannot be read, so the neighbours are asked for one.
     pub(super) fn mark_damaged(&mut self, env: &mut Env, doc: DocId) {
         assert!(self[doc].exists(), "only a document that exists has a base");
@@ -259,6 +286,10 @@ impl Catalog {
 
     fn save(&self, store: &mut Store, doc: DocId) {
         store.put(Kind::Metadata.slot(doc.0), &self[doc].encode());
+        if self[doc].base.has_segments() {
+            // They are not in the log.
+            store.want_flush();
+        }
     }
 
     pub(super) fn check_invariants(&self) {

@@ -3,6 +3,7 @@
 //! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
 
 use super::journal::{self, Block};
+use super::manifest::{Keep, Query};
 use super::state::Documents;
 use super::streams::Fate;
 use crate::api::{Observation, Rejection, Revision};
@@ -71,9 +72,9 @@ impl Documents {
         // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
         let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
-        if stranded && self.views.has_shed(doc) {
+        if stranded && !self.shows_old_copy(doc) && self.view(env, doc)?.document.is_thin() {
             // It is about to become the old copy.
-            self.make_view_whole(env, doc)?;
+            self.widen_view(env, doc, Keep::All).ok_or(Rejection::Damaged)?;
         }
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
@@ -126,17 +127,37 @@ impl Documents {
         }
         self.index_change(env.now, doc, change, &record);
         self.observe_growth(env, doc);
+        if self.catalog[doc].journal.is_due_for_sealing(&env.thresholds) {
+            self.to_seal.insert(doc);
+        }
         if entry.capacity() < KEPT_BUFFER_BYTES {
             self.buffers = [edits, entry];
         }
     }
 
+    /// Seals the newest changes of each journal in which they have become many.
+    pub fn seal_journals(&mut self, env: &mut Env) {
+        for doc in std::mem::take(&mut self.to_seal) {
+            if self.catalog[doc].journal.is_due_for_sealing(&env.thresholds) {
+                env.counts.bump("part of a journal sealed");
+                journal::seal(&mut env.store, doc, self.me, &mut self.catalog[doc].journal);
+                // That makes its summaries now, so that no later turn has to make days' worth.
+                journal::net_change(&mut env.store, doc, Query::everything(Keep::Named));
+                self.refresh_thin_view(env, doc);
+            }
+        }
+    }
+
     /// At a start, takes stock of a journal as far as its first hole.
     pub fn index_journal(&mut self, env: &mut Env, doc: DocId) -> Result<(), Damaged> {
-        journal::scan_to_a_hole(&mut env.store, doc, |record| {
+        let index = |record: EncodedChange| {
             record.read().iter().for_each(|change| self.index_change(env.now, doc, change, &record));
             true
-        })
+        };
+        journal::scan_to_a_hole(&mut env.store, doc, |_| true, index)?;
+        let parts = journal::parts(&mut env.store, doc)?;
+        self.catalog[doc].journal.sealed_bytes = parts.parts().iter().map(|part| part.info.bytes).sum();
+        Ok(())
     }
 
     fn index_change(&mut self, now: Time, doc: DocId, change: &Change, record: &EncodedChange) {
@@ -151,7 +172,7 @@ impl Documents {
     /// Takes these changes out of the journal. The caller sees to the inventory and the view, and must ask the store for a
     /// flush: this journal may rest on a compaction that is not in the log.
     pub fn strike(&mut self, store: &mut Store, doc: DocId, ids: &Version) {
-        let (entries, journal) = journal::split(store, doc, self.me, ids, drop);
+        let (entries, journal) = journal::split(store, doc, self.me, ids, |_, _| {});
         store.put_entries(Kind::Journal.slot(doc.0), entries);
         self.catalog[doc].journal = journal;
     }

@@ -1,12 +1,20 @@
 //! Keeping views in step with the store, and telling their watchers.
 
+use super::manifest::Keep;
 use super::preview;
-use super::state::Documents;
+use super::state::{Documents, Visible};
 use super::view::{View, ViewState};
 use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
 use crate::env::Env;
-use driftline_text::{Document, Span, Splice};
+use driftline_text::{Document, Error, Span, Splice};
+
+/// Why a view is made again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    NewerBase,
+    Other,
+}
 
 impl Documents {
     /// Builds it if need be, which may evict others.
@@ -14,8 +22,7 @@ impl Documents {
         if self.views.get(doc).is_none() {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
             let view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
-            // One that is about to shed most of its weight need not crowd out the rest.
-            self.views.make_room_for(if view.markers() > env.thresholds.many_markers { 0 } else { view.weight });
+            self.views.make_room_for(view.weight);
             self.views.insert(doc, Box::new(view));
             self.views.review_later(env.now);
         }
@@ -28,7 +35,6 @@ impl Documents {
     pub fn unwatch(&mut self, env: &mut Env, doc: DocId) -> bool {
         let Some(view) = self.views.get_mut(doc).filter(|view| view.watchers > 0) else { return false };
         view.watchers -= 1;
-        self.shed_view(env, doc);
         self.views.make_room_for(0);
         self.views.review_later(env.now);
         true
@@ -43,7 +49,7 @@ impl Documents {
         let mut splices = Vec::new();
         match (self.views.get_mut(doc), self.previews.get_mut(doc)) {
             (Some(view), _) if view.state == ViewState::Frozen => {}
-            (Some(view), _) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
+            (Some(view), None) if view.document.is_thin() => splices = self.show_on_thin_view(env, doc, change),
             (Some(view), None) => {
                 for edit in &change.edits {
                     let _garbage = view.document.apply_reporting(edit, &mut splices);
@@ -62,36 +68,45 @@ impl Documents {
         self.announce(env, doc, splices, Some(change.span()), None);
     }
 
-    fn show_on_shed_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
-        let (mut splices, view) = (Vec::new(), self.views.get_mut(doc).expect("it has shed"));
-        for edit in &change.edits {
-            if view.document.has_names_of(edit) {
-                let _garbage = view.document.apply_reporting(edit, &mut splices);
-                continue;
-            }
-            if view.is_idle(env.now) {
-                self.views.evict(doc);
-            } else if let Ok(rest) = self.make_view_whole(env, doc) {
-                splices.extend(rest);
-            } else if let Some(view) = self.views.get_mut(doc) {
-                view.state = ViewState::Frozen;
-            }
-            break;
+    fn show_on_thin_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
+        let (mut splices, view) = (Vec::new(), self.views.get_mut(doc).expect("it has a view"));
+        let lacks_anchor =
+            |edit| matches!(view.document.apply_reporting(edit, &mut splices), Err(Error::UnknownAnchor(_)));
+        if change.edits.iter().any(lacks_anchor) {
+            // More are likely to follow from the same absence.
+            env.counts.bump("view widened for a late edit");
+            let seen = self.seen_at(env, doc, change.basis);
+            splices.extend(self.widen_view(env, doc, Keep::Also(&seen)).into_iter().flatten());
         }
         splices
     }
 
-    /// Builds a view that has shed its markers again, from base and journal. Returns what that does to its text.
-    pub fn make_view_whole(&mut self, env: &mut Env, doc: DocId) -> Result<Vec<Splice>, Rejection> {
-        let whole = self.fleet_copy(env, doc).ok_or(Rejection::Damaged)?;
-        env.counts.bump("view made whole");
-        Ok(self.views.get_mut(doc).map(|view| view.replace(whole)).unwrap_or_default())
+    /// Makes the view again, with other markers. Returns what that does to its text, or None if the base is damaged.
+    pub(super) fn widen_view(&mut self, env: &mut Env, doc: DocId, keep: Keep) -> Option<Vec<Splice>> {
+        let (copy, view) = (self.copy(env, doc, keep), self.views.get_mut(doc)?);
+        if copy.is_none() {
+            view.state = ViewState::Frozen;
+        }
+        Some(view.replace(copy?))
     }
 
-    /// Puts a base or a preview that has just been saved before the user.
-    pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Document) {
+    /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.
+    pub(super) fn refresh_thin_view(&mut self, env: &mut Env, doc: DocId) {
+        let may_be_thin = |view: &View| self.has_summaries(doc) || view.document.is_thin();
+        let is_due = |view: &View| view.state == ViewState::Live && may_be_thin(view);
+        if self.visible(doc) == Visible::Base
+            && self.views.get(doc).is_some_and(is_due)
+            && let Some((copy, view)) = self.copy(env, doc, Keep::Named).zip(self.views.get_mut(doc))
+        {
+            let _same_text = view.replace(copy);
+        }
+    }
+
+    /// Puts a base or a preview that has just been saved before the user. `base` spares loading it.
+    pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Option<Document>) {
         if !self.shows_old_copy(doc) {
-            self.replace_view(env, doc, Some(base));
+            let is_of_use = self.previews.get(doc).is_some() || !self.has_summaries(doc);
+            self.replace_view(env, doc, Cause::NewerBase, base.filter(|_| is_of_use));
         }
         self.stranded.disturb(doc);
         self.observe_growth(env, doc);
@@ -99,20 +114,17 @@ impl Documents {
 
     /// Must follow any other change to the visible copy, such as a withdrawal.
     pub fn rebuild_view(&mut self, env: &mut Env, doc: DocId) {
-        self.replace_view(env, doc, None);
+        self.replace_view(env, doc, Cause::Other, None);
     }
 
-    fn replace_view(&mut self, env: &mut Env, doc: DocId, newer_base: Option<Document>) {
+    fn replace_view(&mut self, env: &mut Env, doc: DocId, cause: Cause, newer_base: Option<Document>) {
         // A newer base only adds edits, unless it passes a write-off or the view has missed a withdrawal while it was frozen.
         // Any other replacement may have withdrawn, moved or hidden some.
         let was_frozen = self.views.get(doc).is_some_and(|view| view.state == ViewState::Frozen);
         let write_offs = self.progress.write_offs(self.progress.held().index, self.progress.newest().index);
-        let may_reorder = newer_base.is_none() || was_frozen || !write_offs.is_empty();
+        let may_reorder = cause == Cause::Other || was_frozen || !write_offs.is_empty();
         let is_preview = self.previews.get(doc).is_some();
         let (mut splices, from) = (Vec::new(), self.catalog[doc].revision);
-        if self.views.get(doc).is_some_and(|view| view.has_shed() && view.is_idle(env.now)) {
-            self.views.evict(doc);
-        }
         // The markers may differ though the text, and so the revision, does not.
         self.catalog[doc].measured = None;
         if let Some(mut view) = self.views.take(doc) {
@@ -130,7 +142,6 @@ impl Documents {
             }
             splices = view.replace(document);
             self.views.insert(doc, view);
-            self.shed_view(env, doc);
             if splices.is_empty() {
                 return;
             }

@@ -1,14 +1,20 @@
 //! A document's changes since its base, in the order that they arrived, which is a causal one.
 //!
-//! While no checkpoint comes nothing is compacted, so a journal can be days long. It is always read a part at a time.
+//! While no checkpoint comes nothing is compacted, so a journal can be days long. Its older changes are then *sealed* into
+//! parts, which a [`Manifest`] lists, and only the newest are in the slot that is appended to. So it is always read and
+//! written a part at a time, and the parts that do not matter are skipped.
+//!
 //! Damage that a running peer meets here fails its next commit, and the start that follows mends it.
 
-use crate::change::{Change, DocId};
+use super::manifest::{Manifest, PartInfo, Query};
+use crate::change::{Change, DocId, Index};
 use crate::codec::{EncodedChange, JournalReader, JournalWriter, read_change};
+use crate::config::Thresholds;
 use crate::identity::PeerId;
-use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Store};
-use driftline_text::{Edit, Id, Span, Version};
-use rustc_hash::FxHashSet;
+use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Slot, Store};
+use driftline_text::{Edit, Id, Segment, Span, Version};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 /// A change may name far more characters than any document has. The count stops here, so that sums of it cannot overflow.
 const MOST_DELETED: u64 = 1 << 40;
@@ -18,6 +24,8 @@ const MOST_DELETED: u64 = 1 << 40;
 pub struct Journal {
     /// What its changes would take as records. That says what a replay costs better than its length on disk does.
     pub bytes: u64,
+    /// How many of those are in sealed parts.
+    pub sealed_bytes: u64,
     /// Characters that its changes delete.
     pub deleted: u64,
     /// The last id of each stream in it, the most recent last. Whoever holds these holds all of it.
@@ -30,6 +38,16 @@ impl Journal {
     /// Whether it has no change.
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty()
+    }
+
+    /// Whether any of its changes are sealed.
+    pub fn has_parts(&self) -> bool {
+        self.sealed_bytes > 0
+    }
+
+    /// While checkpoints come, a compaction is due first.
+    pub(super) fn is_due_for_sealing(&self, thresholds: &Thresholds) -> bool {
+        self.bytes - self.sealed_bytes > thresholds.segment_bytes * 3 / 2
     }
 
     /// Whether it has a change that is not `known`.
@@ -45,7 +63,17 @@ impl Journal {
                     targets.iter().fold(self.deleted, |sum, target| sum.saturating_add(target.len).min(MOST_DELETED));
             }
         }
-        let tip = record.span.start.plus(record.span.len - 1);
+        self.note_tip(record.span);
+    }
+
+    fn note_part(&mut self, part: &Sealed) {
+        (self.bytes, self.sealed_bytes) = (self.bytes + part.bytes, self.sealed_bytes + part.bytes);
+        self.deleted = (self.deleted + part.deleted).min(MOST_DELETED);
+        part.ids.spans().for_each(|span| self.note_tip(span));
+    }
+
+    fn note_tip(&mut self, span: Span) {
+        let tip = span.start.plus(span.len - 1);
         if let Some(at) = self.tips.iter().rposition(|old| old.stream == tip.stream) {
             self.tips.remove(at);
         }
@@ -64,7 +92,8 @@ impl Journal {
         // Usually only the last few streams have any, and this spares looking up the rest.
         let streams: FxHashSet<_> = self.tips.iter().filter(|&&tip| !known(tip)).map(|tip| tip.stream).collect();
         let mut replay = Replay { records: Vec::new(), taken: 0, settled: 0, is_complete: true };
-        scan_while(store, doc, |record| {
+        let is_news = |part: &Sealed| !part.ids.spans().all(|span| known(span.start.plus(span.len - 1)));
+        scan_while(store, doc, is_news, |record| {
             let span = record.span;
             if streams.contains(&span.start.stream) && !known(span.start) {
                 replay.is_complete = replay.records.len() < most_bytes;
@@ -104,6 +133,32 @@ impl Replay {
     }
 }
 
+/// What is known of a sealed part without reading it.
+#[derive(Serialize, Deserialize)]
+pub struct Sealed {
+    /// One range for each stream, from its first change here to its last.
+    pub ids: Version,
+    /// The oldest of its changes' bases.
+    pub basis: Index,
+    pub(super) bytes: u64,
+    deleted: u64,
+}
+
+impl PartInfo for Sealed {
+    const KIND: Kind = Kind::JournalPart;
+
+    fn read(store: &mut Store, slot: Slot, query: Query) -> Result<Segment, Damaged> {
+        let mut edits = Vec::new();
+        scan_slot(store, slot, |record| {
+            if query.known.is_none_or(|it| !it.covers(record.span)) && query.within.is_none_or(|it| it.covers(record.span)) {
+                edits.extend(record.read().into_iter().flat_map(|change| change.edits));
+            }
+            true
+        })?;
+        Ok(Segment::of(edits.iter()))
+    }
+}
+
 /// All of a journal's changes. Decoded, they take five times the room.
 pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
     let mut changes = Vec::new();
@@ -112,8 +167,19 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
 }
 
 /// Decodes the changes that are `wanted`, one at a time.
-pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, mut visit: impl FnMut(Change)) {
-    scan_while(store, doc, |record| {
+pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, visit: impl FnMut(Change)) {
+    for_each_in(store, doc, |_| true, wanted, visit);
+}
+
+/// The same, but of the sealed parts it reads only those that `matter`.
+pub fn for_each_in(
+    store: &mut Store,
+    doc: DocId,
+    matter: impl Fn(&Sealed) -> bool,
+    wanted: impl Fn(Span) -> bool,
+    mut visit: impl FnMut(Change),
+) {
+    scan_while(store, doc, matter, |record| {
         if wanted(record.span) {
             record.read().into_iter().for_each(&mut visit);
         }
@@ -121,31 +187,84 @@ pub fn for_each(store: &mut Store, doc: DocId, wanted: impl Fn(Span) -> bool, mu
     });
 }
 
-/// Hands `take` the changes inside `ids`. Returns the others, encoded and summed up, and writes nothing.
+/// The net change of what `query` takes of a journal. Its newest changes keep all their markers.
+pub(super) fn net_change(store: &mut Store, doc: DocId, query: Query) -> Segment {
+    let mut net_change = || {
+        let (newest, mut parts) = (Sealed::read(store, Kind::Journal.slot(doc.0), query)?, parts(store, doc)?);
+        let older = parts.net_change(store, 0..parts.parts().len(), &newest.anchors(), query)?;
+        if parts.has_grown {
+            save_parts(store, doc, &parts);
+        }
+        Ok(older.then(newest))
+    };
+    net_change().unwrap_or_else(|Damaged| fail(store, doc))
+}
+
+/// Hands `take` the changes inside `ids`, a part at a time, and takes them out of the sealed parts.
+///
+/// Returns what is left of the newest changes, for the caller to write, and the sums of all that is left.
 pub(super) fn split(
     store: &mut Store,
     doc: DocId,
     me: Option<PeerId>,
     ids: &Version,
-    mut take: impl FnMut(Change),
+    mut take: impl FnMut(&mut Store, Vec<Change>),
 ) -> (Entries, Journal) {
-    let (mut entries, mut journal, mut writer) = (Entries::default(), Journal::default(), JournalWriter::default());
-    let mut entry = Vec::new();
-    scan_while(store, doc, |record| {
-        match record.read() {
-            Ok(change) if ids.covers(record.span) => take(change),
-            Ok(change) => {
-                match encode(&mut writer, &mut entry, &record, me) {
-                    Block::Own => entries.push(&entry),
-                    Block::Shared => entries.push_packed(&entry),
+    let mut split = || {
+        let (mut parts, mut journal, mut at) = (parts(store, doc)?, Journal::default(), 0);
+        let had_parts = !parts.parts().is_empty();
+        while let Some(part) = parts.parts().get(at) {
+            if ids.overlaps(&part.info.ids) {
+                let (slot, mut rest) = (part.slot(), Rewritten::default());
+                let taken = rest.split(store, slot, me, ids)?;
+                if !taken.is_empty() {
+                    take(store, taken);
+                    if rest.journal.is_empty() {
+                        parts.remove(store, at..at + 1);
+                        continue;
+                    }
+                    parts.replace(store, at, rest.sealed());
+                    store.rearrange(slot, rest.entries);
                 }
-                journal.note(&change, &record);
             }
-            Err(_garbage) => {}
+            journal.note_part(&parts.parts()[at].info);
+            at += 1;
         }
-        true
-    });
-    (entries, journal)
+        if had_parts {
+            save_parts(store, doc, &parts);
+        }
+        let mut rest = Rewritten { journal, ..Rewritten::default() };
+        let taken = rest.split(store, Kind::Journal.slot(doc.0), me, ids)?;
+        if !taken.is_empty() {
+            take(store, taken);
+        }
+        Ok((rest.entries, rest.journal))
+    };
+    split().unwrap_or_else(|Damaged| fail(store, doc))
+}
+
+/// Makes the newest changes a sealed part. That changes no meaning, so it bypasses the store's log.
+pub(super) fn seal(store: &mut Store, doc: DocId, me: Option<PeerId>, journal: &mut Journal) {
+    let (newest, mut all) = (Kind::Journal.slot(doc.0), Rewritten::default());
+    let Ok(mut parts) = all.split(store, newest, me, &Version::default()).and_then(|_| parts(store, doc)) else {
+        return fail(store, doc);
+    };
+    let slot = store.unused_slot(Kind::JournalPart);
+    parts.push(slot, all.sealed());
+    store.rearrange(slot, all.entries);
+    store.rearrange(newest, Entries::default());
+    save_parts(store, doc, &parts);
+    (journal.sealed_bytes, journal.writer) = (journal.bytes, JournalWriter::default());
+}
+
+/// Writes to the log what [`split`] has left of the newest changes. If there were sealed parts, the caller must ask the
+/// store for a flush.
+pub(super) fn put(store: &mut Store, doc: DocId, entries: Entries, journal: &Journal) {
+    store.put_large(Kind::Journal.slot(doc.0), entries);
+    if !journal.has_parts() {
+        // A crash may undo the compaction that took the last of them.
+        delete_parts(store, doc);
+    }
 }
 
 /// Writes a damaged journal again, as these changes, which its [`Journal`] must sum up already.
@@ -156,7 +275,73 @@ pub fn rewrite(store: &mut Store, doc: DocId, changes: impl Iterator<Item = Chan
         JournalWriter::write_alone(&mut entry, &EncodedChange::of(&change, &mut edits));
         entries.push(&entry);
     }
-    store.put_large(Kind::Journal.slot(doc.0), entries);
+    put(store, doc, entries, &Journal::default());
+}
+
+/// Deletes a journal's sealed parts, if it has any.
+pub fn delete_parts(store: &mut Store, doc: DocId) {
+    parts(store, doc).iter().flat_map(Manifest::slots).for_each(|slot| store.forget(slot));
+    store.delete(Kind::JournalParts.slot(doc.0));
+}
+
+/// The slots that a journal's changes lie in, oldest first, with an error in place of any that cannot be found.
+pub fn slots(store: &mut Store, doc: DocId) -> Vec<Result<Slot, Damaged>> {
+    let sealed = parts(store, doc).map(|parts| parts.parts().iter().map(|part| Ok(part.slot())).collect());
+    let mut slots: Vec<_> = sealed.unwrap_or_else(|damaged| vec![Err(damaged)]);
+    slots.push(Ok(Kind::Journal.slot(doc.0)));
+    slots
+}
+
+pub(super) fn parts(store: &mut Store, doc: DocId) -> Result<Manifest<Sealed>, Damaged> {
+    store.try_load(Kind::JournalParts.slot(doc.0)).map(Option::unwrap_or_default)
+}
+
+pub(super) fn save_parts(store: &mut Store, doc: DocId, parts: &Manifest<Sealed>) {
+    match parts.parts() {
+        [] => store.forget(Kind::JournalParts.slot(doc.0)),
+        _ => store.rearrange(Kind::JournalParts.slot(doc.0), store::encode(parts)),
+    }
+}
+
+/// Changes that are being written again.
+#[derive(Default)]
+struct Rewritten {
+    entries: Entries,
+    journal: Journal,
+    /// Each stream's first counter.
+    firsts: FxHashMap<driftline_text::StreamId, u64>,
+    oldest_basis: Option<Index>,
+}
+
+impl Rewritten {
+    /// Adds the changes in `slot` that are outside `ids`, and returns the others.
+    fn split(&mut self, store: &mut Store, slot: Slot, me: Option<PeerId>, ids: &Version) -> Result<Vec<Change>, Damaged> {
+        let (mut taken, mut entry, mut writer) = (Vec::new(), Vec::new(), JournalWriter::default());
+        scan_slot(store, slot, |record| {
+            match record.read() {
+                Ok(change) if ids.covers(record.span) => taken.push(change),
+                Ok(change) => {
+                    match encode(&mut writer, &mut entry, &record, me) {
+                        Block::Own => self.entries.push(&entry),
+                        Block::Shared => self.entries.push_packed(&entry),
+                    }
+                    self.journal.note(&change, &record);
+                    self.firsts.entry(record.span.start.stream).or_insert(record.span.start.counter);
+                    self.oldest_basis = Some(self.oldest_basis.map_or(record.basis, |it| it.min(record.basis)));
+                }
+                Err(_garbage) => {}
+            }
+            true
+        })?;
+        Ok(taken)
+    }
+
+    fn sealed(&self) -> Sealed {
+        let Journal { bytes, deleted, tips, .. } = &self.journal;
+        let range = |tip: &Id| Span::new(tip.stream, self.firsts[&tip.stream].min(tip.counter)..tip.counter + 1);
+        let (ids, basis) = (tips.iter().map(range).collect(), self.oldest_basis.unwrap_or_default());
+        Sealed { ids, basis, bytes: *bytes, deleted: *deleted }
+    }
 }
 
 /// Whether an encoded change needs a checksummed block of the store to itself.
@@ -182,30 +367,46 @@ pub(super) fn encode(
     }
 }
 
-fn scan_while(store: &mut Store, doc: DocId, visit: impl FnMut(EncodedChange) -> bool) {
-    if scan_to_a_hole(store, doc, visit).is_err() {
-        store.fail(store::damaged(Kind::Journal.slot(doc.0)))
-    }
+fn fail<T: Default>(store: &mut Store, doc: DocId) -> T {
+    store.fail(store::damaged(Kind::Journal.slot(doc.0)))
 }
 
-/// Visits each change, still encoded, for as long as `visit` returns true.
+fn scan_while(store: &mut Store, doc: DocId, matter: impl Fn(&Sealed) -> bool, visit: impl FnMut(EncodedChange) -> bool) {
+    scan_to_a_hole(store, doc, matter, visit).unwrap_or_else(|Damaged| fail(store, doc));
+}
+
+/// Visits each change, still encoded, for as long as `visit` returns true. It skips the sealed parts that do not `matter`.
 pub(super) fn scan_to_a_hole(
     store: &mut Store,
     doc: DocId,
+    matter: impl Fn(&Sealed) -> bool,
     mut visit: impl FnMut(EncodedChange) -> bool,
 ) -> Result<(), Damaged> {
-    let (slot, mut cursor) = (Kind::Journal.slot(doc.0), Cursor::default());
+    let parts = parts(store, doc)?;
+    let sealed = parts.parts().iter().filter(|part| matter(&part.info)).map(|part| part.slot());
+    for slot in sealed.chain([Kind::Journal.slot(doc.0)]) {
+        if !scan_slot(store, slot, &mut visit)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether it got to the end.
+fn scan_slot(store: &mut Store, slot: Slot, mut visit: impl FnMut(EncodedChange) -> bool) -> Result<bool, Damaged> {
+    // A sealed part that is empty has vanished.
+    let (mut cursor, mut is_missing) = (Cursor::default(), slot.kind == Kind::JournalPart);
     let (mut reader, mut bytes) = (JournalReader::default(), Vec::new());
     loop {
         match store.read_part(slot, &mut cursor, &mut bytes) {
-            Part::Entries => {}
-            Part::Hole => return Err(Damaged),
-            Part::End => return Ok(()),
+            Part::Entries => is_missing = false,
+            Part::End if !is_missing => return Ok(true),
+            Part::Hole | Part::End => return Err(Damaged),
         }
         let mut rest = &bytes[..];
         while !rest.is_empty() {
             if !visit(reader.take(&mut rest).ok().flatten().ok_or(Damaged)?) {
-                return Ok(());
+                return Ok(false);
             }
         }
         bytes.clear();

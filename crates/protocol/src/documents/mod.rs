@@ -14,6 +14,7 @@
 //! |---|---|
 //! | `catalog`, `dates` | Each document's name and condition, what is known of its base, and when it was edited |
 //! | `journal`, `inventory` | The changes since each base, and the set of all ids held |
+//! | `segments`, `manifest` | A base with many markers, and the summaries that spare reading it, or a long journal |
 //! | `progress`, `stability` | How far the ledger is read, and the checkpoints that are held, purged and stable |
 //! | `view`, `history` | The cache of open documents, and how each one's text has moved lately |
 //! | `preview`, `stranded` | What is shown in place of base and journal |
@@ -35,9 +36,11 @@ mod history;
 mod invariants;
 mod inventory;
 pub mod journal;
+mod manifest;
 pub mod preview;
 mod progress;
 mod renames;
+mod segments;
 mod stability;
 mod state;
 pub mod stranded;
@@ -47,6 +50,8 @@ mod view;
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::Arrival;
 pub use history::Shift;
+pub use manifest::Keep;
+pub use segments::{SegmentInfo, Segments, StagedSegment, StoredSegment, WholeRoot};
 pub use progress::Progress;
 pub use state::{Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

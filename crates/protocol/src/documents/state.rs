@@ -11,12 +11,12 @@ use super::stranded::Stranded;
 use super::streams::Streams;
 use super::view::Views;
 use crate::change::{DocId, Index};
-use crate::config::Thresholds;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::store::Store;
 use driftline_text::{Span, Version};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What a user sees of a document.
@@ -54,6 +54,8 @@ pub struct Documents {
     pub renames: Renames,
     /// The documents to fetch and send first.
     pub demand: Demand,
+    /// The journals that may be due for sealing.
+    pub(super) to_seal: BTreeSet<DocId>,
     /// Spares two allocations for each change journalled.
     pub(super) buffers: [Vec<u8>; 2],
 }
@@ -75,6 +77,7 @@ impl Documents {
             streams: Streams::default(),
             renames: Renames::default(),
             demand: Demand::default(),
+            to_seal: BTreeSet::new(),
             buffers: Default::default(),
         }
     }
@@ -144,9 +147,14 @@ impl Documents {
         self.is_whole(doc) && self.level(doc).index >= self.stability.stable()
     }
 
-    /// Whether its base takes megabytes to load.
-    pub fn is_large(&self, doc: DocId, thresholds: &Thresholds) -> bool {
-        self.catalog[doc].base.markers > thresholds.many_markers
+    /// Whether its base has too many markers to be loaded whole.
+    pub fn has_segments(&self, doc: DocId) -> bool {
+        self.catalog[doc].base.has_segments()
+    }
+
+    /// Whether its copies are made from summaries, and so may be thin.
+    pub fn has_summaries(&self, doc: DocId) -> bool {
+        self.has_segments(doc) || self.catalog[doc].journal.has_parts()
     }
 
     /// Whether the fleet's copy has this change, even if a preview hides it.

@@ -1,8 +1,7 @@
 //! The cache of documents that someone is reading or editing. A watched view is never evicted.
 //!
-//! While a member is away nothing can be purged, and in three days a busy document gathers tens of megabytes of markers.
-//! The base keeps them all. Its view *sheds* them, and is built again whole if a change names one. Such a view is small,
-//! and takes a pass through every marker to make, so it is kept even when nobody is using it.
+//! While a member is away nothing can be purged, and a busy document gathers millions of markers. Those stay on disk: its
+//! view is a thin copy, which is made again if a change names a marker that it lacks.
 
 use super::history::History;
 use crate::api::Revision;
@@ -14,8 +13,6 @@ use std::time::Duration;
 
 /// How long after its last use an unwatched view is idle.
 pub const VIEW_IDLE_AFTER: Duration = Duration::from_secs(120);
-/// Views that have shed their markers are far dearer to build again, and have this many budgets of their own.
-const SHED_BUDGETS: usize = 2;
 
 /// Whether a view keeps up with the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,15 +21,6 @@ pub enum ViewState {
     Live,
     /// It had to be built again, but the base is damaged. It answers nobody until that is repaired.
     Frozen,
-}
-
-/// What a view has done about its markers since it was last whole.
-#[derive(Default)]
-pub struct Shed {
-    /// How many it has dropped.
-    pub markers: u64,
-    /// How many were left the last time.
-    pub(super) left: u64,
 }
 
 /// One document as its user sees it, ready in memory.
@@ -52,8 +40,6 @@ pub struct View {
     pub purged: (Index, Time),
     /// How far that purge has got, while it is under way.
     pub purging: Option<PurgeCursor>,
-    /// The markers that are in the base alone.
-    pub shed: Shed,
 }
 
 impl View {
@@ -67,18 +53,12 @@ impl View {
             used: now,
             purged: (purged, now),
             purging: None,
-            shed: Shed::default(),
         }
     }
 
-    /// Including those that it has shed.
+    /// Including those that are on disk alone.
     pub fn markers(&self) -> u64 {
-        self.document.markers() + self.shed.markers
-    }
-
-    /// Whether it may lack a marker that a change names.
-    pub fn has_shed(&self) -> bool {
-        self.shed.left + self.shed.markers > 0
+        self.document.markers() + self.document.dropped_markers()
     }
 
     /// Whether nobody watches it, or has used it lately.
@@ -95,7 +75,7 @@ impl View {
     pub(super) fn replace(&mut self, document: Document) -> Vec<Splice> {
         let splices = self.document.splices_to(&document);
         (self.weight, self.document) = (document.heap_bytes(), document);
-        (self.state, self.purging, self.shed) = (ViewState::Live, None, Shed::default());
+        (self.state, self.purging) = (ViewState::Live, None);
         splices
     }
 }
@@ -138,11 +118,6 @@ impl Views {
         self.get(doc).is_some_and(|view| view.watchers > 0)
     }
 
-    /// False if there is no view.
-    pub fn has_shed(&self, doc: DocId) -> bool {
-        self.get(doc).is_some_and(View::has_shed)
-    }
-
     /// Starts one watch of a view that was just used.
     pub fn watch(&mut self, doc: DocId) {
         self.get_mut(doc).expect("it was just used").watchers += 1;
@@ -178,12 +153,8 @@ impl Views {
 
     /// Evicts unwatched views, those longest unused first, until the rest and `bytes` more fit the budget.
     pub(super) fn make_room_for(&mut self, bytes: usize) {
-        self.evict_down_to(self.budget_bytes.saturating_sub(bytes), |view| !view.has_shed());
-        self.evict_down_to(self.budget_bytes * SHED_BUDGETS, View::has_shed);
-    }
-
-    fn evict_down_to(&mut self, room_bytes: usize, counts: impl Fn(&View) -> bool) {
-        let unwatched = self.iter().filter(|(_, view)| view.watchers == 0 && counts(view));
+        let room_bytes = self.budget_bytes.saturating_sub(bytes);
+        let unwatched = self.iter().filter(|(_, view)| view.watchers == 0);
         let mut unwatched = Vec::from_iter(unwatched.map(|(doc, view)| (view.used, doc, view.weight)));
         unwatched.sort_unstable();
         let mut total = unwatched.iter().map(|&(.., bytes)| bytes).sum::<usize>();

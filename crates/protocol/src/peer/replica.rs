@@ -5,7 +5,7 @@
 
 use crate::catch_up::{Installed, Installing, NetChanges, Unfit};
 use crate::change::DocId;
-use crate::cleanup::{Cleanup, LargeBases};
+use crate::cleanup::Cleanup;
 use crate::config::Config;
 use crate::documents::Documents;
 use crate::env::Env;
@@ -158,7 +158,7 @@ impl Replica {
     pub(super) fn maintain(&mut self, env: &mut Env, standing: Option<Standing>) {
         env.store.is_typed_on = self.documents.streams.last_used().is_some_and(|at| env.now < at + TYPING_PAUSE);
         self.mend_scrubbed(env);
-        let Replica { documents, reports, recovery, cleanup, net_changes } = self;
+        let Replica { documents, reports, recovery, cleanup, .. } = self;
         let is_member = standing == Some(Standing::Member);
         if is_member {
             recovery.finish_deletes(env, documents, reports);
@@ -166,8 +166,8 @@ impl Replica {
         if cleanup.compactor.review(env, documents, standing) && is_member {
             reports.expire_receipts(env, documents);
         }
-        let large = if net_changes.encoder.is_busy() { LargeBases::Postponed } else { LargeBases::Allowed };
-        cleanup.compactor.step(env, documents, reports, large);
+        cleanup.compactor.step(env, documents, reports);
+        documents.seal_journals(env);
     }
 
     /// Hands each slot in which the store's slow check has found damage to its owner.
@@ -175,7 +175,9 @@ impl Replica {
         for slot in env.store.take_damaged() {
             let (doc, catalog) = (DocId(slot.number), &mut self.documents.catalog);
             match slot.kind {
-                Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_base(env, doc, |_| Some(())),
+                Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_root(env, doc, |_| Some(())),
+                Kind::Segments | Kind::Segment => self.documents.check_segments(env, slot),
+                Kind::Summary => env.store.forget(slot),
                 Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.partial.delete(&mut env.store, slot.number),
                 // That fails the commit, and the start that follows mends it.

@@ -1,13 +1,15 @@
 //! Taking every trace of a document off the disk, so that its number can be another's after a restart.
 
 use crate::change::{DocId, Index};
-use crate::documents::{DOCUMENT_SLOTS, Documents};
+use crate::documents::{DOCUMENT_SLOTS, Documents, Segments, journal};
 use crate::reports::Reports;
 use crate::store::Store;
 
 /// The caller sees to what [`Documents`] keeps of it in memory.
 pub fn erase(store: &mut Store, reports: &mut Reports, doc: DocId) {
     reports.forget(doc);
+    Segments::delete(store, doc);
+    journal::delete_parts(store, doc);
     DOCUMENT_SLOTS.into_iter().for_each(|kind| store.delete(kind.slot(doc.0)));
 }
 

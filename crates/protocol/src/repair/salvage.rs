@@ -2,9 +2,10 @@
 
 use crate::change::{Change, DocId};
 use crate::codec::JournalReader;
+use crate::documents::{Segments, journal};
 use crate::recovery::in_causal_order;
 use crate::store::{Damaged, Kind, Orphan, Store, Write};
-use driftline_text::Document;
+use driftline_text::{Document, Segment};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 
@@ -63,13 +64,21 @@ impl Orphans {
 
 /// A whole journal, with an error wherever changes are missing.
 pub(super) fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, Damaged>> {
-    let (mut reader, mut changes) = (JournalReader::default(), Vec::new());
-    for entries in store.read_entries(Kind::Journal.slot(doc.0)) {
-        match entries {
-            Ok(bytes) => changes.extend(entries_of(&mut reader, &bytes)),
-            Err(hole) => {
-                reader = JournalReader::default();
-                changes.push(Err(hole));
+    let mut changes = Vec::new();
+    for slot in journal::slots(store, doc) {
+        let mut all = slot.map_or_else(|hole| vec![Err(hole)], |slot| store.read_entries(slot));
+        if all.is_empty() && slot != Ok(Kind::Journal.slot(doc.0)) {
+            // A sealed part has vanished.
+            all.push(Err(Damaged));
+        }
+        let mut reader = JournalReader::default();
+        for entries in all {
+            match entries {
+                Ok(bytes) => changes.extend(entries_of(&mut reader, &bytes)),
+                Err(hole) => {
+                    reader = JournalReader::default();
+                    changes.push(Err(hole));
+                }
             }
         }
     }
@@ -80,6 +89,12 @@ pub(super) fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, 
 pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String {
     let base = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
     let mut copy = base.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
+    if let Ok(segments) = Segments::load(store, doc) {
+        let read = |at| Segment::from_bytes(&segments.read(store, at).ok()?.bytes).ok();
+        for segment in (0..segments.count()).filter_map(read) {
+            copy = copy.clone().with_segment(segment).unwrap_or(copy);
+        }
+    }
     let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
     let changes = in_causal_order(kept.flatten().chain(more).collect());
     copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
@@ -90,7 +105,7 @@ pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String
 /// comes with the name of its document, unless that is lost.
 pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
     let (orphans, mut all) = (Orphans::take(store), Vec::new());
-    let numbers = [Kind::Journal, Kind::Stranded].into_iter().flat_map(|kind| store.numbers(kind));
+    let numbers = [Kind::Journal, Kind::JournalParts, Kind::Stranded].into_iter().flat_map(|kind| store.numbers(kind));
     for doc in BTreeSet::from_iter(numbers.map(DocId).chain(orphans.docs())) {
         let name = store.try_load(Kind::Metadata.slot(doc.0)).ok().and_then(|name| name.or_else(|| orphans.name(doc)));
         let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));

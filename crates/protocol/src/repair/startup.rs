@@ -69,6 +69,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         documents.fleet_copy(env, doc);
     }
     load_records(env, documents, reports, &orphans);
+    documents.forget_unlisted(&mut env.store);
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded.

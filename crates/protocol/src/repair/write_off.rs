@@ -7,7 +7,7 @@
 use crate::api::{Kept, Observation};
 use crate::catch_up::{Installed, install_base};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, journal};
+use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, Segments, journal};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::recovery::erase_if_unwritten;
@@ -77,6 +77,7 @@ pub fn drop_documents(env: &mut Env, documents: &mut Documents, reports: &mut Re
         let meta = &mut documents.catalog[doc];
         (meta.base, meta.fetch) = (BaseInfo::default(), Fetch::Difference);
         env.store.delete(Kind::Base.slot(doc.0));
+        Segments::delete(&mut env.store, doc);
         documents.catalog.save_as_sound(&mut env.store, doc);
         // Compactions are not in the log, and a crash must not bring one back.
         env.store.want_flush();

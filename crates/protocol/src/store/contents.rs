@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 pub const HEAD: Slot = Kind::Head.slot(0);
 
 /// The [`Layers`] follow it, in the same slot.
@@ -152,6 +152,11 @@ impl Contents {
     /// Of every slot that has any contents or has been deleted, in any order, and some of them twice.
     pub fn keys(&self) -> impl Iterator<Item = u64> + '_ {
         self.blobs.keys().chain(self.layers.keys()).chain(self.unflushed.keys().copied())
+    }
+
+    /// Whether it is among the [`keys`](Contents::keys).
+    pub fn has_had(&self, key: u64) -> bool {
+        self.blobs.extents(key) > 0 || self.layers.has(key) || self.unflushed.contains_key(&key)
     }
 
     /// The slots of one kind that exist, in order.

@@ -41,6 +41,7 @@ use crate::time::Time;
 use contents::Contents;
 use entries::Holds;
 use log::Wal;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use recovery::Recovered;
 use scrub::Scrub;
 use serde::Serialize;
@@ -68,6 +69,7 @@ pub struct Store {
     /// No neighbour can be reached, so what is saved now will be on this disk alone for some time.
     pub is_cut_off: bool,
     scrub: Scrub,
+    rng: SmallRng,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
 }
@@ -85,6 +87,7 @@ impl Store {
             is_typed_on: false,
             is_cut_off: false,
             scrub: Scrub::default(),
+            rng: SmallRng::seed_from_u64(0),
             loss,
             orphans,
         })
@@ -154,9 +157,21 @@ impl Store {
         self.contents.replace(slot.key(), entries.into());
     }
 
+    /// Removes a slot without logging it, as part of such a rearrangement.
+    pub(crate) fn forget(&mut self, slot: Slot) {
+        self.contents.remember(Write::Delete, slot.key(), &[]);
+    }
+
+    /// A slot that does not exist. Its number is random, so a list that names a lost slot will not find another there.
+    pub(crate) fn unused_slot(&mut self, kind: Kind) -> Slot {
+        let mut slots = std::iter::repeat_with(|| kind.slot(self.rng.random()));
+        slots.find(|slot| !self.contents.has_had(slot.key())).expect("it never ends")
+    }
+
     /// A flush is due after between one and two of `bytes`. Peers all see the same traffic, and should not flush together.
     pub(crate) fn flush_after(&mut self, bytes: u64, seed: u64) {
         self.flush_at_bytes = bytes + seed % bytes;
+        self.rng = SmallRng::seed_from_u64(seed);
     }
 
     /// Makes the next commit a flush, and has it wait for that.

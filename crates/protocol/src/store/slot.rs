@@ -39,6 +39,16 @@ pub enum Kind {
     Unreported,
     /// What has come so far of a large base.
     Partial,
+    /// The list of a large base's segments.
+    Segments,
+    /// One of those. Its number says nothing of its document.
+    Segment,
+    /// The list of a long journal's older parts.
+    JournalParts,
+    /// One of those, numbered like a segment.
+    JournalPart,
+    /// The net change of some segments or parts without its markers, numbered like them. It is only a cache.
+    Summary,
 }
 
 /// The name of one thing in the store.
@@ -64,7 +74,7 @@ impl Kind {
     pub(super) fn is_kept_twice(self) -> bool {
         matches!(
             self,
-            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Metadata | Kind::Losses
+            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Metadata | Kind::Losses | Kind::JournalParts
         )
     }
 }

@@ -31,6 +31,9 @@ struct Survey {
     holed: Vec<String>,
 }
 
+/// The slots that a base lies in, and the cache of summaries, which a start does not read either.
+const OF_A_BASE: [Kind; 4] = [Kind::Base, Kind::Segments, Kind::Segment, Kind::Summary];
+
 impl Survey {
     fn of(disk: &MemoryDisk) -> Survey {
         let mut disk = disk.fork();
@@ -169,7 +172,7 @@ impl Fleet {
     pub(super) fn check_mended(&mut self, peer: usize) {
         let host = &mut self.machines[peer].host;
         let left = if host.is_running() { Survey::of(&host.disk).damaged } else { Vec::new() };
-        if let Some(kind) = left.into_iter().find(|&kind| kind != Kind::Base) {
+        if let Some(kind) = left.into_iter().find(|kind| !OF_A_BASE.contains(kind)) {
             host.record.fail(self.now, format!("has started again, and has not mended its {kind:?}"));
         }
     }

@@ -460,29 +460,6 @@ fn a_long_journal_is_replayed_in_portions_and_in_order() {
 }
 
 #[test]
-fn a_view_that_shed_its_markers_is_kept_until_it_would_have_to_be_built_again() {
-    let mut shelf = Shelf::new();
-    let mut base = text_by(PeerId(0), "ice floe");
-    base.delete(Id { stream: PeerId(0).stream(0), counter: 8 }, 3, 5).unwrap();
-    shelf.replica.documents.found(&mut shelf.env, "log", &base, shelf.ledger.index());
-    let cut = Arc::new(Version::from_iter([Span::new(PeerId(0).stream(0), 0..9)]));
-    shelf.replica.documents.hold(&mut shelf.env, Checkpoint { index: shelf.ledger.index(), cut });
-    shelf.env.thresholds.many_markers = 2;
-    shelf.view();
-    shelf.replica.documents.shed_views(&mut shelf.env);
-
-    shelf.env.now = shelf.env.now + Duration::from_secs(3600);
-    shelf.replica.maintain(&mut shelf.env, None);
-    let id = Id { stream: OTHER.stream(0), counter: 0 };
-    shelf.receive(id, Some(0), "!");
-    assert!(shelf.replica.documents.views.has_shed(LOG));
-
-    shelf.receive(id.plus(1), Some(5), "?");
-    assert!(shelf.replica.documents.views.get(LOG).is_none());
-    assert_eq!((shelf.view().1, shelf.peek().as_str()), (5, "i!ce?"));
-}
-
-#[test]
 fn a_machine_reverted_with_its_memory_does_not_reuse_ids_that_have_come_back() {
     // With one seed, the two are one machine before and after it is reverted.
     let [mut lost, mut reverted] = [Shelf::new(), Shelf::new()];
@@ -531,7 +508,7 @@ fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document(
     Progress::forget(&mut shelf.env.store);
     shelf.env.store.commit().unwrap();
     (shelf.env, shelf.replica) = open(shelf.disk.clone(), 0, Wall::default());
-    shelf.replica.documents.catalog[LOG].base.markers = shelf.env.thresholds.many_markers + 1;
+    shelf.replica.documents.catalog[LOG].base.oldest_segment = Some(Index(1));
     assert!(shelf.replica.documents.catalog[LOG].is_damaged() && shelf.image().is_none());
 }
 

@@ -15,7 +15,7 @@ const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
 
 /// Most bytes are in a few slots, so the others are aimed at.
-const TARGETS: [Kind; 12] = [
+const TARGETS: [Kind; 16] = [
     Kind::Base,
     Kind::Base,
     Kind::Journal,
@@ -28,10 +28,14 @@ const TARGETS: [Kind; 12] = [
     Kind::Unreported,
     Kind::Dates,
     Kind::Partial,
+    Kind::Segments,
+    Kind::Segment,
+    Kind::JournalPart,
+    Kind::Summary,
 ];
 
 /// Chance would hardly ever hit both copies of these.
-const KEPT_TWICE: [Kind; 8] = [
+const KEPT_TWICE: [Kind; 9] = [
     Kind::Metadata,
     Kind::Metadata,
     Kind::Metadata,
@@ -40,6 +44,7 @@ const KEPT_TWICE: [Kind; 8] = [
     Kind::Council,
     Kind::Progress,
     Kind::Losses,
+    Kind::JournalParts,
 ];
 
 impl Storm {

@@ -152,7 +152,9 @@ fn settled_copy(env: &mut Env, documents: &mut Documents, reports: &mut Reports,
         return None;
     }
     if !documents.has_segments(doc) || meta.base.purged < documents.purge_level(doc).index {
-        return compact(env, documents, reports, doc).and_then(|()| documents.load_base(env, doc));
+        compact(env, documents, reports, doc)?;
     }
-    documents.copy_at(env, doc, &documents.level(doc).clone(), Keep::All)
+    let mut copy = documents.copy_at(env, doc, &documents.level(doc).clone(), Keep::All)?;
+    copy.purge(&documents.purge_level(doc).cut);
+    Some(copy)
 }

@@ -94,7 +94,9 @@ impl Compactor {
 
     /// A view with few markers is purged once `patience` has passed since the last time.
     fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
-        let (now, level, visible) = (env.now, documents.purge_level(doc).index, documents.visible(doc));
+        let (now, level) = (env.now, documents.purge_level(doc).index);
+        // One that is made from summaries is made again after each compaction.
+        let is_purged_here = documents.visible(doc) == Visible::Base && !documents.has_summaries(doc);
         let Some(view) = documents.views.get(doc) else { return };
         if view.is_idle(now) {
             return documents.views.evict(doc);
@@ -103,7 +105,7 @@ impl Compactor {
         if view.watchers == 0 {
             view.weight = view.heap_bytes();
         }
-        let is_unpurged = view.purged.0 < level && visible == Visible::Base;
+        let is_unpurged = view.purged.0 < level && is_purged_here;
         let has_many = view.document.markers() * 8 > view.document.live_bytes() as u64;
         if is_unpurged && view.purging.is_none() && (has_many || now - view.purged.1 >= patience) {
             (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));

@@ -56,7 +56,11 @@ impl Transcript {
 /// None if there is a view, if the user sees something other than base and journal, if those are large, or if the base is damaged.
 fn as_stored(store: &mut Store, documents: &Documents, doc: DocId) -> Option<Source> {
     let meta = &documents.catalog[doc];
-    if documents.views.get(doc).is_some() || meta.is_damaged() || documents.has_summaries(doc) || documents.visible(doc) != Visible::Base {
+    if documents.views.get(doc).is_some()
+        || meta.is_damaged()
+        || documents.has_summaries(doc)
+        || documents.visible(doc) != Visible::Base
+    {
         return None;
     }
     let has_base = meta.base.at > Index(0);

@@ -21,7 +21,7 @@ impl Documents {
     ///
     /// That changes no meaning, so it bypasses the store's log. A crash before the next flush undoes all of it.
     pub fn compact(&mut self, env: &mut Env, doc: DocId, root: Document) {
-        let meta = &self.catalog[doc];
+        let (meta, had_summaries) = (&self.catalog[doc], self.has_summaries(doc));
         if meta.base.has_segments() || meta.journal.deleted > many_markers(env, &root) {
             if self.compact_into_segments(env, doc, root).is_err() {
                 self.catalog.mark_damaged(env, doc);
@@ -29,7 +29,9 @@ impl Documents {
         } else {
             self.compact_into_root(env, doc, root);
         }
-        self.refresh_thin_view(env, doc);
+        if had_summaries || self.has_summaries(doc) {
+            self.refresh_view(env, doc);
+        }
     }
 
     fn compact_into_root(&mut self, env: &mut Env, doc: DocId, mut base: Document) {
@@ -67,7 +69,9 @@ impl Documents {
             None => {}
         }
         let info = BaseInfo { at: at.index, changed, purged: purge.index, ..old };
-        let result = self.adopt_segments(env, doc, root, segments, info, Some(&at));
+        // A base may have come purged further than this peer has leave for yet.
+        let may_discard = purge.index <= self.progress.purged().index;
+        let result = self.adopt_segments(env, doc, root, segments, info, may_discard.then_some(&at));
         self.save_unlogged(env, doc, rest);
         result
     }
@@ -151,8 +155,10 @@ impl Documents {
             listed.extend(journal::parts(store, doc).iter().flat_map(|parts| parts.slots()));
         }
         for kind in [Kind::Segment, Kind::JournalPart, Kind::Summary] {
-            let slots = store.numbers(kind).into_iter().map(|number| kind.slot(number));
-            slots.filter(|slot| !listed.contains(slot)).for_each(|slot| store.forget(slot));
+            for slot in store.numbers(kind).into_iter().map(|it| kind.slot(it)).filter(|it| !listed.contains(it)) {
+                store.forget(slot);
+                store.want_flush();
+            }
         }
     }
 
@@ -184,8 +190,8 @@ impl Documents {
         WholeRoot { at: at.clone(), purged: self.purge_level(doc).clone() }
     }
 
-    /// Saves `segments`, and brings the catalog in line with them. If the base is at the document's `level`, whatever is
-    /// stable loses its markers.
+    /// Saves `segments`, and brings the catalog in line with them. Given the document's `level`, at which the base must
+    /// be, whatever is stable loses its markers.
     fn adopt_segments(
         &mut self,
         env: &mut Env,

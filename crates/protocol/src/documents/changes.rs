@@ -143,7 +143,7 @@ impl Documents {
                 journal::seal(&mut env.store, doc, self.me, &mut self.catalog[doc].journal);
                 // That makes its summaries now, so that no later turn has to make days' worth.
                 journal::net_change(&mut env.store, doc, Query::everything(Keep::Named));
-                self.refresh_thin_view(env, doc);
+                self.refresh_view(env, doc);
             }
         }
     }

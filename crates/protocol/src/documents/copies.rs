@@ -35,9 +35,7 @@ impl Documents {
         let base = match self.previews.get(doc) {
             Some(_) => preview::load(&mut env.store, doc),
             None if self.has_summaries(doc) && !matches!(keep, Keep::All) => {
-                let mut copy = self.thin_copy(env, doc, Query::everything(keep))?;
-                self.purge_copy(doc, &mut copy);
-                return Some(copy);
+                return self.thin_copy(env, doc, Query::everything(keep));
             }
             None => self.load_base(env, doc)?,
         };
@@ -91,7 +89,10 @@ impl Documents {
         if self.has_segments(doc) {
             self.read_segments(env, doc, |store, segments| {
                 let (held, nothing) = (segments.count_within(at), Version::default());
-                seen = segments.manifest.net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?.live();
+                seen = segments
+                    .manifest
+                    .net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?
+                    .live();
                 for next in (held..segments.count()).take(PARTS_SEEN) {
                     seen.merge(&segments.manifest.ids(store, next)?);
                     parts_left -= 1;
@@ -111,15 +112,12 @@ impl Documents {
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));
-        self.purge_copy(doc, &mut document);
-        document
-    }
-
-    fn purge_copy(&self, doc: DocId, copy: &mut Document) {
         let (meta, purge) = (&self.catalog[doc], self.purge_level(doc));
-        if meta.base.purged < purge.index && !meta.is_clean() {
-            copy.purge(&purge.cut);
+        // A segment keeps its stable markers until all of it is stable.
+        if meta.base.has_segments() || (meta.base.purged < purge.index && !meta.is_clean()) {
+            document.purge(&purge.cut);
         }
+        document
     }
 
     /// Without the journal, and with every marker.
@@ -130,7 +128,11 @@ impl Documents {
     /// Even if the document is incomplete.
     pub fn load_base_as_it_is(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
         let root = self.load_root_as_it_is(env, doc)?;
-        if self.has_segments(doc) { self.read_segments(env, doc, |store, it| it.whole(store, root)) } else { Some(root) }
+        if self.has_segments(doc) {
+            self.read_segments(env, doc, |store, it| it.whole(store, root))
+        } else {
+            Some(root)
+        }
     }
 
     /// All of the base, unless it has segments.

@@ -91,11 +91,9 @@ impl Documents {
     }
 
     /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.
-    pub(super) fn refresh_thin_view(&mut self, env: &mut Env, doc: DocId) {
-        let may_be_thin = |view: &View| self.has_summaries(doc) || view.document.is_thin();
-        let is_due = |view: &View| view.state == ViewState::Live && may_be_thin(view);
+    pub(super) fn refresh_view(&mut self, env: &mut Env, doc: DocId) {
         if self.visible(doc) == Visible::Base
-            && self.views.get(doc).is_some_and(is_due)
+            && self.views.get(doc).is_some_and(|view| view.state == ViewState::Live)
             && let Some((copy, view)) = self.copy(env, doc, Keep::Named).zip(self.views.get_mut(doc))
         {
             let _same_text = view.replace(copy);

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 
 /// A change may name far more characters than any document has. The count stops here, so that sums of it cannot overflow.
 const MOST_DELETED: u64 = 1 << 40;
+/// How much of a sealed part's slot number is its place in the journal. That allows 180 million keystrokes with no checkpoint.
+const PART_BITS: u32 = 12;
 
 /// What stays in memory about a journal.
 #[derive(Default)]
@@ -150,7 +152,9 @@ impl PartInfo for Sealed {
     fn read(store: &mut Store, slot: Slot, query: Query) -> Result<Segment, Damaged> {
         let mut edits = Vec::new();
         scan_slot(store, slot, |record| {
-            if query.known.is_none_or(|it| !it.covers(record.span)) && query.within.is_none_or(|it| it.covers(record.span)) {
+            if query.known.is_none_or(|it| !it.covers(record.span))
+                && query.within.is_none_or(|it| it.covers(record.span))
+            {
                 edits.extend(record.read().into_iter().flat_map(|change| change.edits));
             }
             true
@@ -245,11 +249,12 @@ pub(super) fn split(
 
 /// Makes the newest changes a sealed part. That changes no meaning, so it bypasses the store's log.
 pub(super) fn seal(store: &mut Store, doc: DocId, me: Option<PeerId>, journal: &mut Journal) {
+    let Ok(mut parts) = parts(store, doc) else { return fail(store, doc) };
+    let Some(slot) = part_slot(doc, parts.next_number()) else { return };
     let (newest, mut all) = (Kind::Journal.slot(doc.0), Rewritten::default());
-    let Ok(mut parts) = all.split(store, newest, me, &Version::default()).and_then(|_| parts(store, doc)) else {
+    if all.split(store, newest, me, &Version::default()).is_err() {
         return fail(store, doc);
-    };
-    let slot = store.unused_slot(Kind::JournalPart);
+    }
     parts.push(slot, all.sealed());
     store.rearrange(slot, all.entries);
     store.rearrange(newest, Entries::default());
@@ -280,16 +285,33 @@ pub fn rewrite(store: &mut Store, doc: DocId, changes: impl Iterator<Item = Chan
 
 /// Deletes a journal's sealed parts, if it has any.
 pub fn delete_parts(store: &mut Store, doc: DocId) {
-    parts(store, doc).iter().flat_map(Manifest::slots).for_each(|slot| store.forget(slot));
+    // Summaries that are left on no list go at the next start.
+    let summaries = parts(store, doc).unwrap_or_default();
+    for slot in slots(store, doc).into_iter().flatten().filter(|it| it.kind != Kind::Journal).chain(summaries.slots()) {
+        store.forget(slot);
+        store.want_flush();
+    }
     store.delete(Kind::JournalParts.slot(doc.0));
 }
 
 /// The slots that a journal's changes lie in, oldest first, with an error in place of any that cannot be found.
 pub fn slots(store: &mut Store, doc: DocId) -> Vec<Result<Slot, Damaged>> {
-    let sealed = parts(store, doc).map(|parts| parts.parts().iter().map(|part| Ok(part.slot())).collect());
-    let mut slots: Vec<_> = sealed.unwrap_or_else(|damaged| vec![Err(damaged)]);
+    let mut slots = match parts(store, doc) {
+        Ok(parts) => parts.parts().iter().map(|part| Ok(part.slot())).collect(),
+        Err(damaged) => {
+            let own = store.numbers(Kind::JournalPart).into_iter().filter(|number| number >> PART_BITS == doc.0);
+            Vec::from_iter([Err(damaged)].into_iter().chain(own.map(|number| Ok(Kind::JournalPart.slot(number)))))
+        }
+    };
     slots.push(Ok(Kind::Journal.slot(doc.0)));
     slots
+}
+
+/// A part may have the only copy of a change, so it can be found without the list. None if there are too many parts or
+/// documents for that, and then the newest changes just stay where they are.
+fn part_slot(doc: DocId, number: u32) -> Option<Slot> {
+    let first = doc.0.checked_mul(1 << PART_BITS).filter(|_| number < 1 << PART_BITS)?;
+    Some(Kind::JournalPart.slot(first + number))
 }
 
 pub(super) fn parts(store: &mut Store, doc: DocId) -> Result<Manifest<Sealed>, Damaged> {
@@ -315,7 +337,13 @@ struct Rewritten {
 
 impl Rewritten {
     /// Adds the changes in `slot` that are outside `ids`, and returns the others.
-    fn split(&mut self, store: &mut Store, slot: Slot, me: Option<PeerId>, ids: &Version) -> Result<Vec<Change>, Damaged> {
+    fn split(
+        &mut self,
+        store: &mut Store,
+        slot: Slot,
+        me: Option<PeerId>,
+        ids: &Version,
+    ) -> Result<Vec<Change>, Damaged> {
         let (mut taken, mut entry, mut writer) = (Vec::new(), Vec::new(), JournalWriter::default());
         scan_slot(store, slot, |record| {
             match record.read() {
@@ -371,7 +399,12 @@ fn fail<T: Default>(store: &mut Store, doc: DocId) -> T {
     store.fail(store::damaged(Kind::Journal.slot(doc.0)))
 }
 
-fn scan_while(store: &mut Store, doc: DocId, matter: impl Fn(&Sealed) -> bool, visit: impl FnMut(EncodedChange) -> bool) {
+fn scan_while(
+    store: &mut Store,
+    doc: DocId,
+    matter: impl Fn(&Sealed) -> bool,
+    visit: impl FnMut(EncodedChange) -> bool,
+) {
     scan_to_a_hole(store, doc, matter, visit).unwrap_or_else(|Damaged| fail(store, doc));
 }
 

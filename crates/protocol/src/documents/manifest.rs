@@ -108,6 +108,11 @@ impl<T: PartInfo> Manifest<T> {
         &self.parts
     }
 
+    /// How many parts it has ever had.
+    pub fn next_number(&self) -> u32 {
+        self.next_number
+    }
+
     /// Of its parts and summaries.
     pub fn slots(&self) -> impl Iterator<Item = Slot> + '_ {
         self.parts.iter().map(Part::slot).chain(self.summaries.values().map(|&slot| Kind::Summary.slot(slot)))

@@ -51,7 +51,7 @@ pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metad
 pub use changes::Arrival;
 pub use history::Shift;
 pub use manifest::Keep;
-pub use segments::{SegmentInfo, Segments, StagedSegment, StoredSegment, WholeRoot};
 pub use progress::Progress;
+pub use segments::{SegmentInfo, Segments, StagedSegment, StoredSegment, WholeRoot};
 pub use state::{Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

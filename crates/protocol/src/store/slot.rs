@@ -45,9 +45,9 @@ pub enum Kind {
     Segment,
     /// The list of a long journal's older parts.
     JournalParts,
-    /// One of those, numbered like a segment.
+    /// One of those, numbered by its document and its place.
     JournalPart,
-    /// The net change of some segments or parts without its markers, numbered like them. It is only a cache.
+    /// The net change of some segments or parts without its markers, numbered like a segment. It is only a cache.
     Summary,
 }
 
@@ -74,7 +74,14 @@ impl Kind {
     pub(super) fn is_kept_twice(self) -> bool {
         matches!(
             self,
-            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Metadata | Kind::Losses | Kind::JournalParts
+            Kind::Head
+                | Kind::Ledger
+                | Kind::Council
+                | Kind::Progress
+                | Kind::Cut
+                | Kind::Metadata
+                | Kind::Losses
+                | Kind::JournalParts
         )
     }
 }

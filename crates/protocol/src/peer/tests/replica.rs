@@ -508,7 +508,7 @@ fn a_peer_that_has_lost_its_checkpoint_sends_no_empty_base_for_a_large_document(
     Progress::forget(&mut shelf.env.store);
     shelf.env.store.commit().unwrap();
     (shelf.env, shelf.replica) = open(shelf.disk.clone(), 0, Wall::default());
-    shelf.replica.documents.catalog[LOG].base.oldest_segment = Some(Index(1));
+    shelf.replica.documents.catalog[LOG].base.oldest_segment = Some(shelf.ledger.index());
     assert!(shelf.replica.documents.catalog[LOG].is_damaged() && shelf.image().is_none());
 }
 

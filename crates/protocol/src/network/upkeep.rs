@@ -6,13 +6,13 @@
 use super::crew::Crew;
 use super::event::LinkId;
 use super::gauge::Gauge;
-use super::handshake::{Handshake, Joiner};
+use super::handshake::{Handshake, LONGEST_ROUND_TRIP};
 use super::lag::LONGEST_LAG;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
 use super::overlay::{Discovery, Listener, News, Offers};
 use super::session::{Garbled, ReadAccess};
-use super::wire::{Control, End, SessionId};
+use super::wire::{Control, EarlyJoin, Welcome};
 use crate::config::Config;
 use crate::identity::{Key, PeerSet};
 use crate::ledger::Roster;
@@ -21,8 +21,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 
-/// A modem may queue half a minute of traffic each way. An answer that took longer sat out a pause or an outage.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(75);
 /// A peer that has most of the fleet beneath it knows whose link has failed, and stops probing after this long.
 const OUTLIVES_PARENT_BY: Duration = Duration::from_secs(90);
 /// Two trees can each take themselves for the majority if one roster is old. The link between them must last until that
@@ -46,6 +44,7 @@ struct Solicitor {
     tree: Option<Tree>,
     epoch: u64,
     orphaned: bool,
+    join: Option<EarlyJoin>,
 }
 
 pub struct Upkeep {
@@ -55,8 +54,6 @@ pub struct Upkeep {
     crew: Crew,
     pub gauge: Gauge,
     pub catch_up: CatchUp,
-    /// A neighbour has seen another process with this peer's key.
-    pub has_twin: bool,
     rng: SmallRng,
 }
 
@@ -70,7 +67,6 @@ impl Upkeep {
             crew: Crew::default(),
             gauge: Gauge::new(now),
             catch_up: CatchUp::Done,
-            has_twin: false,
             rng,
         }
     }
@@ -102,37 +98,36 @@ impl Upkeep {
     }
 
     pub fn handle_control(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, control: Control) {
+        if neighbours.topology.member(&from).is_some() {
+            self.handshake.twins.hear(from, &control);
+        }
         match control {
-            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation } => {
+            Control::Solicit { sent_micros, tree, epoch, orphaned, invitation, join } => {
                 self.handshake.guests.note_invitation(&neighbours.topology, from, invitation);
-                self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned })
+                self.answer(now, neighbours, from, Solicitor { sent_micros, tree, epoch, orphaned, join })
             }
-            Control::Answer { sent_micros, offer } => {
+            Control::Answer { sent_micros, offer, welcome, .. } => {
                 let (rtt, lag) = (now - Time { micros: sent_micros }, neighbours.own_lag());
                 if sent_micros <= now.micros && rtt < LONGEST_ROUND_TRIP + lag && neighbours.topology.trusts(&from) {
                     if self.crew.wants(neighbours, &from, &offer) && self.handshake.joining().is_none() {
                         self.join(now, neighbours, Role::Crewmate, (from, offer.clone(), rtt));
+                    }
+                    let is_early = |welcome: &Welcome| self.handshake.is_awaited_early(from, welcome.nonce);
+                    if welcome.as_ref().is_some_and(is_early) && neighbours.place().is_orphaned() {
+                        self.join(now, neighbours, Role::Parent, (from, offer.clone(), rtt));
                     }
                     if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
                     }
                     neighbours.upkeep_at = now;
                 }
+                welcome.into_iter().for_each(|welcome| self.handle_welcome(now, neighbours, from, &welcome));
             }
-            Control::Join { nonce, start, end, rtt_micros, insists, invitation, replaced } => {
-                self.has_twin |=
-                    replaced == Some(self.handshake.start()) && neighbours.topology.member(&from).is_some();
-                let rtt = Duration::from_micros(rtt_micros.into()).min(LONGEST_ROUND_TRIP);
-                let joiner = Joiner { key: from, nonce, start, end, rtt, insists, invitation };
-                self.handshake.answer(now, neighbours, &joiner, &mut self.rng);
+            Control::Join(join) => {
+                let welcome = self.handshake.welcome(now, neighbours, from, &join, &mut self.rng);
+                neighbours.send_control(from, &welcome.map_or(Control::Refuse { nonce: join.nonce }, Control::Welcome));
             }
-            Control::Welcome { nonce, start, session, end, has_twin } => {
-                if self.handshake.is_awaited(from, nonce) {
-                    self.has_twin |= has_twin;
-                    self.handshake.parent_starts.note_in_use(from, start);
-                }
-                self.handle_welcome(now, neighbours, from, nonce, session, end)
-            }
+            Control::Welcome(welcome) => self.handle_welcome(now, neighbours, from, &welcome),
             Control::Refuse { nonce } => {
                 if self.handshake.take_answered(from, nonce).is_some() {
                     neighbours.counts.bump("join refused");
@@ -156,7 +151,7 @@ impl Upkeep {
     }
 
     fn answer(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, solicitor: Solicitor) {
-        let Solicitor { sent_micros, tree: theirs, epoch, orphaned } = solicitor;
+        let Solicitor { sent_micros, tree: theirs, epoch, orphaned, join } = solicitor;
         let (place, caller) = (neighbours.place(), neighbours.topology.member(&from));
         let (ours, is_member) = (place.lineage().tree, neighbours.topology.me().is_some());
         let is_apart = caller.is_none_or(|caller| !place.branch.contact().contains(caller.id));
@@ -170,24 +165,33 @@ impl Upkeep {
         };
         let shares_our_parent =
             orphaned && !place.is_gateway() && caller.is_some_and(|caller| neighbours.topology.is_mate(caller));
+        let join = join.filter(|early| caller.is_some() && place.has_lost(early.lost));
         if is_member
             || self.crew.has(&from)
             || (epoch < neighbours.topology.epoch() && neighbours.topology.may_be_told(&from))
         {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
-            let tree = if theirs.is_some() { ours } else { place.branch.tree_for_guests() };
+            let tree = Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours };
             let offer = Offer {
-                lineage: Lineage { tree: Tree { lacks_majority: tree.lacks_majority || !is_member, ..tree }, path },
+                lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
                 is_settled: neighbours.branch.is_settled(now) && self.catch_up == CatchUp::Done,
                 lag: neighbours.own_lag(),
                 is_full: neighbours.is_full(),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
-            neighbours.send_control(from, &Control::Answer { sent_micros, offer });
+            let your_last = self.handshake.twins.last_start_of(&from);
+            let is_taken_at_once = is_member && offer.keeps_up() && theirs.is_some_and(|theirs| ours.beats(theirs));
+            let welcome = join.filter(|_| is_taken_at_once).and_then(|early| {
+                let welcome = self.handshake.welcome(now, neighbours, from, &early.join, &mut self.rng)?;
+                neighbours.counts.bump("welcomed early");
+                self.handshake.twins.hear(from, &Control::Join(early.join));
+                Some(welcome)
+            });
+            neighbours.send_control(from, &Control::Answer { sent_micros, offer, your_last, welcome });
         }
         if is_tempting && neighbours.topology.trusts(&from) && !self.offers.has_heard(now, &from) {
-            solicit(now, neighbours, from);
+            solicit(now, neighbours, from, None);
             self.discovery.note_caller(now, from);
             neighbours.upkeep_at = now;
         }
@@ -211,15 +215,8 @@ impl Upkeep {
         self.handshake.repeat_join(now, neighbours)
     }
 
-    fn handle_welcome(
-        &mut self,
-        now: Time,
-        neighbours: &mut Neighbours,
-        from: Key,
-        nonce: u32,
-        session: SessionId,
-        end: End,
-    ) {
+    fn handle_welcome(&mut self, now: Time, neighbours: &mut Neighbours, from: Key, welcome: &Welcome) {
+        let &Welcome { nonce, session, end, .. } = welcome;
         if neighbours.links.by_session(&from, session).is_some() {
             return;
         }
@@ -331,6 +328,9 @@ impl Upkeep {
         self.offers.retain(|key, offer| !await_ledger(now, neighbours, key, offer));
         let place = neighbours.place();
         self.offers.note_place(now, &place);
+        if !place.is_orphaned() {
+            self.handshake.withdraw_early();
+        }
         if self.offers.can_wait(now, &place) {
             return now + TRANSFER_CHECK;
         }
@@ -344,14 +344,19 @@ impl Upkeep {
         let solicits_at = self.discovery.plan(now, &place, &self.offers, &mut targets);
         targets.sort_unstable();
         targets.dedup();
-        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
+        let spare = self.discovery.spare().filter(|_| place.is_orphaned());
+        for key in targets {
+            let join = spare.filter(|&spare| spare == key);
+            let join = join.and_then(|spare| self.handshake.join_early(neighbours, spare, &mut self.rng));
+            solicit(now, neighbours, key, join);
+        }
         solicits_at.min(ripe_at)
     }
 
     fn seek_crew(&mut self, now: Time, neighbours: &mut Neighbours) -> Time {
         let mut targets = Vec::new();
         let solicits_at = self.crew.plan(now, neighbours, &mut targets);
-        targets.into_iter().for_each(|key| solicit(now, neighbours, key));
+        targets.into_iter().for_each(|key| solicit(now, neighbours, key, None));
         solicits_at
     }
 }
@@ -364,11 +369,12 @@ fn await_ledger(now: Time, neighbours: &mut Neighbours, key: &Key, offer: &Offer
     child.and_then(|id| neighbours.links.get_mut(id)).map(|link| link.session.doubt(now)).is_some()
 }
 
-fn solicit(now: Time, neighbours: &mut Neighbours, key: Key) {
+fn solicit(now: Time, neighbours: &mut Neighbours, key: Key, join: Option<EarlyJoin>) {
     let place = neighbours.place();
     let (tree, orphaned) = (neighbours.topology.me().map(|_| place.lineage().tree), place.is_orphaned());
     let (epoch, invitation) = (neighbours.topology.epoch(), neighbours.topology.invitation());
-    neighbours.send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation });
+    neighbours
+        .send_control(key, &Control::Solicit { sent_micros: now.micros, tree, epoch, orphaned, invitation, join });
 }
 
 /// Tells each neighbour what has changed in the tree, if it is time. Returns when to call again.

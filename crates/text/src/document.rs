@@ -44,7 +44,7 @@ pub struct Document {
     pub(crate) last_local_key: u64,
     /// Only in a thin document: no marker that it lacks has a key above this.
     pub(crate) thinned_at: Option<u64>,
-    /// The markers that it lacks, and that whoever made it still has. A snapshot leaves this out.
+    /// The markers that it lacks, and that whoever made it still has.
     pub(crate) dropped: Dropped,
 }
 

@@ -161,7 +161,9 @@ fn still_needed(document: &mut Document, targets: &[Span], deleted_for_good: &Ve
     for &target in targets {
         for wanted in Version::from_iter([target]).without(deleted_for_good).spans() {
             document.for_each_present(wanted, |document, _, run| {
-                push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
+                if !document.is_gap(&run) {
+                    push_span(&mut needed, Span { start: document.sequence.streams.id(run.name), len: run.len });
+                }
             });
         }
     }

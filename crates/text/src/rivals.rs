@@ -41,7 +41,7 @@ impl Document {
         let stable = own_side.0.iter().filter(|delete| purged.contains(delete.id()));
         let purged_by_own = Version::from(Vec::from_iter(stable.flat_map(Edit::names)));
         let (mut marked, mut present) = (Vec::new(), Vec::new());
-        for piece in self.outline().pieces.drain() {
+        for piece in self.outline().pieces.drain().filter(|piece| !piece.is_gap()) {
             present.push(piece.span);
             if piece.deletes.iter().any(|&delete| !own.contains(delete) && !is_own(delete)) {
                 marked.push(piece.span);

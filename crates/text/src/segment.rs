@@ -12,7 +12,6 @@ use crate::document::{FORGOTTEN, GAP};
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{COUNTER_LIMIT, LOWEST};
-use crate::thin::Dropped;
 use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, utf8};
 use smallvec::smallvec;
 use std::collections::BTreeMap;
@@ -144,18 +143,16 @@ impl Segment {
     /// Reads either form, and checks all of it. Whether it fits a document shows only when it is applied.
     pub fn from_bytes(bytes: &[u8]) -> Result<Segment, Error> {
         let mut reader = Reader(bytes);
-        let dropped = Dropped::read(&mut reader)?;
         let mut ids = Vec::new();
         for _ in 0..reader.count(usize::MAX)? {
             ids.push(Span { start: crate::wire::read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
         }
-        let outline = Outline { dropped, ..Document::from_snapshot(reader.0)?.into_outline() };
+        let outline = Document::from_snapshot(reader.0)?.into_outline();
         Ok(Segment { outline, ids: hull(ids.into_iter()) })
     }
 
     fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.outline.dropped.write(&mut bytes);
         put_varint(&mut bytes, self.ids.streams().len() as u64);
         for span in self.ids.spans() {
             crate::wire::put_id(&mut bytes, span.start);

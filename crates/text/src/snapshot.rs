@@ -5,6 +5,7 @@ use crate::document::ExtraDelete;
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
+use crate::thin::Dropped;
 use crate::wire::{put_id, read_id};
 use crate::{Document, Error, Span, Version};
 use std::borrow::Cow;
@@ -19,6 +20,7 @@ impl Document {
     pub fn snapshot(&self) -> Vec<u8> {
         let (streams, mut bytes) = (&self.sequence.streams, vec![COMPACT]);
         let written: Version = streams.iter().map(|stream| Span::new(stream.id, 0..stream.next)).collect();
+        self.dropped.write(&mut bytes);
         put_varint(&mut bytes, written.streams().len() as u64);
         written.spans().for_each(|span| put_id(&mut bytes, span.end()));
         bytes.extend(self.delta(&Version::default(), &written, &Version::default()));
@@ -78,6 +80,7 @@ impl Document {
 fn image_head(document: &Document, capacity: usize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(capacity);
     bytes.extend([IMAGE, document.is_thin().into()]);
+    document.dropped.write(&mut bytes);
     [document.clock, document.floor, document.purged.0.into(), document.extra_deletes.len() as u64]
         .into_iter()
         .for_each(|number| put_varint(&mut bytes, number));
@@ -105,7 +108,8 @@ fn read_image(mut spool: Spool) -> Result<Document, Error> {
 
 /// All of an image but its sequence.
 fn read_head(reader: &mut Reader) -> Result<Document, Error> {
-    let (thin, clock, floor) = (reader.byte()? != 0, reader.varint()?, reader.varint()?);
+    let (thin, dropped) = (reader.byte()? != 0, Dropped::read(reader)?);
+    let (clock, floor) = (reader.varint()?, reader.varint()?);
     let purged = Fingerprint(reader.varint()? as u32);
     let count = reader.count(usize::MAX)?;
     let mut extra_deletes = Vec::with_capacity(count);
@@ -113,13 +117,15 @@ fn read_head(reader: &mut Reader) -> Result<Document, Error> {
         let target = Span { start: read_id(reader)?, len: reader.varint()? };
         extra_deletes.push(ExtraDelete { target, delete: read_id(reader)? });
     }
-    Ok(Document { extra_deletes, clock, floor, purged, thinned_at: thin.then_some(clock), ..Document::new() })
+    Ok(Document { extra_deletes, clock, floor, purged, thinned_at: thin.then_some(clock), dropped, ..Document::new() })
 }
 
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {
+    let dropped = Dropped::read(&mut reader)?;
     let frontier = (0..reader.varint()?).map(|_| read_id(&mut reader)).collect::<Result<Vec<_>, Error>>()?;
     let written =
         Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
     let empty = Outline { frontier, ..Default::default() };
-    empty.with_delta(&Version::default(), &written, &Version::default(), reader.0)?.into_document()
+    Outline { dropped, ..empty.with_delta(&Version::default(), &written, &Version::default(), reader.0)? }
+        .into_document()
 }

@@ -9,6 +9,9 @@ use crate::pieces::{Piece, Pieces};
 use crate::{Document, Edit, Error, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
 
+/// Bytes may claim any number. The count stops here, so that sums of it cannot overflow.
+const MOST_DROPPED: u64 = 1 << 40;
+
 /// The markers that thinning has taken out.
 #[derive(Clone, Copy, Default)]
 pub struct Dropped {
@@ -18,7 +21,10 @@ pub struct Dropped {
 
 impl Dropped {
     pub fn and(self, other: Dropped) -> Dropped {
-        Dropped { count: self.count.saturating_add(other.count), fingerprint: self.fingerprint + other.fingerprint }
+        Dropped {
+            count: self.count.saturating_add(other.count).min(MOST_DROPPED),
+            fingerprint: self.fingerprint + other.fingerprint,
+        }
     }
 
     pub fn write(self, out: &mut Vec<u8>) {
@@ -26,7 +32,7 @@ impl Dropped {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Dropped, Error> {
-        Ok(Dropped { count: reader.varint()?, fingerprint: Fingerprint(reader.varint()? as u32) })
+        Ok(Dropped { count: reader.varint()?.min(MOST_DROPPED), fingerprint: Fingerprint(reader.varint()? as u32) })
     }
 }
 
@@ -70,7 +76,13 @@ impl Document {
     /// Unlike a purge it lowers no key, so segments of edits that were made before those were stable still apply, if
     /// `keep` has their anchors. It stays thin until [`Document::into_whole`].
     pub fn settled(self, keep: &Version) -> Document {
-        let outline = self.into_outline().thinned(keep, |_| false).with_least_frontier();
+        let mut outline = self.into_outline().thinned(keep, |_| false);
+        // It forgets the streams that have nothing left, as a purge does.
+        let passed = std::mem::take(&mut outline.frontier);
+        let mut outline = outline.with_least_frontier();
+        for next in &mut outline.frontier {
+            *next = passed.binary_search_by_key(&next.stream, |it| it.stream).map_or(*next, |at| passed[at].max(*next));
+        }
         let (floor, purged) = (outline.clock, outline.purged + outline.dropped.fingerprint);
         let outline = Outline { floor, purged, dropped: Dropped::default(), thin: true, ..outline };
         outline.into_document().expect("a document's own outline is sound")
@@ -153,6 +165,8 @@ impl Document {
     /// in a purge, so no later edit may name them.
     pub fn into_whole(mut self) -> Document {
         self.purge(&Version::from_iter([FORGOTTEN.into(), GAP.into()]));
-        Outline { thin: false, ..self.outline() }.into_document().expect("a document's own outline is sound")
+        let (purged, dropped) = (self.purged + self.dropped.fingerprint, Dropped::default());
+        let outline = Outline { thin: false, purged, dropped, ..self.into_outline() };
+        outline.into_document().expect("a document's own outline is sound")
     }
 }

@@ -72,10 +72,6 @@ impl Documents {
         // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
         let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
-        if stranded && !self.shows_old_copy(doc) && self.view(env, doc)?.document.is_thin() {
-            // It is about to become the old copy.
-            self.widen_view(env, doc, Keep::All).ok_or(Rejection::Damaged)?;
-        }
         let first = self.streams.next_id(fate, me, self.inventory.have(), &mut env.rng);
 
         splices.retain(|splice| splice.deleted > 0 || !splice.inserted.is_empty());

@@ -5,7 +5,7 @@ use super::manifest::{Keep, Query};
 use super::segments::Segments;
 use super::state::Documents;
 use super::{journal, preview, stranded};
-use crate::change::{DocId, Index};
+use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::{Damaged, Kind, Slot, Store};
@@ -25,9 +25,38 @@ impl Documents {
         }
     }
 
-    /// [`Documents::copy`], with every marker.
+    /// [`Documents::copy`], with the markers that bear on the document's stranded changes.
     pub fn fleet_copy(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        self.copy(env, doc, Keep::All)
+        self.fleet_copy_for(env, doc, &[])
+    }
+
+    /// The same, and with those that bear on these `changes`: what they inserted, and what they name.
+    pub fn fleet_copy_for(&mut self, env: &mut Env, doc: DocId, changes: &[Change]) -> Option<Document> {
+        let keep = self.bearing_on(env, doc, changes);
+        self.copy(env, doc, if keep.is_empty() { Keep::Named } else { Keep::Also(&keep) })
+    }
+
+    /// The same, even if the document is incomplete. None if the base cannot be read.
+    pub fn readable_copy_for(&mut self, env: &mut Env, doc: DocId, changes: &[Change]) -> Option<Document> {
+        if self.previews.get(doc).is_some() {
+            return self.copy(env, doc, Keep::Named);
+        }
+        let (mut root, keep) = (self.load_root_as_it_is(env, doc)?, self.bearing_on(env, doc, changes));
+        if self.has_summaries(doc) {
+            return self.thin_copy(env, doc, root, Query::everything(Keep::Also(&keep)));
+        }
+        journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut root));
+        Some(root)
+    }
+
+    fn bearing_on(&self, env: &mut Env, doc: DocId, changes: &[Change]) -> Version {
+        if !self.has_summaries(doc) {
+            return Version::default();
+        }
+        // Damage to those is found elsewhere.
+        let stranded = Vec::from_iter(env.store.load_each::<Change>(Kind::Stranded.slot(doc.0)).into_iter().flatten());
+        let edits = changes.iter().chain(&stranded).flat_map(|change| &change.edits);
+        Vec::from_iter(edits.flat_map(|edit| edit.names().chain([edit.span()]))).into()
     }
 
     /// What the rest of the fleet sees, as far as it has come here: base or preview, with the journal.
@@ -35,7 +64,8 @@ impl Documents {
         let base = match self.previews.get(doc) {
             Some(_) => preview::load(&mut env.store, doc),
             None if self.has_summaries(doc) && !matches!(keep, Keep::All) => {
-                return self.thin_copy(env, doc, Query::everything(keep));
+                let root = self.load_root(env, doc)?;
+                return self.thin_copy(env, doc, root, Query::everything(keep));
             }
             None => self.load_base(env, doc)?,
         };
@@ -47,15 +77,16 @@ impl Documents {
         if at.index == Index(0) {
             return Some(Document::new());
         } else if self.has_summaries(doc) && !matches!(keep, Keep::All) {
-            return self.thin_copy(env, doc, Query { keep, known: None, within: Some(&at.cut) });
+            let root = self.load_root(env, doc)?;
+            return self.thin_copy(env, doc, root, Query { keep, known: None, within: Some(&at.cut) });
         }
         let mut copy = self.load_base(env, doc)?;
         journal::for_each(&mut env.store, doc, |span| at.cut.covers(span), |change| change.apply_to(&mut copy));
         Some(copy)
     }
 
-    fn thin_copy(&mut self, env: &mut Env, doc: DocId, query: Query) -> Option<Document> {
-        let copy = self.load_root(env, doc)?.with_segment(self.beyond_root(env, doc, query)?);
+    fn thin_copy(&mut self, env: &mut Env, doc: DocId, root: Document, query: Query) -> Option<Document> {
+        let copy = root.with_segment(self.beyond_root(env, doc, query)?);
         copy.inspect_err(|_| self.catalog.mark_damaged(env, doc)).ok()
     }
 
@@ -122,12 +153,7 @@ impl Documents {
 
     /// Without the journal, and with every marker.
     pub fn load_base(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        if self.catalog[doc].condition() == Condition::Incomplete { None } else { self.load_base_as_it_is(env, doc) }
-    }
-
-    /// Even if the document is incomplete.
-    pub fn load_base_as_it_is(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
-        let root = self.load_root_as_it_is(env, doc)?;
+        let root = self.load_root(env, doc)?;
         if self.has_segments(doc) {
             self.read_segments(env, doc, |store, it| it.whole(store, root))
         } else {

@@ -76,18 +76,14 @@ impl Documents {
             // More are likely to follow from the same absence.
             env.counts.bump("view widened for a late edit");
             let seen = self.seen_at(env, doc, change.basis);
-            splices.extend(self.widen_view(env, doc, Keep::Also(&seen)).into_iter().flatten());
+            let copy = self.copy(env, doc, Keep::Also(&seen));
+            let view = self.views.get_mut(doc).expect("it has a view");
+            match copy {
+                Some(copy) => splices.extend(view.replace(copy)),
+                None => view.state = ViewState::Frozen,
+            }
         }
         splices
-    }
-
-    /// Makes the view again, with other markers. Returns what that does to its text, or None if the base is damaged.
-    pub(super) fn widen_view(&mut self, env: &mut Env, doc: DocId, keep: Keep) -> Option<Vec<Splice>> {
-        let (copy, view) = (self.copy(env, doc, keep), self.views.get_mut(doc)?);
-        if copy.is_none() {
-            view.state = ViewState::Frozen;
-        }
-        Some(view.replace(copy?))
     }
 
     /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.

@@ -8,13 +8,16 @@ use super::reconstruct::strand_loose;
 use super::strand::{Dead, strand};
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
+use crate::documents::Documents;
+use crate::documents::journal::{self, Sealed};
 use crate::documents::stranded::{self, Provenance};
-use crate::documents::{Documents, journal};
 use crate::env::{DocEvent, Env};
 use crate::ledger::{Ledger, Standing};
 use crate::reports::Reports;
+use crate::store::Store;
 use driftline_rules::Rule;
 use driftline_text::{Document, Edit, Span, Version};
+use std::cell::Cell;
 
 /// The journalled changes that a reading of the ledger kills outright. Their dependents die with them.
 pub(super) struct Doomed {
@@ -62,18 +65,20 @@ pub(super) fn withdraw(
     let (reissued, moved) = earlier_reissues(ledger, documents.progress.read());
     let mut withdrawn = Vec::new();
     for doc in Vec::from_iter(documents.catalog.docs_where(|meta| !meta.journal.is_empty())) {
-        let journal = journal::changes(&mut env.store, doc);
-        let dead: Version = with_dependents(&journal, &doomed.ids).map(Change::span).collect();
-        if dead.is_empty() {
+        let dying = with_dependents(&mut env.store, doc, &doomed.ids);
+        if dying.is_empty() {
             continue;
         }
-        let copy = documents.fleet_copy(env, doc);
-        let leaning = |copy| typed_before(&dead.without(&doomed.shut_out), &journal, copy, &ledger.newest().cut);
+        let dead: Version = dying.iter().map(Change::span).collect();
+        let copy = documents.fleet_copy_for(env, doc, &dying);
+        let leaning =
+            |copy| typed_before(&mut env.store, doc, &dead.without(&doomed.shut_out), copy, &ledger.newest().cut);
         let mut taken = copy.as_ref().map(leaning).unwrap_or_default();
         env.counts.add("given up with a dead right neighbour", taken.spans().count() as u64);
         let has_living = !dead.includes(&taken);
         taken.merge(&dead);
-        let mut changes = Vec::from_iter(with_dependents(&journal, &taken).cloned());
+        let mut changes = if has_living { with_dependents(&mut env.store, doc, &taken) } else { dying };
+        let copy = if has_living { documents.fleet_copy_for(env, doc, &changes) } else { copy };
         let ids: Version = changes.iter().map(Change::span).collect();
         withdrawn.extend(changes.iter().map(Change::span));
         env.counts.add("changes withdrawn", changes.len() as u64);
@@ -125,22 +130,27 @@ fn place_hidden(documents: &Documents, doc: DocId, copy: &mut Document, dead: &m
 /// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are withdrawn
 /// alive, and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any
 /// more. The order of arrival is no guide, since it differs among holders.
-fn typed_before(dead: &Version, journal: &[Change], copy: &Document, cut: &Version) -> Version {
-    let leaning = copy.leaning_on(dead, cut);
-    journal.iter().map(Change::span).filter(|&span| leaning.touches(span)).collect()
+fn typed_before(store: &mut Store, doc: DocId, dead: &Version, copy: &Document, cut: &Version) -> Version {
+    let (leaning, mut changes) = (copy.leaning_on(dead, cut), Version::default());
+    let may_have_any = |part: &Sealed| part.ids.overlaps(&leaning);
+    journal::for_each_in(store, doc, may_have_any, |span| leaning.touches(span), |it| changes.insert(it.span()));
+    changes
 }
 
 /// The changes of one journal that are `doomed`, or depend on one that is.
-fn with_dependents<'a>(journal: &'a [Change], doomed: &'a Version) -> impl Iterator<Item = &'a Change> {
-    let mut dead = Version::default();
-    journal.iter().filter(move |change| {
+fn with_dependents(store: &mut Store, doc: DocId, doomed: &Version) -> Vec<Change> {
+    let (mut dead, mut changes, has_begun) = (Version::default(), Vec::new(), Cell::new(false));
+    let may_have_any = |part: &Sealed| has_begun.get() || part.ids.overlaps(doomed);
+    let visit = |change: Change| {
         let span = change.span();
         let follows = dead.has_stream(span.start.stream);
         let names = change.edits.iter().flat_map(|edit| edit.names()).any(|named| dead.touches(named));
-        let dies = doomed.touches(span) || follows || (names && Rule::DependentsDie.holds());
-        if dies {
+        if doomed.touches(span) || follows || (names && Rule::DependentsDie.holds()) {
+            has_begun.set(true);
             dead.insert(span);
+            changes.push(change);
         }
-        dies
-    })
+    };
+    journal::for_each_in(store, doc, may_have_any, |span| has_begun.get() || doomed.touches(span), visit);
+    changes
 }

@@ -7,7 +7,7 @@
 use crate::api::{Kept, Observation};
 use crate::catch_up::{Installed, install_base};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{BaseInfo, Condition, Documents, Fetch, Metadata, Segments, journal};
+use crate::documents::{BaseInfo, Condition, Documents, Fetch, Keep, Metadata, Segments, journal};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::recovery::erase_if_unwritten;
@@ -39,7 +39,9 @@ pub fn keep_as_it_is(
     checkpoint: &Checkpoint,
 ) -> Installed {
     // A stranded change may have been issued again, and cut, on disks that are gone.
-    if let Some(copy) = documents.shows_old_copy(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
+    if let Some(old_copy) = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc))
+        && let Some(copy) = documents.copy(env, doc, Keep::Also(&old_copy.unwrap_or_default().runs().into()))
+    {
         reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);
     }
     let installed = make_preview_the_base(env, documents, reports, doc, checkpoint);

@@ -78,11 +78,11 @@ impl Reports {
         let reports = self.all(&mut env.store, documents);
         let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
         for doc in due {
-            let copy = documents.fleet_copy(env, doc);
+            let Batch { mut changes, own_side } = self.unreported.read(&mut env.store, doc);
+            let copy = documents.fleet_copy_for(env, doc, &changes);
             if copy.is_none() && !me.standing.is_final() {
                 continue;
             }
-            let Batch { mut changes, own_side } = self.unreported.read(&mut env.store, doc);
             // Those that have died since are reported as stranded changes are.
             changes.retain(|change| documents.holds(doc, change.span()));
             let (outcomes, copy) = match copy {

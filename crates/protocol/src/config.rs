@@ -41,6 +41,8 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// A base with more markers than this keeps all further ones in segments.
     pub many_markers: u64,
+    /// A view drops its markers once it has this many more, unless its text is long.
+    pub view_markers: u64,
     /// About how much of a journal makes one segment.
     pub segment_bytes: u64,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
@@ -97,6 +99,7 @@ impl Thresholds {
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 50_000,
+        view_markers: 8_000,
         segment_bytes: 512 << 10,
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
@@ -114,6 +117,7 @@ impl Thresholds {
         replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
+        view_markers: 2,
         segment_bytes: 120,
         piece_bytes: 40,
         resumable_bytes: 40,

@@ -71,6 +71,15 @@ impl Outline {
 }
 
 impl Document {
+    /// A thin copy, without the markers that the deletes in `past` have made.
+    pub fn without_markers(self, past: &Version) -> Document {
+        let is_recent = |piece: &Piece| !piece.deletes.iter().any(|&delete| past.contains(delete));
+        let mut outline = self.into_outline().thinned(&Version::default(), is_recent);
+        outline.frontier.pop_if(|last| last.stream == GAP.stream);
+        outline.frontier.push(GAP.plus(1));
+        outline.into_document().expect("a document's own outline is sound")
+    }
+
     /// For a document whose edits are all stable: drops its markers for good, except those in `keep`.
     ///
     /// Unlike a purge it lowers no key, so segments of edits that were made before those were stable still apply, if

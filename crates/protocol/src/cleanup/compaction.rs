@@ -101,11 +101,14 @@ impl Compactor {
         if view.is_idle(now) {
             return documents.views.evict(doc);
         }
+        let is_unpurged = view.purged.0 < level && is_purged_here;
+        if !is_unpurged {
+            documents.thin_view(env, doc);
+        }
         let Some(view) = documents.views.get_mut(doc) else { return };
         if view.watchers == 0 {
             view.weight = view.heap_bytes();
         }
-        let is_unpurged = view.purged.0 < level && is_purged_here;
         let has_many = view.document.markers() * 8 > view.document.live_bytes() as u64;
         if is_unpurged && view.purging.is_none() && (has_many || now - view.purged.1 >= patience) {
             (view.purged, view.purging) = ((level, now), Some(PurgeCursor::default()));

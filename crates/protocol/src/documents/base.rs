@@ -14,7 +14,7 @@ use driftline_text::{Document, Version};
 use std::collections::BTreeSet;
 
 /// A text has room for a marker for every so many of its bytes before they count as many.
-const LIVE_BYTES_PER_MARKER: u64 = 8;
+pub(super) const LIVE_BYTES_PER_MARKER: u64 = 8;
 
 impl Documents {
     /// Moves into the base, whose `root` was just loaded, what the document's level covers, and purges it.
@@ -22,6 +22,7 @@ impl Documents {
     /// That changes no meaning, so it bypasses the store's log. A crash before the next flush undoes all of it.
     pub fn compact(&mut self, env: &mut Env, doc: DocId, root: Document) {
         let (meta, had_summaries) = (&self.catalog[doc], self.has_summaries(doc));
+        let purges = meta.base.purged < self.purge_level(doc).index;
         if meta.base.has_segments() || meta.journal.deleted > many_markers(env, &root) {
             if self.compact_into_segments(env, doc, root).is_err() {
                 self.catalog.mark_damaged(env, doc);
@@ -29,7 +30,8 @@ impl Documents {
         } else {
             self.compact_into_root(env, doc, root);
         }
-        if had_summaries || self.has_summaries(doc) {
+        // A view that lacks markers cannot tell which of those have gone.
+        if had_summaries || (purges && self.views.get(doc).is_some_and(|view| view.document.is_thin())) {
             self.refresh_view(env, doc);
         }
     }

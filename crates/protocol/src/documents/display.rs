@@ -1,5 +1,6 @@
 //! Keeping views in step with the store, and telling their watchers.
 
+use super::base::LIVE_BYTES_PER_MARKER;
 use super::manifest::Keep;
 use super::preview;
 use super::state::{Documents, Visible};
@@ -84,6 +85,19 @@ impl Documents {
             }
         }
         splices
+    }
+
+    /// Drops a view's markers if it has many, but for those of the newest deletes, which changes on their way may name.
+    /// It must be purged as far as it can be.
+    pub fn thin_view(&mut self, env: &mut Env, doc: DocId) {
+        let (past, is_of_base) = (self.level(doc).cut.clone(), self.visible(doc) == Visible::Base);
+        let Some(view) = self.views.get_mut(doc).filter(|view| is_of_base && view.purging.is_none()) else { return };
+        let few = env.thresholds.view_markers.max(view.document.live_bytes() as u64 / LIVE_BYTES_PER_MARKER);
+        if view.document.markers() > view.markers_left + few {
+            env.counts.bump("view thinned");
+            view.document = std::mem::take(&mut view.document).without_markers(&past);
+            view.markers_left = view.document.markers();
+        }
     }
 
     /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.

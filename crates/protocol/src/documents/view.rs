@@ -40,6 +40,8 @@ pub struct View {
     pub purged: (Index, Time),
     /// How far that purge has got, while it is under way.
     pub purging: Option<PurgeCursor>,
+    /// How many markers it had after it was last thinned.
+    pub(super) markers_left: u64,
 }
 
 impl View {
@@ -53,6 +55,7 @@ impl View {
             used: now,
             purged: (purged, now),
             purging: None,
+            markers_left: 0,
         }
     }
 
@@ -75,7 +78,7 @@ impl View {
     pub(super) fn replace(&mut self, document: Document) -> Vec<Splice> {
         let splices = self.document.splices_to(&document);
         (self.weight, self.document) = (document.heap_bytes(), document);
-        (self.state, self.purging) = (ViewState::Live, None);
+        (self.state, self.purging, self.markers_left) = (ViewState::Live, None, 0);
         splices
     }
 }

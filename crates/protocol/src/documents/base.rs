@@ -30,6 +30,9 @@ impl Documents {
         } else {
             self.compact_into_root(env, doc, root);
         }
+        if had_summaries {
+            self.catalog[doc].measured = None;
+        }
         // A view that lacks markers cannot tell which of those have gone.
         if had_summaries || (purges && self.views.get(doc).is_some_and(|view| view.document.is_thin())) {
             self.refresh_view(env, doc);

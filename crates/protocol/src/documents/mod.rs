@@ -45,6 +45,8 @@ mod stability;
 mod state;
 pub mod stranded;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod view;
 
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};

@@ -1,0 +1,301 @@
+//! One document with a long history, against a copy that never forgets.
+
+use super::{Documents, Keep, Segments};
+use crate::change::{Change, DocId, Index};
+use crate::clients::read;
+use crate::config::{Config, Thresholds};
+use crate::env::Env;
+use crate::identity::PeerId;
+use crate::ledger::Checkpoint;
+use crate::ledger::tests::profile;
+use crate::repair::{self, readable_changes};
+use crate::reports::Reports;
+use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
+use crate::time::{Time, Wall};
+use driftline_text::{Document, Id, Span, Version};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::sync::Arc;
+
+const LOG: DocId = DocId(0);
+const ME: PeerId = PeerId(1);
+const TEXT_BYTES: usize = 40;
+const THRESHOLDS: Thresholds = Thresholds { many_markers: 50, segment_bytes: 400, ..Thresholds::USUAL };
+
+/// Someone who types into a copy of their own.
+#[derive(Clone)]
+struct Author {
+    copy: Document,
+    next: Id,
+    basis: Index,
+}
+
+impl Author {
+    /// Keeps the text about as long as it is, and soon replaces all of it.
+    fn edit(&mut self, rng: &mut SmallRng) -> Change {
+        let position = rng.random_range(0..self.copy.len().max(1));
+        let edit = match self.copy.len() > TEXT_BYTES {
+            true => self.copy.delete(self.next, position.min(TEXT_BYTES - 3), 3),
+            false => self.copy.insert(self.next, position, &"ice floe"[rng.random_range(0..4)..][..3]),
+        };
+        let change = Change { basis: self.basis, edits: [edit.unwrap()].into() };
+        self.next = change.span().end();
+        change
+    }
+}
+
+struct History {
+    env: Env,
+    documents: Documents,
+    disk: MemoryDisk,
+    /// Has every edit.
+    shore: Author,
+    rng: SmallRng,
+}
+
+impl History {
+    fn new() -> History {
+        let (disk, next) = (MemoryDisk::new(), Id { stream: ME.stream(0), counter: 0 });
+        let (mut env, mut documents) = open(&disk);
+        documents.found(&mut env, "log", &Document::new(), Index(1));
+        documents.hold(&mut env, Checkpoint { index: Index(1), cut: Arc::default() });
+        documents.progress.finish_reading(&mut env.store, Index(1), Index(0));
+        let shore = Author { copy: Document::new(), next, basis: Index(1) };
+        History { env, documents, disk, shore, rng: SmallRng::seed_from_u64(1) }
+    }
+
+    fn receive(&mut self, change: &Change) {
+        self.documents.receive(&mut self.env, LOG, change);
+        self.documents.seal_journals(&mut self.env);
+    }
+
+    fn type_on(&mut self, edits: usize) {
+        for _ in 0..edits {
+            let change = self.shore.edit(&mut self.rng);
+            self.receive(&change);
+        }
+    }
+
+    /// It covers everything.
+    fn checkpoint(&mut self) -> Checkpoint {
+        let index = Index(self.shore.basis.0 + 1);
+        let checkpoint = Checkpoint { index, cut: Arc::new(self.documents.have().clone()) };
+        self.documents.hold(&mut self.env, checkpoint.clone());
+        self.shore.basis = index;
+        checkpoint
+    }
+
+    fn compact(&mut self) {
+        let root = self.documents.load_root(&mut self.env, LOG).unwrap();
+        self.documents.compact(&mut self.env, LOG, root);
+    }
+
+    /// Adds about so many segments. Returns the last checkpoint.
+    fn grow(&mut self, segments: usize) -> Checkpoint {
+        let step = |_| {
+            self.type_on(20);
+            let checkpoint = self.checkpoint();
+            self.compact();
+            checkpoint
+        };
+        (0..segments).map(step).last().unwrap()
+    }
+
+    fn ship_leaves(&self) -> Author {
+        Author { next: Id { stream: PeerId(2).stream(0), counter: 0 }, ..self.shore.clone() }
+    }
+
+    fn ship_returns(&mut self, mut ship: Author) {
+        for _ in 0..30 {
+            let change = ship.edit(&mut self.rng);
+            change.apply_to(&mut self.shore.copy);
+            self.receive(&change);
+            self.check();
+        }
+    }
+
+    /// Returns how many markers the view has in memory.
+    fn check(&mut self) -> u64 {
+        let view = self.documents.view(&mut self.env, LOG).unwrap();
+        assert_eq!(view.document.text(), self.shore.copy.text());
+        view.document.markers()
+    }
+
+    fn markers(&mut self) -> u64 {
+        read::listing(&mut self.env, &mut self.documents, LOG).markers
+    }
+
+    fn slots(&self, kind: Kind) -> usize {
+        self.env.store.numbers(kind).len()
+    }
+
+    fn flush(&mut self) {
+        self.env.store.want_flush();
+        self.env.store.commit().unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.env.store.commit().unwrap();
+        (self.env, self.documents) = open(&self.disk);
+    }
+}
+
+fn open(disk: &MemoryDisk) -> (Env, Documents) {
+    let config = Config { thresholds: THRESHOLDS, ..Config::new(profile(ME.0)) };
+    let mut env = Env::new(Store::open(Box::new(disk.clone())).unwrap(), &config, 0, Time::default(), Wall::default());
+    let (mut documents, mut reports) = (Documents::open(&mut env.store, Some(ME), 1 << 20), Reports::open(&mut env));
+    repair::load(&mut env, &mut documents, &mut reports);
+    (env, documents)
+}
+
+#[test]
+fn a_view_takes_no_more_markers_after_ten_times_the_absence_and_still_counts_them_all() {
+    let mut history = History::new();
+    let [short, long] = [30, 270].map(|segments| {
+        history.grow(segments);
+        history.check()
+    });
+    assert!(long < short * 3 / 2, "{short} markers in memory became {long}");
+    assert_eq!(history.markers(), history.shore.copy.markers());
+    assert!(history.markers() > 50 * long);
+}
+
+#[test]
+fn edits_from_long_ago_land_where_they_would_among_all_the_markers() {
+    let mut history = History::new();
+    let ships = [(3, 2), (20, 3), (45, 4)].map(|(segments, number)| {
+        history.grow(segments);
+        history.type_on(7);
+        Author { next: Id { stream: PeerId(number).stream(0), counter: 0 }, ..history.ship_leaves() }
+    });
+    history.grow(40);
+    for ship in ships.into_iter().rev() {
+        history.ship_returns(ship);
+        history.grow(2);
+        history.restart();
+        history.check();
+    }
+}
+
+#[test]
+fn only_the_first_copy_after_a_late_edit_reads_an_old_segment() {
+    let mut history = History::new();
+    history.grow(10);
+    history.type_on(7);
+    let ship = history.ship_leaves();
+    history.grow(60);
+    history.ship_returns(ship);
+    history.grow(1);
+
+    history.flush();
+    for number in history.env.store.numbers(Kind::Segment) {
+        history.env.store.forget(Kind::Segment.slot(number));
+    }
+    let copy = history.documents.copy(&mut history.env, LOG, Keep::Named).unwrap();
+    assert_eq!(copy.text(), history.shore.copy.text());
+}
+
+#[test]
+fn stable_segments_go_but_leave_the_markers_that_later_ones_name() {
+    let mut history = History::new();
+    history.grow(10);
+    let ship = history.ship_leaves();
+    let stable = history.grow(30);
+    history.ship_returns(ship);
+    history.grow(10);
+    let (before, segments) = (history.markers(), history.slots(Kind::Segment));
+
+    history.documents.allow_purge(&mut history.env.store, stable.clone());
+    history.compact();
+    history.check();
+    let mut purged = history.shore.copy.clone();
+    purged.purge(&stable.cut);
+    assert!((purged.markers()..before / 2).contains(&history.markers()));
+    assert!(history.slots(Kind::Segment) < segments / 2);
+
+    let last = history.checkpoint();
+    history.documents.allow_purge(&mut history.env.store, last);
+    history.compact();
+    assert_eq!((history.check(), history.markers()), (0, 0));
+    assert_eq!([Kind::Segments, Kind::Segment, Kind::Summary].map(|kind| history.slots(kind)), [0; 3]);
+}
+
+/// It was listed between the leave to purge and the purge.
+#[test]
+fn a_listing_does_not_remember_markers_that_a_compaction_has_taken() {
+    let mut history = History::new();
+    history.type_on(100);
+    let stable = history.checkpoint();
+    history.documents.allow_purge(&mut history.env.store, stable);
+    history.documents.author(&mut history.env, LOG, Vec::new(), None).unwrap();
+    history.documents.views.evict(LOG);
+    assert!(history.markers() > 0);
+    history.compact();
+    assert_eq!(history.markers(), 0);
+}
+
+#[test]
+fn a_journal_with_no_checkpoint_is_viewed_and_compacted_a_part_at_a_time() {
+    let mut history = History::new();
+    history.type_on(50);
+    let ship = history.ship_leaves();
+    history.type_on(3000);
+    assert!(history.check() < 200 && history.slots(Kind::JournalPart) > 50);
+    history.ship_returns(ship);
+    history.restart();
+    assert_eq!(history.markers(), history.shore.copy.markers());
+
+    // A cut may end anywhere.
+    let middle = readable_changes(&mut history.env.store)[1500].1.span().end();
+    let cut = Version::from_iter([Span::new(middle.stream, 0..middle.counter)]);
+    history.documents.hold(&mut history.env, Checkpoint { index: Index(2), cut: Arc::new(cut) });
+    history.shore.basis = Index(2);
+    history.compact();
+    assert!(history.check() < 200 && history.slots(Kind::JournalPart).min(history.slots(Kind::Segment)) > 25);
+    history.checkpoint();
+    history.compact();
+    assert!(history.check() < 200 && history.slots(Kind::JournalPart) == 0);
+}
+
+#[test]
+fn a_damaged_summary_costs_nothing_and_a_damaged_segment_its_base() {
+    let mut history = History::new();
+    history.grow(20);
+    history.flush();
+    let spoil = |history: &mut History, kind: Kind| {
+        for slot in history.env.store.numbers(kind).into_iter().map(|number| kind.slot(number)) {
+            assert!(history.disk.damage(Harm::FlipBit, Region::Slot(slot), &mut SmallRng::seed_from_u64(0)));
+        }
+    };
+    spoil(&mut history, Kind::Summary);
+    history.check();
+
+    spoil(&mut history, Kind::Segment);
+    let slot = Segments::load(&mut history.env.store, LOG).unwrap().manifest.slots().next().unwrap();
+    history.documents.check_segments(&mut history.env, slot);
+    assert!(history.documents.catalog[LOG].is_damaged());
+}
+
+#[test]
+fn own_changes_outlive_the_list_of_their_journals_parts() {
+    let mut history = History::new();
+    history.type_on(200);
+    history.flush();
+    let list = Region::BothCopies(Kind::JournalParts.slot(LOG.0));
+    assert!(history.disk.damage(Harm::FlipBit, list, &mut history.rng));
+    history.restart();
+    assert_eq!(history.documents.stranded[LOG].changes, 200);
+}
+
+#[test]
+fn a_crash_undoes_compactions_and_leaves_no_slot_on_no_list() {
+    let mut history = History::new();
+    history.grow(10);
+    history.flush();
+    let (segments, stored) = (history.slots(Kind::Segment), Segments::load(&mut history.env.store, LOG).unwrap());
+    let _never_listed = stored.read(&mut history.env.store, 0).unwrap().stage(&mut history.env.store);
+    history.flush();
+    history.grow(3);
+    history.restart();
+    history.check();
+    assert_eq!(history.slots(Kind::Segment), segments);
+}

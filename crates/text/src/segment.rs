@@ -12,6 +12,7 @@ use crate::document::{FORGOTTEN, GAP};
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{COUNTER_LIMIT, LOWEST};
+use crate::wire::{put_id, read_id};
 use crate::{Document, Edit, Error, Id, Span, StreamId, Version, merge, utf8};
 use smallvec::smallvec;
 use std::collections::BTreeMap;
@@ -145,17 +146,20 @@ impl Segment {
         let mut reader = Reader(bytes);
         let mut ids = Vec::new();
         for _ in 0..reader.count(usize::MAX)? {
-            ids.push(Span { start: crate::wire::read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
+            ids.push(Span { start: read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
         }
         let outline = Document::from_snapshot(reader.0)?.into_outline();
-        Ok(Segment { outline, ids: hull(ids.into_iter()) })
+        let segment = Segment { outline, ids: hull(ids.into_iter()) };
+        Ok(if segment.is_thin() { segment } else { segment.without(&Version::default()) })
     }
 
     fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
         let mut bytes = Vec::new();
-        put_varint(&mut bytes, self.ids.streams().len() as u64);
-        for span in self.ids.spans() {
-            crate::wire::put_id(&mut bytes, span.start);
+        // A whole one shows its ids.
+        let ids = Vec::from_iter(self.ids.spans().filter(|_| self.is_thin()));
+        put_varint(&mut bytes, ids.len() as u64);
+        for span in ids {
+            put_id(&mut bytes, span.start);
             put_varint(&mut bytes, span.len);
         }
         // Only segments that contradict each other can be composed into one that is no document. It then reads as damaged.

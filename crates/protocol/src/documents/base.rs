@@ -3,7 +3,7 @@
 use super::catalog::BaseInfo;
 use super::journal::{self, Journal};
 use super::manifest::{Keep, Query};
-use super::segments::{Segments, StagedSegment, StoredSegment, WholeRoot};
+use super::segments::{Compacted, Segments, StagedSegment, WholeRoot};
 use super::state::Documents;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
@@ -22,19 +22,18 @@ impl Documents {
     /// That changes no meaning, so it bypasses the store's log. A crash before the next flush undoes all of it.
     pub fn compact(&mut self, env: &mut Env, doc: DocId, root: Document) {
         let (meta, had_summaries) = (&self.catalog[doc], self.has_summaries(doc));
-        let purges = meta.base.purged < self.purge_level(doc).index;
-        if meta.base.has_segments() || meta.journal.deleted > many_markers(env, &root) {
+        let (had_segments, purges) = (meta.base.has_segments(), meta.base.purged < self.purge_level(doc).index);
+        if had_segments || meta.journal.deleted > many_markers(env, &root) {
             if self.compact_into_segments(env, doc, root).is_err() {
                 self.catalog.mark_damaged(env, doc);
             }
         } else {
             self.compact_into_root(env, doc, root);
         }
-        if had_summaries {
+        // What was made from summaries has not been purged, and a thin view cannot tell which of its markers have gone.
+        let is_thin = self.views.get(doc).is_some_and(|view| view.document.is_thin());
+        if (purges && (had_summaries || is_thin)) || (had_summaries && !self.has_summaries(doc)) {
             self.catalog[doc].measured = None;
-        }
-        // A view that lacks markers cannot tell which of those have gone.
-        if had_summaries || (purges && self.views.get(doc).is_some_and(|view| view.document.is_thin())) {
             self.refresh_view(env, doc);
         }
     }
@@ -65,11 +64,13 @@ impl Documents {
             if old.has_segments() { Segments::load(&mut env.store, doc)? } else { Segments::new(old.changed, None) };
         let mut last = None;
         let rest = journal::split(&mut env.store, doc, self.me, &at.cut, |store, changes| {
-            last.replace(StoredSegment::of(&changes, at.index)).iter().for_each(|it| segments.push(it.stage(store)));
+            if let Some(earlier) = last.replace(Compacted::of(&changes, at.index)) {
+                segments.push_new(store, earlier, None);
+            }
         });
         let changed = if last.is_some() { at.index } else { old.changed };
         match last {
-            Some(last) => segments.push(StoredSegment { completes: Some(at.clone()), ..last }.stage(&mut env.store)),
+            Some(last) => segments.push_new(&mut env.store, last, Some(at.clone())),
             None if old.purged >= purge.index.min(changed) => return Ok(()),
             None => {}
         }

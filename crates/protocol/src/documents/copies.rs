@@ -12,9 +12,6 @@ use crate::store::{Damaged, Kind, Slot, Store};
 use driftline_text::{Document, Segment, Version};
 use std::borrow::Cow;
 
-/// How many segments or parts a peer may have seen some of, beyond the checkpoint that it held.
-const PARTS_SEEN: usize = 2;
-
 impl Documents {
     /// What this peer's user sees. It may be thin.
     pub fn visible_copy(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
@@ -114,25 +111,18 @@ impl Documents {
     }
 
     /// The characters that a peer is likely to have seen while the document was at checkpoint `at` there, but for those
-    /// of the root. It decides only what things cost.
+    /// of the root: what was live before the next segment or part, and all of that. It decides only what things cost.
     pub fn seen_at(&mut self, env: &mut Env, doc: DocId, at: Index) -> Version {
-        let (mut seen, mut parts_left) = (Version::default(), PARTS_SEEN);
-        if self.has_segments(doc) {
-            self.read_segments(env, doc, |store, segments| {
-                let (held, nothing) = (segments.count_within(at), Version::default());
-                seen = segments
-                    .manifest
-                    .net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?
-                    .live();
-                for next in (held..segments.count()).take(PARTS_SEEN) {
-                    seen.merge(&segments.manifest.ids(store, next)?);
-                    parts_left -= 1;
-                }
-                Ok(())
-            });
-        }
-        let parts = journal::parts(&mut env.store, doc).unwrap_or_default();
-        parts.parts().iter().take(parts_left).for_each(|part| seen.merge(&part.info.ids));
+        let in_base = |store: &mut Store, segments: &mut Segments| {
+            let (held, nothing) = (segments.count_within(at), Version::default());
+            let before =
+                segments.manifest.net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?;
+            Ok((before.live(), (held < segments.count()).then(|| segments.manifest.ids(store, held)).transpose()?))
+        };
+        let (mut seen, next) =
+            self.has_segments(doc).then(|| self.read_segments(env, doc, in_base)).flatten().unwrap_or_default();
+        let in_journal = || Some(journal::parts(&mut env.store, doc).ok()?.parts().first()?.info.ids.clone());
+        seen.merge(&next.or_else(in_journal).unwrap_or_default());
         seen
     }
 

@@ -124,6 +124,12 @@ impl<T: PartInfo> Manifest<T> {
         self.next_number += 1;
     }
 
+    /// Spares reading back the part that was just pushed, which is `whole`.
+    pub fn summarise_newest(&mut self, store: &mut Store, whole: Segment) {
+        let (newest, summary) = (self.next_number - 1, whole.thinned(&Version::default()));
+        self.keep_summary(store, (newest, newest), summary, Query::everything(Keep::Named));
+    }
+
     /// The part at this place has been written again.
     pub fn replace(&mut self, store: &mut Store, at: usize, info: T) {
         self.forget_summaries(store, at..at + 1);

@@ -24,13 +24,6 @@ pub struct StoredSegment {
 }
 
 impl StoredSegment {
-    /// Of changes that checkpoint `at` covers.
-    pub(super) fn of(changes: &[Change], at: Index) -> StoredSegment {
-        let bytes = Segment::of(changes.iter().flat_map(|change| &change.edits)).to_bytes();
-        let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
-        StoredSegment { info: SegmentInfo { at, basis, bytes: bytes.len() as u64 }, completes: None, bytes }
-    }
-
     /// Writes it to a slot of its own. Unless a base lists that by the next start, it is deleted then.
     pub fn stage(&self, store: &mut Store) -> StagedSegment {
         let slot = store.unused_slot(Kind::Segment);
@@ -40,6 +33,21 @@ impl StoredSegment {
 
     fn load(store: &mut Store, slot: Slot) -> Result<StoredSegment, Damaged> {
         store.try_load(slot)?.ok_or(Damaged)
+    }
+}
+
+/// A segment that has just been made of a journal's changes.
+pub(super) struct Compacted {
+    segment: Segment,
+    at: Index,
+    basis: Index,
+}
+
+impl Compacted {
+    /// Checkpoint `at` covers them.
+    pub fn of(changes: &[Change], at: Index) -> Compacted {
+        let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
+        Compacted { segment: Segment::of(changes.iter().flat_map(|change| &change.edits)), at, basis }
     }
 }
 
@@ -141,6 +149,14 @@ impl Segments {
     /// Adds the newest.
     pub fn push(&mut self, StagedSegment { slot, info }: StagedSegment) {
         self.manifest.push(slot, info);
+    }
+
+    /// Writes the newest, and its summary.
+    pub(super) fn push_new(&mut self, store: &mut Store, new: Compacted, completes: Option<Checkpoint>) {
+        let (at, basis, bytes) = (new.at, new.basis, new.segment.to_bytes());
+        let info = SegmentInfo { at, basis, bytes: bytes.len() as u64 };
+        self.push(StoredSegment { info, completes, bytes }.stage(store));
+        self.manifest.summarise_newest(store, new.segment);
     }
 
     /// How many lie within checkpoint `at`, as far as their indexes show.

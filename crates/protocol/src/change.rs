@@ -50,10 +50,10 @@ impl Change {
         Span::new(first.stream, first.counter..last.counter)
     }
 
-    /// Changes are journalled unread, so garbage from a member shows only here. Every peer skips it alike.
+    /// Changes are journalled unread, so garbage from a member shows only here. Every peer makes the same of it.
     pub(crate) fn apply_to(&self, document: &mut Document) {
         for edit in &self.edits {
-            let _garbage = document.apply(edit);
+            let _garbage = document.apply_what_fits(edit, None);
         }
     }
 

@@ -15,12 +15,19 @@ impl Document {
     /// empty delete) once a purge has left nothing of that stream.
     #[inline]
     pub fn apply(&mut self, edit: &Edit) -> Result<(), Error> {
-        integrate(self, edit, None)
+        integrate(self, edit, self.is_thin(), None)
     }
 
     /// Like [`Document::apply`], and appends to `splices` what that did to the visible text.
     pub fn apply_reporting(&mut self, edit: &Edit, splices: &mut Vec<Splice>) -> Result<(), Error> {
-        integrate(self, edit, Some(splices))
+        integrate(self, edit, self.is_thin(), Some(splices))
+    }
+
+    /// Like those, but a delete takes whichever of its targets are here, as it does in a thin document or a
+    /// [`Segment`](crate::Segment). So all of them make the same of an edit that names what never was.
+    #[inline]
+    pub fn apply_what_fits(&mut self, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
+        integrate(self, edit, true, splices)
     }
 
     #[inline]
@@ -54,10 +61,15 @@ impl Document {
     }
 }
 
-fn integrate(document: &mut Document, edit: &Edit, splices: Option<&mut Vec<Splice>>) -> Result<(), Error> {
+fn integrate(
+    document: &mut Document,
+    edit: &Edit,
+    skips_missing: bool,
+    splices: Option<&mut Vec<Splice>>,
+) -> Result<(), Error> {
     let result = match edit {
         Edit::Insert { id, anchor, clock, text } => integrate_insert(document, *id, *anchor, *clock, text, splices),
-        Edit::Delete { id, targets } => integrate_delete(document, *id, targets, splices),
+        Edit::Delete { id, targets } => integrate_delete(document, *id, targets, skips_missing, splices),
     };
     let streams = &document.sequence.streams;
     let had = |span: Span| streams.slot(span.start.stream).is_some_and(|at| span.end().counter <= streams[at].next);
@@ -108,10 +120,11 @@ fn integrate_delete(
     document: &mut Document,
     id: Id,
     targets: &[Span],
+    skips_missing: bool,
     mut splices: Option<&mut Vec<Splice>>,
 ) -> Result<(), Error> {
     let slot = document.check_room(id, 1, 0)?;
-    if !document.is_thin() {
+    if !skips_missing {
         targets.iter().try_for_each(|&target| document.check_target(target))?;
     }
     let delete = run::name(document.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);

@@ -23,7 +23,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     network::PACKETS,
     network::MESSAGES,
     codec::BATCHES,
@@ -31,6 +31,7 @@ pub const TARGETS: [Target; 11] = [
     codec::VERSIONS,
     text::SNAPSHOTS,
     text::NET_CHANGES,
+    text::SEGMENTS,
     ledger::UPDATES,
     disk::STORE,
     disk::DATA_FILES,

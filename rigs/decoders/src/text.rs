@@ -1,7 +1,7 @@
-//! The text engine's formats: snapshots, which are a document's bases, single edits, and net changes.
+//! The text engine's formats: snapshots, which are a document's bases, single edits, net changes and segments.
 
 use crate::{Target, history, parts};
-use driftline_text::{Document, Edit, Id, StreamId, Version};
+use driftline_text::{Document, Edit, Id, Segment, StreamId, Version};
 use std::sync::LazyLock;
 
 /// A snapshot without its checksum, and then edits to apply to it.
@@ -9,6 +9,9 @@ pub const SNAPSHOTS: Target = Target { name: "snapshots", run: read_snapshot, se
 
 /// Which of the [`RECEIVERS`], and its net change.
 pub const NET_CHANGES: Target = Target { name: "net-changes", run: read_net_change, seeds: net_changes };
+
+/// Segments without their checksums, to be composed and applied.
+pub const SEGMENTS: Target = Target { name: "segments", run: read_segments, seeds: segments };
 
 fn read_snapshot(input: &[u8]) -> bool {
     let mut parts = parts::split(input);
@@ -75,6 +78,47 @@ fn read_net_change(input: &[u8]) -> bool {
 
 fn net_changes() -> Vec<Vec<u8>> {
     RECEIVERS.iter().enumerate().map(|(number, receiver)| parts::chosen(number, &receiver.net_change)).collect()
+}
+
+/// How many edits the root has that the segments are applied to.
+const IN_THE_ROOT: usize = 20;
+static HISTORY: LazyLock<Vec<Edit>> = LazyLock::new(|| history::edits(400));
+
+fn read_segments(input: &[u8]) -> bool {
+    let (mut parts, mut net) = (parts::split(input), Segment::default());
+    let edits = &HISTORY[..IN_THE_ROOT + 10];
+    while let Some((head, snapshot)) = parts.next().zip(parts.next()) {
+        let Ok(segment) = Segment::from_bytes(&[head, &parts::sealed(snapshot)].concat()) else { return false };
+        segment.clone().without(&history::version(edits)).to_bytes();
+        net.has_all(&segment.anchors());
+        net = net.thinned(&segment.anchors()).then(segment);
+        net.to_bytes_fast();
+    }
+    let Ok(document) = history::document(&edits[..IN_THE_ROOT]).with_segment(net) else { return false };
+    exercise(document.clone().without_markers(&history::version(edits)));
+    exercise(document.settled(&Version::default()).into_whole());
+    true
+}
+
+fn segments() -> Vec<Vec<u8>> {
+    let unsealed = |mut bytes: Vec<u8>, is_thin: bool| {
+        // Only a thin one has ids before its snapshot, whose checksum covers just itself.
+        let is_snapshot = |&at: &usize| Document::from_snapshot(&bytes[at..]).is_ok();
+        let head = if is_thin { (1..).find(is_snapshot).expect("it has one") } else { 1 };
+        bytes.truncate(bytes.len() - size_of::<u32>());
+        [bytes[..head].to_vec(), bytes[head..].to_vec()]
+    };
+    let seed = |(count, encode): (usize, fn(&Segment) -> Vec<u8>)| {
+        let (older, newer) = HISTORY[IN_THE_ROOT..][..2 * count].split_at(count);
+        let newer = Segment::of(newer.iter());
+        let older = Segment::of(older.iter()).thinned(&newer.anchors());
+        parts::join([older, newer].iter().flat_map(|segment| unsealed(encode(segment), segment.is_thin())))
+    };
+    [3, 20, 150]
+        .into_iter()
+        .flat_map(|count| [(count, Segment::to_bytes as _), (count, Segment::to_bytes_fast as _)])
+        .map(seed)
+        .collect()
 }
 
 /// Whatever was accepted must be a document that works.

@@ -53,7 +53,7 @@ impl Documents {
             (Some(view), None) if view.document.is_thin() => splices = self.show_on_thin_view(env, doc, change),
             (Some(view), None) => {
                 for edit in &change.edits {
-                    let _garbage = view.document.apply_reporting(edit, &mut splices);
+                    let _garbage = view.document.apply_what_fits(edit, Some(&mut splices));
                 }
             }
             (Some(view), Some(preview)) => {

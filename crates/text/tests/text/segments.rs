@@ -125,3 +125,18 @@ fn a_summary_says_which_markers_it_lacks() {
     assert_eq!([0, 1, 2].map(|counter| summary.has_all(&only(counter))), [true, false, true]);
     assert_eq!(summary.markers(), only(2));
 }
+
+#[test]
+fn a_segment_and_a_document_make_the_same_of_edits_that_name_what_never_was() {
+    let mut document = Document::new();
+    document.insert(id(1, 0), 0, "pack ice").unwrap();
+    let garbage = [
+        Edit::Delete { id: id(2, 0), targets: [Span::new(id(1, 0).stream, 5..1 << 50)].into() },
+        Edit::Insert { id: id(2, 1), anchor: Some(id(3, 7)), clock: 20, text: "lost".into() },
+        Edit::Insert { id: id(2, 5), anchor: Some(id(2, 9)), clock: 30, text: "early".into() },
+        Edit::Insert { id: id(1, 8), anchor: Some(id(1, 3)), clock: 40, text: "s".into() },
+    ];
+    let composed = document.clone().with_segment(Segment::of(garbage.iter())).unwrap();
+    garbage.iter().for_each(|edit| drop(document.apply_what_fits(edit, None)));
+    assert_eq!([composed.text(), document.text()], ["packs "; 2]);
+}

@@ -213,6 +213,11 @@ pub enum Observation {
         /// Of those edits.
         ids: Version,
     },
+    /// A delete that was made on a lead has been issued again before these targets had come. Another will follow if they do.
+    Postponed {
+        /// Under their current ids.
+        targets: Version,
+    },
     /// It has read that these ids have moved to another stream.
     Renamed(Renaming),
     /// The document may now show edits that it did not show before.

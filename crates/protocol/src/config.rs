@@ -2,6 +2,7 @@
 
 use crate::change::Index;
 use crate::identity::{Invitation, Key, Profile};
+use std::time::Duration;
 
 /// What a driver tells its peer at each start.
 #[derive(Clone, Debug)]
@@ -43,6 +44,14 @@ pub struct Thresholds {
     pub many_markers: u64,
     /// About how much of a journal makes one segment.
     pub segment_bytes: u64,
+    /// A link that would take longer than this for the changes that no cut has sends leads first.
+    pub lead_backlog: Duration,
+    /// But not of a journal that is smaller than this.
+    pub lead_journal_bytes: u64,
+    /// How many of the newest changes a lead's net change leaves out.
+    pub lead_margin: usize,
+    /// How long a lead outlasts the last of its originals: if it is in the way or their authors are in contact, and if not.
+    pub lead_patience: [Duration; 2],
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
     /// A base of more than this, on a thin link, goes on from where it was if its transfer is cut short.
@@ -98,6 +107,10 @@ impl Thresholds {
         preview_markers: 3_000,
         many_markers: 50_000,
         segment_bytes: 512 << 10,
+        lead_backlog: Duration::from_secs(20),
+        lead_journal_bytes: 32 << 10,
+        lead_margin: 300,
+        lead_patience: [Duration::from_secs(300), Duration::from_secs(7 * 86_400)],
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
@@ -115,6 +128,10 @@ impl Thresholds {
         preview_markers: 0,
         many_markers: 8,
         segment_bytes: 120,
+        lead_backlog: Duration::ZERO,
+        lead_journal_bytes: 100,
+        lead_margin: 1,
+        lead_patience: [Duration::from_secs(60), Duration::from_secs(600)],
         piece_bytes: 40,
         resumable_bytes: 40,
         batch_bytes: 60,

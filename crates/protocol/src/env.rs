@@ -62,6 +62,10 @@ pub enum DocEvent {
     Change(DocId, Change),
     /// The document has a new base or preview. Until then it showed this checkpoint.
     Base(DocId, Checkpoint),
+    /// The document's lead has begun or ended.
+    Lead(DocId),
+    /// This change is new on the document's lead.
+    OnLead(DocId, Change),
     /// Someone has begun to want this document before the others.
     Wanted(DocId),
     /// Nobody does any longer.

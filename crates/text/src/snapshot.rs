@@ -44,6 +44,16 @@ impl Document {
         bytes.first() == Some(&IMAGE)
     }
 
+    /// About how much more memory than its own bytes it takes to read a snapshot. It is held to what it says here.
+    pub(crate) fn unpacked_snapshot_bytes(bytes: &[u8]) -> Result<u64, Error> {
+        let mut reader = Reader(bytes.split_last_chunk::<4>().ok_or(TRUNCATED)?.0);
+        if reader.byte()? != COMPACT {
+            return Ok(0);
+        }
+        (0..reader.count(usize::MAX)?).try_for_each(|_| read_id(&mut reader).map(drop))?;
+        Ok(Document::unpacked_bytes(reader.0))
+    }
+
     /// Reads either kind of snapshot, and checks all of it. Bytes that it is given to keep are freed as it goes.
     pub fn from_snapshot<'a>(bytes: impl Into<Cow<'a, [u8]>>) -> Result<Document, Error> {
         let bytes = bytes.into();

@@ -133,7 +133,7 @@ fn lost(examination: &Examination) -> impl Iterator<Item = String> {
     loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {
         let doc = name.as_ref().map_or(format!("document number {}", slot.number), |name| format!("\"{name}\""));
         match slot.kind {
-            Kind::Base | Kind::Preview | Kind::OldCopy => format!("The older text of {doc} is damaged."),
+            Kind::Base | Kind::Preview | Kind::Lead | Kind::OldCopy => format!("The older text of {doc} is damaged."),
             Kind::Journal | Kind::Stranded => format!("Some recent edits to {doc} are damaged."),
             Kind::Segments | Kind::Segment => "Some of the older text of a document is damaged.".into(),
             Kind::JournalParts | Kind::JournalPart => "Some recent edits to a document are damaged.".into(),

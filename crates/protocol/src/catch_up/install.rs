@@ -27,7 +27,8 @@ pub enum Installed {
 
 /// A net change that is being decoded.
 pub struct Installing {
-    doc: DocId,
+    /// Whose it is.
+    pub doc: DocId,
     since: Index,
     at: Checkpoint,
     purged: Checkpoint,

@@ -1,7 +1,8 @@
 //! Noticing that the newest checkpoint is held, and making the row that tells the council.
 
 use crate::change::Index;
-use crate::documents::Documents;
+use crate::documents::preview::Preview;
+use crate::documents::{Documents, Visible};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger, Row};
 use driftline_text::{Span, Version};
@@ -55,7 +56,7 @@ impl Acknowledger {
     pub fn completed(&mut self, documents: &Documents) -> Option<Checkpoint> {
         let (held, newest) = (documents.progress.held().index, documents.progress.newest());
         self.told.take_if(|told| told.index <= held || told.index > newest.index);
-        if held >= newest.index || !previews_will_do(documents) {
+        if held >= newest.index || !previews_will_do(documents) || !leads_keep_up(documents) {
             return None;
         }
         while self.lacking.pop_if(|span| documents.have().covers(*span)).is_some() {}
@@ -87,7 +88,14 @@ fn previews_will_do(documents: &Documents) -> bool {
     let (progress, in_full) = (&documents.progress, documents.held_in_full());
     let is_settled = in_full >= progress.admitted().max(Index(1))
         && progress.write_offs(in_full, progress.newest().index).is_empty();
-    documents.previews.iter().all(|(_, preview)| is_settled && preview.hidden.is_empty())
+    // What a preview hides is known only while it is visible.
+    let hides_nothing = |(doc, it): (_, &Preview)| it.hidden.is_empty() && documents.visible(doc) == Visible::Preview;
+    documents.previews.iter().all(|preview| is_settled && hides_nothing(preview))
+}
+
+/// A lead counts for nothing towards a checkpoint. But new changes will have that for their basis, so it must show it too.
+fn leads_keep_up(documents: &Documents) -> bool {
+    documents.leads.iter().all(|(doc, lead)| lead.hidden.is_empty() && !documents.is_lead_overtaken(doc))
 }
 
 /// None unless this peer is a member that holds a checkpoint.

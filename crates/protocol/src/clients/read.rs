@@ -60,6 +60,9 @@ pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
     if documents.shows_old_copy(doc) {
         return documents.stranded[doc].shows(ids);
     }
+    if let Some(lead) = documents.leads.get(doc) {
+        return lead.shows(ids) || documents.lead_level(lead).cut.touches(ids);
+    }
     documents.holds(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }
 

@@ -13,13 +13,14 @@ use std::ops;
 use std::sync::Arc;
 
 /// The kinds of slot that are numbered by document.
-pub const DOCUMENT_SLOTS: [Kind; 9] = [
+pub const DOCUMENT_SLOTS: [Kind; 10] = [
     Kind::Metadata,
     Kind::Base,
     Kind::Segments,
     Kind::Journal,
     Kind::JournalParts,
     Kind::Preview,
+    Kind::Lead,
     Kind::Stranded,
     Kind::OldCopy,
     Kind::Unreported,

@@ -4,10 +4,10 @@
 
 use super::journal::{self, Block};
 use super::manifest::{Keep, Query};
-use super::state::Documents;
+use super::state::{Documents, Visible};
 use super::streams::Fate;
 use crate::api::{Observation, Rejection, Revision};
-use crate::change::{Change, DocId, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::EncodedChange;
 use crate::env::{DocEvent, Env};
 use crate::store::{Damaged, Kind, Store, damaged};
@@ -49,15 +49,23 @@ impl Documents {
         let span = change.span();
         if self.holds(doc, span) {
             Arrival::Duplicate
-        } else if change.basis < self.stability.stable() && !self.progress.newest().cut.covers(span) {
+        } else if self.is_dead(change) {
             env.counts.bump("dead on arrival");
             Arrival::Dead
         } else {
             self.append(env, doc, change);
-            self.show(env, doc, change);
+            match self.visible(doc) {
+                Visible::Lead => self.follow_journal(env, doc, change),
+                _ => self.show(env, doc, change),
+            }
             self.previews.tell_if_hiding(&mut env.effects, doc);
             Arrival::New
         }
+    }
+
+    /// The checkpoint that a change made now would have for its basis.
+    fn basis(&self, doc: DocId) -> Index {
+        self.leads.get(doc).map_or(self.shown(doc), |lead| self.lead_level(lead)).index
     }
 
     /// Makes one change of `splices`, which fit the visible text. `edit_id` is the client's name for it.
@@ -70,7 +78,7 @@ impl Documents {
     ) -> Result<Authored, Rejection> {
         let me = self.me.ok_or(Rejection::Joining)?;
         // On the old copy, or on one that cleanup has passed by, a change is dead at birth.
-        let stranded = self.shows_old_copy(doc) || self.shown(doc).index < self.stability.stable();
+        let stranded = self.shows_old_copy(doc) || self.basis(doc) < self.stability.stable();
         let fate = if stranded { Fate::Stranded } else { Fate::Sent };
         if stranded && !self.shows_old_copy(doc) && self.view(env, doc)?.document.is_thin() {
             // It is about to become the old copy.
@@ -90,14 +98,19 @@ impl Documents {
         if stranded {
             return Ok(Authored { revision, ids, dead: Some(change) });
         }
-        self.append(env, doc, &change);
-        env.effects.raise(DocEvent::Change(doc, change));
+        if self.leads.get(doc).is_some() {
+            self.put_on_lead(env, doc, &change);
+            self.journal_if_backed(env, doc, &change);
+        } else {
+            self.append(env, doc, &change);
+            env.effects.raise(DocEvent::Change(doc, change));
+        }
         Ok(Authored { revision, ids, dead: None })
     }
 
     /// Applies `splices` to the view alone. If some peer would not take the change, the view is left as it was.
     fn edit_view(&mut self, env: &mut Env, doc: DocId, first: Id, splices: &[Splice]) -> Result<Change, Rejection> {
-        let basis = self.shown(doc).index;
+        let basis = self.basis(doc);
         let (most_bytes, most_clock) =
             (env.thresholds.limits.unpacked_batch_bytes, highest_clock(self.progress.read()));
         let document = &mut self.view(env, doc)?.document;

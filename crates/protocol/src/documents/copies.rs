@@ -20,6 +20,8 @@ impl Documents {
     pub fn visible_copy(&mut self, env: &mut Env, doc: DocId) -> Option<Document> {
         if self.shows_old_copy(doc) {
             self.stranded[doc].is_fit_to_show(env).then(|| stranded::old_copy(&mut env.store, doc))
+        } else if self.leads.get(doc).is_some() {
+            Some(self.lead_copy(env, doc))
         } else {
             self.copy(env, doc, Keep::Named)
         }

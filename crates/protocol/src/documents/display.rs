@@ -102,12 +102,17 @@ impl Documents {
 
     /// Puts a base or a preview that has just been saved before the user. `base` spares loading it.
     pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Option<Document>) {
-        if !self.shows_old_copy(doc) {
+        if matches!(self.visible(doc), Visible::Base | Visible::Preview) {
             let is_of_use = self.previews.get(doc).is_some() || !self.has_summaries(doc);
-            self.replace_view(env, doc, Cause::NewerBase, base.filter(|_| is_of_use));
+            self.grow_view(env, doc, base.filter(|_| is_of_use));
         }
         self.stranded.disturb(doc);
         self.observe_growth(env, doc);
+    }
+
+    /// For a visible copy that has only gained edits.
+    pub(super) fn grow_view(&mut self, env: &mut Env, doc: DocId, base: Option<Document>) {
+        self.replace_view(env, doc, Cause::NewerBase, base);
     }
 
     /// Must follow any other change to the visible copy, such as a withdrawal.

@@ -23,6 +23,12 @@ impl Documents {
             assert!(self.catalog[doc].exists(), "an absent document has a preview");
             assert!(preview.at.index > self.level(doc).index, "a preview is no newer than its base");
         }
+        for (doc, lead) in self.leads.iter() {
+            assert!(self.catalog[doc].exists(), "an absent document has a lead");
+            assert!(!self.stranded.contains(doc), "a lead and an old copy share their slots");
+            assert!(self.lead_level(lead).index >= stable, "changes made on a lead would be dead");
+            assert!(!lead.is_backed() || lead.waiting.have().is_empty(), "changes wait on a lead that is backed");
+        }
         for (doc, stranded) in self.stranded.docs().zip(self.stranded.iter()) {
             assert!(self.catalog[doc].exists(), "an absent document has stranded changes");
             assert_eq!(stranded.ids.is_empty(), stranded.changes == 0, "stranded changes are miscounted");

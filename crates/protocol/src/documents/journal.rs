@@ -8,7 +8,7 @@
 
 use super::manifest::{Manifest, PartInfo, Query};
 use crate::change::{Change, DocId, Index};
-use crate::codec::{EncodedChange, JournalReader, JournalWriter, read_change};
+use crate::codec::{EncodedChange, JournalReader, JournalWriter, read_change, write_change};
 use crate::config::Thresholds;
 use crate::identity::PeerId;
 use crate::store::{self, Cursor, Damaged, Entries, Kind, Part, Slot, Store};
@@ -111,6 +111,7 @@ impl Journal {
 }
 
 /// Changes on their way to a neighbour. They stay encoded until their turn, which takes a fraction of the room.
+#[derive(Default)]
 pub struct Replay {
     records: Vec<u8>,
     taken: usize,
@@ -121,6 +122,11 @@ pub struct Replay {
 }
 
 impl Replay {
+    /// Adds changes from elsewhere than the journal.
+    pub fn extend(&mut self, changes: impl Iterator<Item = Change>) {
+        changes.for_each(|change| write_change(&mut self.records, &change));
+    }
+
     /// Whether every change has been taken.
     pub fn is_done(&self) -> bool {
         self.taken == self.records.len()

@@ -17,12 +17,12 @@
 //! | `segments`, `manifest` | A base with many markers, and the summaries that spare reading it, or a long journal |
 //! | `progress`, `stability` | How far the ledger is read, and the checkpoints that are held, purged and stable |
 //! | `view`, `history` | The cache of open documents, and how each one's text has moved lately |
-//! | `preview`, `stranded` | What is shown in place of base and journal |
+//! | `preview`, `lead`, `stranded` | What is shown in place of base and journal |
 //! | `streams`, `renames` | The ids of this peer's next changes, and those that a claim has changed |
 //! | `demand` | Which documents to fetch and send first |
 //!
 //! [`Documents`] is those together. What needs several of them is in `state` (questions), `copies` (loading),
-//! `display` (views), `changes` (journalling), `base` (compacting) and `checkpoints`, each using only those before it.
+//! `display` (views), `leading`, `changes` (journalling), `base` (compacting) and `checkpoints`, each using only those before it.
 
 mod base;
 mod catalog;
@@ -36,6 +36,8 @@ mod history;
 mod invariants;
 mod inventory;
 pub mod journal;
+pub mod lead;
+mod leading;
 mod manifest;
 pub mod preview;
 mod progress;

@@ -3,6 +3,7 @@
 use super::catalog::{Catalog, Condition};
 use super::demand::Demand;
 use super::inventory::Inventory;
+use super::lead::Leads;
 use super::preview::Previews;
 use super::progress::Progress;
 use super::renames::Renames;
@@ -10,7 +11,7 @@ use super::stability::Stability;
 use super::stranded::Stranded;
 use super::streams::Streams;
 use super::view::Views;
-use crate::change::{DocId, Index};
+use crate::change::{Change, DocId, Index};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
@@ -26,6 +27,8 @@ pub enum Visible {
     Base,
     /// Its preview, with as much of the journal as that can place.
     Preview,
+    /// A thin copy that has edits whose originals are still to come.
+    Lead,
     /// The copy that its stranded changes were made on. The fleet's newer edits are not in it.
     OldCopy,
 }
@@ -46,6 +49,8 @@ pub struct Documents {
     pub views: Views,
     /// The documents whose text has come ahead of their markers.
     pub previews: Previews,
+    /// The documents that show edits ahead of their journals.
+    pub leads: Leads,
     /// The changes that wait to be issued again.
     pub stranded: Stranded,
     /// The ids of this peer's next changes.
@@ -73,6 +78,7 @@ impl Documents {
             stability: Stability::load(store),
             views: Views::new(view_budget_bytes),
             previews: Previews::default(),
+            leads: Leads::default(),
             stranded: Stranded::default(),
             streams: Streams::default(),
             renames: Renames::default(),
@@ -167,10 +173,16 @@ impl Documents {
         ground.index > self.progress.held().index && ground.cut.touches(ids)
     }
 
+    /// Whether a change's basis is older than stable, and no cut has it.
+    pub(super) fn is_dead(&self, change: &Change) -> bool {
+        change.basis < self.stability.stable() && !self.progress.newest().cut.covers(change.span())
+    }
+
     /// Which copy a read gives.
     pub fn visible(&self, doc: DocId) -> Visible {
         match self.previews.get(doc) {
             _ if self.shows_old_copy(doc) => Visible::OldCopy,
+            _ if self.leads.get(doc).is_some() => Visible::Lead,
             Some(_) => Visible::Preview,
             None => Visible::Base,
         }

@@ -66,6 +66,8 @@ pub struct Provenance {
     pub others: Version,
     /// The checkpoint that it holds in full.
     pub level: Index,
+    /// If it was a lead, the ranges of that net change. Its originals may still come.
+    pub lead: Version,
 }
 
 impl Provenance {
@@ -263,11 +265,17 @@ pub fn changes(store: &mut Store, doc: DocId) -> Vec<Change> {
 
 /// The old copy of a document that has one, with all its stranded changes. Damage fails the next commit.
 pub fn old_copy(store: &mut Store, doc: DocId) -> Document {
-    let slot = Kind::OldCopy.slot(doc.0);
-    let old = store.load::<OldCopy>(slot).map(|old| (Document::from_own_snapshot(&old.snapshot), old.changes));
-    let Some((Ok(mut document), held)) = old else { return store.fail(store::damaged(slot)) };
+    let (mut document, held) = as_saved(store, doc);
     changes(store, doc).iter().skip(held).for_each(|change| change.apply_to(&mut document));
     document
+}
+
+/// The same as it was saved, with how many of the changes it holds.
+pub(super) fn as_saved(store: &mut Store, doc: DocId) -> (Document, usize) {
+    let slot = Kind::OldCopy.slot(doc.0);
+    let old = store.load::<OldCopy>(slot);
+    let old = old.and_then(|old| Some((Document::from_own_snapshot(&old.snapshot).ok()?, old.changes)));
+    old.unwrap_or_else(|| store.fail(store::damaged(slot)))
 }
 
 /// The old copy as it was saved, without the changes that were made on it since. None if there is none to be read.

@@ -92,7 +92,11 @@ impl Inspector<'_> {
         let freshness = peer.links.freshness(&peer.network);
         let parent = peer.links.parent();
         let queued = parent.map(|link| link.backlog(&peer.network).documents as usize);
-        let ours = documents.have().spans().filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
+        let ours = documents
+            .have()
+            .spans()
+            .chain(documents.leads.waiting())
+            .filter(|span| Some(PeerId::author_of(span.start.stream)) == self.me());
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         Health {
             state: self.state(),
@@ -189,17 +193,31 @@ impl Inspector<'_> {
 
     /// The ids of every edit that a read would include, unless it shows an old copy. Other documents' are among them.
     pub fn shown(&self, doc: &str) -> Option<Version> {
-        self.0.replica.documents.catalog.find(doc).map(|doc| self.0.replica.documents.shown_ids(doc))
+        let documents = &self.0.replica.documents;
+        let doc = documents.catalog.find(doc)?;
+        let of_lead = || documents.lead_as_old_copy(doc);
+        Some(
+            documents
+                .leads
+                .get(doc)
+                .map(|_| of_lead())
+                .map_or_else(|| documents.shown_ids(doc), |it| it.others.without(&it.left_out)),
+        )
     }
 
-    /// Whether the document's text has come ahead of its markers.
+    /// Whether the document's text has come ahead of its markers, as a preview or a lead.
     pub fn is_preview(&self, doc: &str) -> bool {
-        self.0
-            .replica
-            .documents
+        let documents = &self.0.replica.documents;
+        documents
             .catalog
             .find(doc)
-            .is_some_and(|doc| self.0.replica.documents.previews.get(doc).is_some())
+            .is_some_and(|doc| documents.previews.get(doc).is_some() || documents.leads.get(doc).is_some())
+    }
+
+    /// How many documents show a lead, or did and still show its text.
+    pub fn leads(&self) -> usize {
+        let documents = &self.0.replica.documents;
+        documents.leads.iter().count() + documents.stranded.iter().filter(|it| !it.provenance.lead.is_empty()).count()
     }
 
     /// Never more than this peer knows for sure.

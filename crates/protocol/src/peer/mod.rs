@@ -68,6 +68,7 @@ pub struct Peer {
     awaited: VecDeque<DocId>,
     last_poll: LastPoll,
     links_deadline: Time,
+    leads_deadline: Time,
     /// Released by the next poll.
     synced: Vec<Output>,
     observation_sink: Option<ObservationSink>,
@@ -109,7 +110,7 @@ impl Peer {
         if self.links.iter().any(|link| link.intake.can_resume()) {
             return self.env.now;
         }
-        let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline()];
+        let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), self.leads_deadline];
         others.into_iter().fold(self.links_deadline, Time::min).min(self.env.store.scrub_deadline())
     }
 

@@ -12,11 +12,11 @@ use crate::api::Output;
 use crate::change::Index;
 use crate::config::Config;
 use crate::council::{Context, Council};
-use crate::documents::Progress;
+use crate::documents::{Documents, Progress};
 use crate::env::{Env, USUAL_OUTPUTS};
-use crate::ledger::{Member, Motion};
+use crate::ledger::{Ledger, Member, Motion};
 use crate::network::Network;
-use crate::recovery::ParentLocation;
+use crate::recovery::{ParentLocation, give_up_stalled_leads};
 use crate::replication::{LinkContext, Replication};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
@@ -54,6 +54,7 @@ impl Peer {
             awaited: VecDeque::new(),
             last_poll: LastPoll(now, wall),
             links_deadline: now,
+            leads_deadline: now,
             synced: Vec::new(),
             observation_sink: None,
         };
@@ -166,12 +167,21 @@ impl Peer {
                 break;
             }
         }
+        self.review_leads();
         let standing = self.me().map(|me| me.standing);
         self.replica.maintain(&mut self.env, standing);
         self.spread_events();
         if !self.confirmed {
             self.confirm();
         }
+    }
+
+    fn review_leads(&mut self) {
+        let (network, links, roster) = (&self.network, &self.links, self.council.ledger().map(Ledger::roster));
+        let is_away = |peer| roster.is_some_and(|it| it.is_member(peer)) && !network.contact().contains(peer);
+        let is_in_the_way =
+            |documents: &Documents, doc| links.iter().any(|it| it.is_kept_waiting(doc, documents, network));
+        self.leads_deadline = give_up_stalled_leads(&mut self.env, &mut self.replica.documents, is_away, is_in_the_way);
     }
 
     /// It lacks part of the newest cut, and no link has anything left to carry.

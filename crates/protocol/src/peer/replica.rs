@@ -11,7 +11,7 @@ use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
-use crate::recovery::{ParentLocation, Recovery};
+use crate::recovery::{self, ParentLocation, Recovery};
 use crate::repair::{self, write_off};
 use crate::replication::DocAccess;
 use crate::reports::Reports;
@@ -37,6 +37,7 @@ impl Replica {
         let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
         repair::load(env, &mut documents, &mut reports);
+        documents.leads.docs().into_iter().for_each(|doc| documents.advance_lead(env, doc));
         Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
     }
 
@@ -55,6 +56,7 @@ impl Replica {
         let read_in_full = self.documents.read_in_full();
         self.documents.begin_reading(&mut env.store, ledger, me);
         self.reports.outcomes.read(ledger, me);
+        recovery::give_up_doomed_leads(env, &mut self.documents, ledger);
         self.read_give_ups(env, ledger);
 
         let Replica { documents, reports, recovery, cleanup, .. } = self;
@@ -141,7 +143,9 @@ impl Replica {
 
     /// Puts a neighbour's base or preview in place.
     pub(super) fn install(&mut self, env: &mut Env, installing: Installing) -> Result<(), Unfit> {
+        let doc = installing.doc;
         let installed = installing.finish(env, &mut self.documents, &mut self.reports)?;
+        self.documents.advance_lead(env, doc);
         self.note_installed(env, installed);
         Ok(())
     }

@@ -11,6 +11,7 @@ use super::{rename, strand};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
+use crate::documents::lead::tips;
 use crate::documents::stranded::Outstanding;
 use crate::env::Env;
 use crate::ledger::{Claim, Denial, Ledger, Standing};
@@ -143,7 +144,10 @@ impl Recovery {
             let is_ready = is_current && is_fresh(doc);
             // A claim makes the feeds start over, but its documents were fresh a moment ago.
             let was_ready = is_current && self.claims.was_just_claimed(doc);
-            if ids.is_empty() || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
+            // The text of a lead that was given up should not vanish if it is about to come back.
+            let is_all_back =
+                tips(&documents.stranded[doc].provenance.lead).all(|tip| documents.holds(doc, tip.into()));
+            if (ids.is_empty() && is_all_back) || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
                 if issued < STEP_CHANGES {
                     issued += documents.stranded[doc].changes;
                     let Recovery { claims, deletes, .. } = self;

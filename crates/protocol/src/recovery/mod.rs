@@ -10,13 +10,14 @@
 //! It guarantees that a saved change is always in a base, a journal or a stranded list, since each step is one commit. A
 //! crash between two of them costs only another claim. [`Recovery::advance`] takes steps 3 and 4.
 //!
-//! The other files are for when that is not enough: `refresh` while the council is silent, and `reconstruct`, `order`,
+//! The other files are for when that is not enough: `refresh` while the council is silent, `leads` for one that is given up, and `reconstruct`, `order`,
 //! `rename` and `unfinished` after damage to a disk.
 
 mod claim_timer;
 mod claims;
 mod driver;
 mod erase;
+mod leads;
 mod order;
 mod reanchor;
 mod reconstruct;
@@ -30,5 +31,6 @@ mod withdraw;
 pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
 pub use erase::{erase, erase_if_unwritten};
+pub use leads::{give_up_doomed_leads, give_up_stalled_leads};
 pub use order::in_causal_order;
 pub use reconstruct::strand_loose;

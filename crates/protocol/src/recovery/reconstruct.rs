@@ -63,6 +63,7 @@ pub(super) fn after_gaps(documents: &Documents, doc: DocId, ids: &Version) -> Ve
     }
     let mut known = documents.shown_ids(doc);
     documents.stranded.iter().for_each(|stranded| known.merge(&stranded.ids));
+    known.extend(documents.leads.waiting());
     ids.spans().filter(|span| !known.covers(Span::new(span.start.stream, 0..span.end().counter))).collect()
 }
 

@@ -36,6 +36,7 @@ pub(super) fn strand(
         provenance.seen.merge(&earlier.seen);
         provenance.conflicts = earlier.conflicts.clone();
         provenance.has_living |= earlier.has_living;
+        provenance.lead = earlier.lead.clone();
         if earlier.fidelity != Fidelity::Exact {
             provenance.fidelity = Fidelity::Reconstructed;
         }

@@ -6,6 +6,7 @@
 
 use super::claims::Claims;
 use super::strand::issue;
+use crate::api::Observation;
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::env::Env;
@@ -34,6 +35,9 @@ impl UnfinishedDeletes {
         let missing = targets.without(&documents.shown_ids(doc));
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
+            if !documents.stranded[doc].provenance.lead.is_empty() {
+                env.effects.observe(|| Observation::Postponed { targets: missing.clone() });
+            }
             self.0.entry(documents.name(doc).to_string()).or_default().merge(&documents.renames.all_original(missing));
             env.store.save(SLOT, &self.0);
         }

@@ -4,6 +4,7 @@
 //! revoked, or if it depends on one that dies. That rests on the ledger alone, so all peers agree on it.
 
 use super::claims::Claims;
+use super::leads::give_up_lead;
 use super::reconstruct::strand_loose;
 use super::strand::{Dead, strand};
 use crate::api::Observation;
@@ -67,6 +68,7 @@ pub(super) fn withdraw(
         if dead.is_empty() {
             continue;
         }
+        give_up_lead(env, documents, doc);
         let copy = documents.fleet_copy(env, doc);
         let leaning = |copy| typed_before(&dead.without(&doomed.shut_out), &journal, copy, &ledger.newest().cut);
         let mut taken = copy.as_ref().map(leaning).unwrap_or_default();

@@ -13,7 +13,7 @@ use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, jou
 use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
-use crate::store::{Kind, StoreLoss};
+use crate::store::{Damaged, Kind, StoreLoss};
 use std::collections::BTreeSet;
 
 /// How much of a journal is known to rest on what its base has.
@@ -113,6 +113,7 @@ fn load_changes(
     let mut later = orphans.changes(doc);
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
+    documents.load_lead(env, doc, if needs_stranding { Err(Damaged) } else { Ok(()) });
     needs_stranding.then(|| loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect())
 }
 

@@ -9,11 +9,12 @@ use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
-use crate::documents::{Arrival, Documents};
+use crate::documents::lead::{self, UncutNetChange};
+use crate::documents::{Arrival, Documents, stranded};
 use crate::env::{DocEvent, Env};
 use crate::reports::Reports;
 use crate::time::{Time, Wall};
-use driftline_text::Id;
+use driftline_text::{Id, Version};
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
@@ -89,8 +90,18 @@ impl DocAccess<'_> {
         let arrival = self.documents.receive(self.env, doc, &change);
         if arrival == Arrival::New {
             self.env.effects.raise(DocEvent::Change(doc, change));
+            self.documents.advance_lead(self.env, doc);
         }
         arrival
+    }
+
+    pub(super) fn take_lead(&mut self, doc: DocId, net: UncutNetChange) {
+        let taken = self.documents.take_lead(self.env, doc, net);
+        self.env.counts.bump(if taken.is_some() { "lead taken" } else { "lead refused" });
+    }
+
+    pub(super) fn receive_on_lead(&mut self, doc: DocId, serial: u32, change: &Change) -> Arrival {
+        self.documents.receive_on_lead(self.env, doc, serial, change)
     }
 
     pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
@@ -104,6 +115,19 @@ impl DocAccess<'_> {
     pub(super) fn replay(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Replay {
         let (journal, cut) = (&self.documents.catalog[doc].journal, &self.documents.shown(doc).cut);
         journal.replay(&mut self.env.store, doc, known, cut, self.env.thresholds.replay_bytes)
+    }
+
+    /// Adds the changes on the document's lead that are not `known`.
+    pub(super) fn replay_lead(&mut self, doc: DocId, known: impl Fn(Id) -> bool, replay: &mut Replay) {
+        replay.extend(stranded::changes(&mut self.env.store, doc).into_iter().filter(|it| !known(it.span().start)));
+    }
+
+    /// The net change of the document's lead, or else a new one for a neighbour that has `known`.
+    pub(super) fn uncut_net_change(&mut self, doc: DocId, known: &Version) -> Option<UncutNetChange> {
+        match self.documents.leads.get(doc) {
+            Some(_) => lead::net_change(&mut self.env.store, doc),
+            None => self.documents.uncut_net_change(self.env, doc, known),
+        }
     }
 
     pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {

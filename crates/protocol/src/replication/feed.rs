@@ -7,11 +7,13 @@
 use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::freshness::Freshness;
+use super::leads::LeadFeed;
 use super::message::Message;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
+use crate::documents::lead::tips;
 use crate::ledger::Checkpoint;
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
@@ -81,6 +83,7 @@ pub struct Feed {
     /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
     pub(super) parked: Vec<DocId>,
     pub(super) told: ProgressSent,
+    pub(super) leads: LeadFeed,
 }
 
 /// What a feed is lent while it sends.
@@ -94,6 +97,10 @@ pub struct FeedContext<'a, 'b> {
 }
 
 impl FeedContext<'_, '_> {
+    pub fn has_room(&self) -> bool {
+        self.cx.network.room(self.batcher.link) > 0
+    }
+
     pub fn send(&mut self, message: &Message) {
         self.batcher.send(self.cx.now, self.cx.network, message);
     }
@@ -106,7 +113,7 @@ impl Feed {
         let nothing = Checkpoint::default();
         // A document that this peer has never heard of is empty at every checkpoint that it holds.
         for doc in documents.catalog.docs().chain(feed.theirs.lost.keys().copied()).collect::<Vec<_>>() {
-            if feed.lacks_any_of(doc, documents) {
+            if feed.lacks_any_of(doc, documents) || documents.leads.get(doc).is_some() {
                 feed.owe(doc, &nothing, wanted);
             }
         }
@@ -175,6 +182,7 @@ impl Feed {
     /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
     pub fn reread(&mut self) {
         self.unpark();
+        self.leads.reread();
         for lane in &mut self.transfers {
             let stale = lane.take_if(|transfer| matches!(transfer.payload, Payload::Changes(_)));
             self.wanted_queue.extend(stale.map(|transfer| transfer.doc));
@@ -190,21 +198,21 @@ impl Feed {
     }
 
     pub fn has_backlog(&self) -> bool {
-        let queued = self.wanted_queue.len() + self.queue.len() + self.marker_queue.len();
+        let queued = self.wanted_queue.len() + self.queue.len() + self.marker_queue.len() + self.leads.offers.len();
         queued > 0 || self.transfers.iter().any(Option::is_some)
     }
 
     pub fn check_invariants(&self) {
         let under_way = self.transfers.iter().flatten().map(|transfer| &transfer.doc);
-        let listed =
-            BTreeSet::from_iter(self.wanted_queue.iter().chain(&self.queue).chain(&self.parked).chain(under_way));
+        let queued = self.wanted_queue.iter().chain(&self.queue).chain(&self.marker_queue).chain(&self.leads.offers);
+        let listed = BTreeSet::from_iter(queued.chain(&self.parked).chain(under_way));
         assert!(
             self.owed.keys().all(|doc| listed.contains(doc)),
             "every owed document is on a list, and so gets its turn"
         );
         for (doc, preview) in &self.theirs.previews {
             assert!(preview.whole.index < preview.at, "a preview is ahead of its markers");
-            assert!(listed.contains(doc) || self.marker_queue.contains(doc), "every preview's markers will follow");
+            assert!(listed.contains(doc), "every preview's markers will follow");
         }
     }
 
@@ -225,12 +233,19 @@ impl Feed {
         turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
     }
 
+    /// Whether the neighbour's base or journal has this id of the document.
+    pub(super) fn knows(&self, doc: DocId, id: Id) -> bool {
+        self.theirs.have.contains(id) || self.level(doc).cut.contains(id)
+    }
+
     pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {
         let level = self.level(doc);
         let known = |id: Id| self.theirs.have.contains(id) || level.cut.contains(id);
+        let on_lead = documents.leads.get(doc).filter(|_| self.can_journal(doc, documents));
         self.owes_whole(doc, documents)
             || cost::needs_base(documents, doc, level.index)
             || documents.catalog[doc].journal.goes_beyond(known)
+            || on_lead.is_some_and(|lead| !tips(lead.waiting.have()).all(known))
     }
 
     /// If the document is damaged at both ends, its changes still pass, and a repair here makes it owed again.

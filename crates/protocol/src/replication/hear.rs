@@ -6,6 +6,7 @@
 use super::access::DocAccess;
 use super::feed::{Feed, Holdings, TheirPreview};
 use super::intake::Stage;
+use super::leads;
 use super::link::Link;
 use super::message::{CHANGES, CheckpointRef, Garbage, Message, Subscription, TransferLane, Wish};
 use super::repeat::LastIgnored;
@@ -98,6 +99,30 @@ impl Link {
                 self.custody.note_arrival();
                 return Ok(fed.then_some(ForPeer::Hold(checkpoint)));
             }
+            Message::LeadPiece { is_first, is_last, bytes } if fed => {
+                if let Some(bytes) = self.intake.leads.add_piece(is_first, is_last, bytes)? {
+                    let (name, net) = postcard::from_bytes(&bytes).map_err(|_| Garbage)?;
+                    let doc = intern(docs, name)?;
+                    docs.take_lead(doc, net);
+                }
+            }
+            Message::Leading { doc, lead: Some((serial, level, ids)) } => {
+                let (doc, level) = (intern(docs, doc)?, self.resolve(level)?);
+                if let Some(feed) = &mut self.feed {
+                    feed.leads.follow(doc, serial, level, ids);
+                }
+            }
+            Message::Leading { doc, lead: None } => {
+                let doc = intern(docs, doc)?;
+                self.feed.iter_mut().for_each(|feed| feed.leads.unfollow(doc));
+            }
+            Message::LeadLacks { doc, footing } if fed => self.intake.leads.note_lack(intern(docs, doc)?, footing),
+            Message::OnLead { serial, batch } if fed => {
+                if leads::hear_changes(serial, batch, docs)? == Arrival::Dead {
+                    self.intake.reset();
+                }
+            }
+            Message::LeadPiece { .. } | Message::LeadLacks { .. } | Message::OnLead { .. } => {}
             Message::Repeat if fed => self.hear_repeat(docs)?,
             Message::Owed { count, is_stuck, fresh } if fed => {
                 if count == 0 {

@@ -5,6 +5,7 @@
 
 use super::access::DocAccess;
 use super::freshness::Freshness;
+use super::leads::LeadIntake;
 use super::message::{Garbage, Resumable, TransferLane};
 use super::repeat::LastIgnored;
 use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
@@ -53,6 +54,7 @@ pub struct Intake {
     /// How many bases in a row did not fit.
     refusals: u32,
     pub last_large: LastIgnored,
+    pub(super) leads: LeadIntake,
     arriving: [Option<Arriving>; 2],
     /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
     installing: Option<Installing>,
@@ -63,7 +65,7 @@ pub struct Intake {
 impl Intake {
     pub fn reset(&mut self) {
         (self.stage, self.arriving) = (Stage::Unsubscribed, [None, None]);
-        self.installing = None;
+        (self.installing, self.leads) = Default::default();
         self.freshness.forget();
     }
 

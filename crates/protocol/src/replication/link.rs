@@ -15,6 +15,7 @@ use super::trust::Trust;
 use crate::change::{DocId, Index};
 use crate::codec::{ChangeDecoder, VersionDecoder};
 use crate::config::Config;
+use crate::documents::Documents;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger, Standing};
 use crate::network::{LinkId, Network};
@@ -187,6 +188,12 @@ impl Link {
             return Some(Cause::Unfit);
         }
         self.has_not_read_of_us().then_some(Cause::UnknownToNeighbour)
+    }
+
+    /// Whether changes wait on this peer's lead that the neighbour cannot take.
+    pub fn is_kept_waiting(&self, doc: DocId, documents: &Documents, network: &Network) -> bool {
+        let is_listening = self.trust.passes_documents() && network.is_alive(self.id());
+        is_listening && self.feed.as_ref().is_some_and(|feed| feed.is_kept_waiting(doc, documents))
     }
 
     /// Whether the neighbour has said that it holds this change, which was made here.

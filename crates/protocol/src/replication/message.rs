@@ -4,9 +4,10 @@ use super::backlog::Backlog;
 use crate::catch_up::{Fingerprint, Form};
 use crate::change::Index;
 use crate::codec::Malformed;
+use crate::documents::lead::Footing;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -105,6 +106,27 @@ pub enum Message<'a> {
     Piece {
         lane: TransferLane,
         bytes: &'a [u8],
+    },
+    /// A piece of a document's name and its [`UncutNetChange`](crate::documents::lead::UncutNetChange).
+    LeadPiece {
+        is_first: bool,
+        is_last: bool,
+        bytes: &'a [u8],
+    },
+    /// The sender's lead on this document has this serial, and shows this checkpoint and these ids. None if it has ended.
+    Leading {
+        doc: &'a str,
+        lead: Option<(u32, CheckpointRef, Version)>,
+    },
+    /// The receiver's lead can be sent no changes until it has this.
+    LeadLacks {
+        doc: &'a str,
+        footing: Footing,
+    },
+    /// A batch of changes for the receiver's lead of this serial.
+    OnLead {
+        serial: u32,
+        batch: &'a [u8],
     },
     /// Stands for the last large change on this link, once more.
     Repeat,

@@ -12,6 +12,7 @@ use super::message::{CheckpointRef, Message, Subscription, Wish};
 use super::trust::Trust;
 use crate::change::{Change, DocId};
 use crate::codec::encode_version;
+use crate::documents::lead::Lead;
 use crate::documents::{Documents, Fetch};
 use crate::env::DocEvent;
 use crate::ledger::{Checkpoint, Ledger};
@@ -25,8 +26,18 @@ impl Link {
     /// Tells the neighbour what has happened to the documents, or notes that it is owed.
     pub fn pass_on(&mut self, event: &DocEvent, cx: &mut LinkContext) {
         match event {
-            DocEvent::Change(doc, change) => self.offer(*doc, change, cx),
+            DocEvent::Change(doc, change) => {
+                let feed = self.feed.iter_mut().filter(|_| cx.docs.leads.get(*doc).is_none());
+                feed.for_each(|feed| feed.leads.gather(*doc, change));
+                self.offer(*doc, change, cx);
+            }
+            DocEvent::OnLead(doc, change) => self.offer_on_lead(*doc, change, cx),
+            DocEvent::Lead(doc) => self.feed.iter_mut().for_each(|feed| {
+                feed.leads.note_own_lead(*doc);
+                feed.owe(*doc, cx.docs.shown(*doc), &self.wanted);
+            }),
             DocEvent::Base(doc, level) => self.feed.iter_mut().for_each(|feed| {
+                feed.leads.interrupt(*doc);
                 feed.owe(*doc, level, &self.wanted);
                 feed.unpark();
             }),
@@ -57,7 +68,7 @@ impl Link {
         };
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
-        if !flows || !feed.announced {
+        if !flows || !feed.announced || (feed.leads.is_shown(doc) && feed.has_backlog()) {
             return feed.owe(doc, cx.docs.shown(doc), &self.wanted);
         }
         feed.note_change(span);
@@ -72,6 +83,28 @@ impl Link {
         }
         if self.batcher.batch_bytes() >= full && cx.network.room(self.id()) > 0 {
             self.batcher.send_batch(cx.now, cx.network);
+        }
+    }
+
+    fn offer_on_lead(&mut self, doc: DocId, change: &Change, cx: &mut LinkContext) {
+        let Some(feed) = &mut self.feed else { return };
+        feed.leads.gather(doc, change);
+        if feed.leads.journalled.contains(&doc) {
+            self.offer(doc, change, cx);
+        } else if feed.can_journal(doc, &cx.docs) {
+            feed.owe(doc, cx.docs.shown(doc), &self.wanted);
+        }
+    }
+
+    /// Tells the neighbour what this peer's leads show, so that it can send them changes.
+    fn tell_leads(&mut self, cx: &mut LinkContext) {
+        while self.intake.stage != Stage::Unsubscribed
+            && self.is_listening(cx.network)
+            && let Some(doc) = self.intake.leads.news(&cx.docs)
+        {
+            let shows = |lead: &Lead| (lead.serial, self.batcher.mention(cx.docs.lead_level(lead)), lead.ids.clone());
+            let (lead, name) = (cx.docs.leads.get(doc).map(shows), cx.docs.name(doc).clone());
+            self.send(&Message::Leading { doc: &name, lead }, cx);
         }
     }
 
@@ -107,6 +140,7 @@ impl Link {
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
+        self.tell_leads(cx);
         while self.batcher.batch_due() <= cx.now && cx.network.room(self.id()) > 0 {
             self.batcher.send_batch(cx.now, cx.network);
         }
@@ -121,7 +155,9 @@ impl Link {
                 upward: self.upward,
                 upstream,
             });
-            (deadline, backlog) = (deadline.min(feed.deadline()), feed.has_backlog());
+            let leads_due = feed.leads.due();
+            deadline = deadline.min(feed.deadline()).min(if leads_due > cx.now { leads_due } else { Time::NEVER });
+            backlog = feed.has_backlog() || leads_due <= cx.now;
         }
         let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
         cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());

@@ -8,6 +8,7 @@ use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, c
 use crate::change::{DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::time::Time;
+use driftline_text::Id;
 use std::cmp::Reverse;
 
 /// How many documents one turn may look at, so that a fast link does not hold up everything else.
@@ -41,6 +42,7 @@ impl Feed {
         for doc in self.hiding.iter().copied().filter(|&doc| self.can_unhide(doc, turn)).collect::<Vec<_>>() {
             self.owe(doc, &Checkpoint::default(), turn.wanted);
         }
+        self.send_leads(turn);
         if self.has_backlog() {
             // Back from an outage, the neighbour should know that it is stale before anything else.
             self.tell_progress(turn);
@@ -92,7 +94,7 @@ impl Feed {
         // A document's replay must not pass its earlier changes.
         turn.batcher.drain_low_priority(turn.cx.now, turn.cx.network);
         let (mut looked_at, batched) = (0, turn.batcher.batch_bytes());
-        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.cx.network.room(turn.batcher.link) > 0 {
+        while self.has_backlog() && looked_at < DOCS_PER_TURN && turn.has_room() && self.leads.offers.is_empty() {
             let urgent = self.transfers[TransferLane::Wanted as usize].is_some() || !self.wanted_queue.is_empty();
             let lane = if urgent { TransferLane::Wanted } else { self.ordinary_lane() };
             let doc = match self.transfers[lane as usize].take() {
@@ -121,7 +123,8 @@ impl Feed {
     /// Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
     fn ordinary_lane(&self) -> TransferLane {
         let under_way = self.transfers[TransferLane::Ordinary as usize].as_ref();
-        let only_markers = under_way.is_some_and(|transfer| self.theirs.previews.contains_key(&transfer.doc));
+        let only_markers =
+            under_way.is_some_and(|it| self.theirs.previews.contains_key(&it.doc) || self.leads.is_shown(it.doc));
         if only_markers && !self.queue.is_empty() { TransferLane::Wanted } else { TransferLane::Ordinary }
     }
 
@@ -144,10 +147,18 @@ impl Feed {
     }
 
     fn begin_transfer(&mut self, lane: TransferLane, doc: DocId, turn: &mut FeedContext) -> Option<Transfer> {
+        if self.owed.contains_key(&doc) && self.offers_lead(doc, turn) {
+            return None;
+        }
         let (unhides, docs) = (self.can_unhide(doc, turn), &mut turn.cx.docs);
         if !self.owed.contains_key(&doc) || !(unhides || self.lacks_any_of(doc, docs)) {
             self.owed.remove(&doc);
+            self.note_paid(doc, docs);
             return self.begin_markers(lane, doc, turn);
+        }
+        if self.leads.is_shown(doc) && (lane == TransferLane::Wanted || !self.queue.is_empty()) {
+            self.marker_queue.extend((!self.marker_queue.contains(&doc)).then_some(doc));
+            return None;
         }
         if self.owes_whole(doc, docs) {
             let least = self.theirs.lost[&doc].max(self.whole_level(doc).index);
@@ -160,7 +171,11 @@ impl Feed {
         if unhides {
             docs.counts().bump("preview renewed");
         } else if !cost::needs_base(docs, doc, level.index) {
-            let replay = docs.replay(doc, |id| self.has(id.into()) || level.cut.contains(id));
+            let known = |id: Id| self.has(id.into()) || level.cut.contains(id);
+            let mut replay = docs.replay(doc, known);
+            if replay.is_complete && self.can_journal(doc, docs) {
+                docs.replay_lead(doc, known, &mut replay);
+            }
             // A net change is hardly smaller than a replay, and has every peer downstream write the whole base again.
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
             let is_awaited =

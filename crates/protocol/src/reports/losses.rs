@@ -142,6 +142,7 @@ impl Losses {
 fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     documents.stranded.touches(ids)
+        || documents.leads.iter().any(|(_, lead)| lead.waiting.have().touches(ids))
         || documents.progress.newest().cut.touches(ids)
         || doc.map_or(documents.have().touches(ids), |doc| documents.holds(doc, ids))
 }

@@ -49,6 +49,8 @@ pub enum Kind {
     JournalPart,
     /// The net change of some segments or parts without its markers, numbered like a segment. It is only a cache.
     Summary,
+    /// The net change of a lead. It marks the document's old copy and stranded changes as being that lead.
+    Lead,
 }
 
 /// The name of one thing in the store.

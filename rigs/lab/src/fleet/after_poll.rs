@@ -162,7 +162,10 @@ impl Fleet {
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
+                Observation::Renamed(_)
+                | Observation::Postponed { .. }
+                | Observation::WrittenOff { .. }
+                | Observation::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();

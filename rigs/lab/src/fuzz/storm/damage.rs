@@ -15,7 +15,7 @@ const HARMS: [Harm; 6] =
     [Harm::FlipBit, Harm::FlipBit, Harm::FlipBit, Harm::ZeroSector, Harm::Unreadable, Harm::Vanish];
 
 /// Most bytes are in a few slots, so the others are aimed at.
-const TARGETS: [Kind; 16] = [
+const TARGETS: [Kind; 17] = [
     Kind::Base,
     Kind::Base,
     Kind::Journal,
@@ -23,6 +23,7 @@ const TARGETS: [Kind; 16] = [
     Kind::Stranded,
     Kind::OldCopy,
     Kind::Preview,
+    Kind::Lead,
     Kind::Receipts,
     Kind::Reports,
     Kind::Unreported,

@@ -1,0 +1,289 @@
+//! The life of a [lead](super::lead): making its net change, taking one, putting changes on it, and letting it go.
+
+use super::changes::Arrival;
+use super::journal::{self, Sealed};
+use super::lead::{Footing, Lead, StoredLead, UncutNetChange, through, tips};
+use super::manifest::{Keep, Query};
+use super::state::Documents;
+use super::stranded::{self, Fidelity, Provenance};
+use crate::change::{Change, DocId, Index, highest_clock};
+use crate::env::{DocEvent, Env};
+use crate::ledger::Checkpoint;
+use crate::store::{Damaged, Kind};
+use driftline_text::{Document, Edit, Segment, Span, Version};
+use std::collections::VecDeque;
+
+/// A net change is sent only if the originals would take this many times its bytes.
+const LEAST_GAIN: u64 = 3;
+/// A keystroke is a byte or so for each id that it takes, on a link between sites.
+const BYTES_PER_ID: u64 = 1;
+/// And this share of its record.
+const RECORD_BYTES_PER_BYTE_SENT: u64 = 6;
+
+/// The older part of a journal, divided into what a neighbour has and what it lacks.
+struct Survey {
+    known: Version,
+    /// One range for each stream.
+    lacking: Version,
+    basis: Index,
+    record_bytes: u64,
+}
+
+impl Survey {
+    fn add_lacking(&mut self, ids: Span, basis: Index) {
+        let ranges = self.lacking.ranges(ids.start.stream).first().cloned().unwrap_or(ids.counters());
+        let counters = ranges.start.min(ids.start.counter)..ranges.end.max(ids.end().counter);
+        self.lacking.insert(Span::new(ids.start.stream, counters));
+        self.basis = self.basis.min(basis);
+    }
+}
+
+/// Sending.
+impl Documents {
+    /// Roughly what it takes to send a neighbour that has `have` the changes that no preview could stand for.
+    pub fn uncut_bytes_beyond(&self, have: &Version) -> u64 {
+        let ids = self.have().without(&self.progress.held().cut).without(have);
+        ids.spans().fold(0, |bytes, span| bytes.saturating_add(span.len.saturating_mul(BYTES_PER_ID)))
+    }
+
+    /// The net change of the journal's changes that are not `known`, if that is much smaller than they are.
+    ///
+    /// It leaves out the last few. Many sites of one part come back at once, each with a net change that ends a little
+    /// differently. Whichever a peer takes, the other sites then have the rest as originals, and their anchors.
+    pub fn uncut_net_change(&mut self, env: &mut Env, doc: DocId, known: &Version) -> Option<UncutNetChange> {
+        let mut survey =
+            Survey { known: Version::default(), lacking: Version::default(), basis: Index(u64::MAX), record_bytes: 0 };
+        let parts = journal::parts(&mut env.store, doc).ok()?;
+        let last = parts.parts().last().map(|part| &part.info.ids);
+        let is_known = |part: &Sealed| tips(&part.ids).all(|tip| known.contains(tip));
+        let is_news = |part: &Sealed| part.ids.spans().all(|span| !known.contains(span.start));
+        let must_read = |part: &Sealed| Some(&part.ids) == last || !(is_known(part) || is_news(part));
+        for part in parts.parts().iter().map(|part| &part.info).filter(|part| !must_read(part)) {
+            if is_known(part) {
+                survey.known.extend(part.ids.spans().map(through));
+            } else {
+                part.ids.spans().for_each(|ids| survey.add_lacking(ids, part.basis));
+                survey.record_bytes += part.bytes;
+            }
+        }
+        let (margin, mut newest, mut lacked) = (env.thresholds.lead_margin, VecDeque::<Change>::new(), 0);
+        let mut edits = Vec::new();
+        let note = |change: Change| {
+            lacked += usize::from(!known.covers(change.span()));
+            newest.push_back(change);
+            while let Some(change) = newest.pop_front_if(|_| lacked > margin) {
+                if known.covers(change.span()) {
+                    survey.known.insert(through(change.span()));
+                } else {
+                    lacked -= 1;
+                    survey.add_lacking(change.span(), change.basis);
+                    survey.record_bytes += crate::codec::EncodedChange::of(&change, &mut edits).weight();
+                }
+            }
+        };
+        journal::for_each_in(&mut env.store, doc, must_read, |_| true, note);
+        if survey.lacking.is_empty() {
+            return None;
+        }
+
+        let inserts = newest.iter().flat_map(|change| &change.edits).filter(|it| matches!(it, Edit::Insert { .. }));
+        let keep = Version::from(Vec::from_iter(inserts.flat_map(Edit::names)));
+        let within = Version::from_iter(survey.lacking.spans().map(through));
+        let query = Query { keep: Keep::Also(&keep), known: Some(known), within: Some(&within) };
+        let bytes = journal::net_change(&mut env.store, doc, query).thinned(&keep).to_bytes();
+        let pays = bytes.len() as u64 * LEAST_GAIN <= survey.record_bytes / RECORD_BYTES_PER_BYTE_SENT;
+        let footing = Footing { level: self.beneath_journal(doc), ids: survey.known };
+        let net = UncutNetChange { footing, ids: survey.lacking, basis: survey.basis, bytes };
+        (pays || env.thresholds.lead_backlog.is_zero()).then_some(net)
+    }
+
+    /// The oldest checkpoint that has all which the journal's changes rest on.
+    pub fn beneath_journal(&self, doc: DocId) -> Index {
+        self.catalog[doc].base.changed.max(self.previews.at(doc).map_or(Index(0), |at| at.index))
+    }
+}
+
+/// Receiving.
+impl Documents {
+    /// Shows `net` as the document's lead, unless it does not fit. That costs only time, since its originals follow.
+    pub fn take_lead(&mut self, env: &mut Env, doc: DocId, net: UncutNetChange) -> Option<()> {
+        let is_alive = net.basis >= self.stability.stable();
+        let fits = self.shown(doc).index >= net.footing.level
+            && tips(&net.footing.ids).all(|tip| self.holds(doc, tip.into()))
+            && net.ids.spans().all(|span| !self.holds(doc, span.start.into()));
+        (is_alive && fits && !net.ids.is_empty() && self.may_lead(doc)).then_some(())?;
+        let segment = Segment::from_bytes_within(&net.bytes, env.thresholds.limits.unpacked_delta_bytes).ok()?;
+        // Its authors may go on typing at anything that they saw before the fleet split.
+        let (anchors, mut keep) = (segment.anchors(), self.seen_at(env, doc, net.basis));
+        keep.merge(&anchors);
+        let copy = self.copy(env, doc, Keep::Also(&keep)).filter(|copy| copy.has_all(&anchors))?;
+        self.previews.get(doc).is_none_or(|preview| preview.hidden.is_empty()).then_some(())?;
+        let copy = copy.with_segment(segment).ok().filter(|it| it.clock() <= highest_clock(self.progress.read()))?;
+
+        let journalled = self.catalog[doc].journal.tips.iter().map(|&tip| Span::from(tip));
+        let floor =
+            Footing { level: self.beneath_journal(doc), ids: journalled.chain(net.ids.spans()).map(through).collect() };
+        let stored = StoredLead { net, level: self.shown(doc).clone(), floor };
+        self.catalog.create(&mut env.store, doc);
+        env.store.save(Kind::Lead.slot(doc.0), &stored);
+        self.leads.insert(doc, stored, env.now);
+        // In case damage takes the slot which says that it is a lead.
+        self.stranded.save(env, doc, &copy, &[], self.lead_as_old_copy(doc));
+        self.stranded.take_provenance(doc);
+        self.show_lead(env, doc);
+        Some(())
+    }
+
+    /// A peer that has just been admitted, or has stranded changes, has its own edits to account for first.
+    fn may_lead(&self, doc: DocId) -> bool {
+        self.progress.held().index >= self.progress.admitted().max(self.stability.stable()).max(Index(1))
+            && self.progress.write_offs(self.level(doc).index, self.progress.newest().index).is_empty()
+            && self.leads.get(doc).is_none()
+            && !self.stranded.contains(doc)
+            && !self.catalog[doc].is_damaged()
+    }
+
+    fn show_lead(&mut self, env: &mut Env, doc: DocId) {
+        self.grow_view(env, doc, None);
+        self.observe_growth(env, doc);
+        env.effects.raise(DocEvent::Lead(doc));
+    }
+
+    /// At a start, takes the document's old copy for a lead, if it is one and is sound.
+    pub fn load_lead(&mut self, env: &mut Env, doc: DocId, soundness: Result<(), Damaged>) {
+        let slot = Kind::Lead.slot(doc.0);
+        match env.store.try_load::<StoredLead>(slot) {
+            Ok(None) => {}
+            Ok(Some(stored)) if soundness.is_ok() && self.stranded.contains(doc) => {
+                self.stranded.take_provenance(doc);
+                self.leads.insert(doc, stored, env.now);
+                stranded::changes(&mut env.store, doc).iter().for_each(|change| self.index_on_lead(doc, change));
+                // That finds out which changes are hidden.
+                self.lead_copy(env, doc);
+            }
+            _ => env.store.delete(slot),
+        }
+    }
+
+    /// The lead of a document that has one, with the changes on it.
+    pub fn lead_copy(&mut self, env: &mut Env, doc: DocId) -> Document {
+        let (mut copy, changes) = (stranded::as_saved(&mut env.store, doc).0, stranded::changes(&mut env.store, doc));
+        let lead = self.leads.get_mut(doc).expect("it has a lead");
+        lead.hidden = Version::default();
+        changes.iter().for_each(|change| lead.apply(&mut copy, change, &mut Vec::new()));
+        copy
+    }
+
+    /// The newest checkpoint that the lead shows. No newer one is held unless it does.
+    pub fn lead_level<'a>(&'a self, lead: &'a Lead) -> &'a Checkpoint {
+        if lead.level.index > self.progress.held().index { &lead.level } else { self.progress.held() }
+    }
+
+    /// Whether the document's lead may lack changes that have come since inside a base or a preview. From then on, it can
+    /// take only those that a neighbour sends for it.
+    pub fn is_lead_overtaken(&self, doc: DocId) -> bool {
+        self.leads.get(doc).is_some_and(|lead| self.ground(doc).index > self.lead_level(lead).index)
+    }
+
+    /// Takes a change from a neighbour, who has sent the lead of this `serial` everything that it depends on.
+    pub fn receive_on_lead(&mut self, env: &mut Env, doc: DocId, serial: u32, change: &Change) -> Arrival {
+        if self.leads.get(doc).is_none_or(|lead| lead.serial != serial || lead.has(change.span())) {
+            Arrival::Duplicate
+        } else if self.is_dead(change) {
+            Arrival::Dead
+        } else {
+            self.show_on_lead(env, doc, change);
+            self.journal_if_backed(env, doc, change);
+            Arrival::New
+        }
+    }
+
+    /// For a change that was just journalled.
+    pub(super) fn follow_journal(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        let lead = self.leads.get_mut(doc).expect("it has a lead");
+        if lead.net.ids.touches(change.span()) {
+            lead.progress_at = env.now;
+        } else if !lead.has(change.span()) && !self.is_lead_overtaken(doc) {
+            self.show_on_lead(env, doc, change);
+        }
+    }
+
+    fn show_on_lead(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        // Only a view can tell whether it is hidden.
+        let _never_damaged = self.view(env, doc);
+        let mut splices = Vec::new();
+        if let Some((view, lead)) = self.views.get_mut(doc).zip(self.leads.get_mut(doc)) {
+            lead.apply(&mut view.document, change, &mut splices);
+        }
+        self.announce(env, doc, splices, Some(change.span()), None);
+        self.put_on_lead(env, doc, change);
+    }
+
+    /// Saves a change that the lead's view has taken.
+    pub(super) fn put_on_lead(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        env.store.push(Kind::Stranded.slot(doc.0), change);
+        self.index_on_lead(doc, change);
+        self.observe_growth(env, doc);
+        env.effects.raise(DocEvent::OnLead(doc, change.clone()));
+    }
+
+    fn index_on_lead(&mut self, doc: DocId, change: &Change) {
+        let is_journalled = self.holds(doc, change.span());
+        let lead = self.leads.get_mut(doc).expect("it has a lead");
+        lead.ids.insert(through(change.span()));
+        lead.changes += 1;
+        if !is_journalled && !lead.is_backed() {
+            lead.waiting.add_change(change.basis, change.span());
+        }
+    }
+
+    pub(super) fn journal_if_backed(&mut self, env: &mut Env, doc: DocId, change: &Change) {
+        if self.leads.get(doc).is_some_and(Lead::is_backed) && !self.holds(doc, change.span()) {
+            self.append(env, doc, change);
+            env.effects.raise(DocEvent::Change(doc, change.clone()));
+        }
+    }
+
+    /// Must follow each change or base that a document with a lead takes, since the next may rest on what waits there.
+    ///
+    /// A lead that is backed still stays for as long as the fleet's copy is damaged, or is a preview that may hide something.
+    pub fn advance_lead(&mut self, env: &mut Env, doc: DocId) {
+        let Some(lead) = self.leads.get_mut(doc) else { return };
+        let mut missing = std::mem::take(&mut lead.missing);
+        let was_backed = missing.is_empty();
+        while missing.pop_if(|tip| self.holds(doc, (*tip).into())).is_some() {}
+        let lead = self.leads.get_mut(doc).expect("it has a lead");
+        lead.missing = missing;
+        if !lead.is_backed() {
+            return;
+        }
+        if !was_backed {
+            lead.waiting = Default::default();
+            stranded::changes(&mut env.store, doc).iter().for_each(|change| self.journal_if_backed(env, doc, change));
+            env.store.note_irreplaceable();
+        }
+        if self.is_whole(doc) {
+            env.counts.bump("lead backed by its originals");
+            self.leads.remove(&mut env.store, doc);
+            self.stranded.remove(&mut env.store, doc);
+            self.show_lead(env, doc);
+        }
+    }
+
+    /// How the document's lead came to be, were it an old copy. Its changes are loose, since what they name may be
+    /// missing and yet alive.
+    pub fn lead_as_old_copy(&self, doc: DocId) -> Provenance {
+        let lead = self.leads.get(doc).expect("it has a lead");
+        let (level, mut others) = (self.lead_level(lead), lead.ids.clone());
+        others.merge(&level.cut);
+        Provenance {
+            fidelity: Fidelity::Reconstructed,
+            left_out: lead.hidden.clone(),
+            has_living: true,
+            others,
+            level: level.index,
+            lead: lead.net.ids.clone(),
+            ..Provenance::default()
+        }
+    }
+}

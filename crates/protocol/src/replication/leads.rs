@@ -1,0 +1,357 @@
+//! Sending [leads](crate::documents::lead): the net change first, and then each change that is made on it.
+//!
+//! This runs beside the feed, and the feed counts on none of it. Whatever a neighbour is sent here, it is sent again for
+//! its journal, when nothing else is owed. So a neighbour may refuse a net change without a word.
+//!
+//! One that takes it says what its lead shows, and so becomes a **follower**. It is sent the changes that it lacks: those
+//! on this peer's own lead if there is one, and else those in the journal. If they rest on something that the follower has
+//! not got, it is told so, and speaks again once it has.
+
+use super::access::DocAccess;
+use super::feed::{Feed, FeedContext};
+use super::message::{Garbage, Message};
+use crate::change::{Change, DocId, highest_clock};
+use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
+use crate::documents::journal::Replay;
+use crate::documents::lead::{Footing, Lead, through, tips};
+use crate::documents::{Arrival, Documents};
+use crate::ledger::Checkpoint;
+use crate::store;
+use crate::time::Time;
+use driftline_text::{Id, Version};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A larger net change is not sent.
+const MAX_NET_BYTES: usize = 16 << 20;
+/// The least time between two rounds of changes, and how many may gather for one.
+const PACE: Duration = Duration::from_millis(200);
+const MAX_GATHERED: usize = 1_000;
+/// How long the size of the neighbour's backlog is taken to stay as it was.
+const BACKLOG_STANDS_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Following {
+    /// It may lack changes that are in the store.
+    Behind,
+    /// It gets them as they come.
+    Live,
+    /// It has been told what it lacks for them.
+    Unfooted,
+}
+
+/// A neighbour's lead.
+struct Follower {
+    serial: u32,
+    level: Checkpoint,
+    /// Each stream as far as it has it.
+    ids: Version,
+    state: Following,
+}
+
+impl Follower {
+    fn has(&self, id: Id) -> bool {
+        self.ids.contains(id) || self.level.cut.contains(id)
+    }
+}
+
+/// The sending end.
+#[derive(Default)]
+pub struct LeadFeed {
+    /// Owed documents that wait for their net change to go first.
+    pub(super) offers: VecDeque<DocId>,
+    /// What is left of the first one's.
+    offer: VecDeque<u8>,
+    /// The documents that have had that turn, and whether a net change was sent.
+    considered: BTreeMap<DocId, bool>,
+    /// Whether the neighbour's backlog is long enough for leads, and until when that stands.
+    is_long: (bool, Time),
+    followers: BTreeMap<DocId, Follower>,
+    /// The documents whose changes on this peer's lead go by the feed, since the neighbour has that lead's originals.
+    pub(super) journalled: BTreeSet<DocId>,
+    catching_up: Option<(DocId, Replay)>,
+    gathered: Vec<(DocId, Change)>,
+    not_before: Time,
+}
+
+impl LeadFeed {
+    /// The neighbour's lead of this `serial` shows `level` and `ids`.
+    pub fn follow(&mut self, doc: DocId, serial: u32, level: Checkpoint, ids: Version) {
+        self.interrupt(doc);
+        self.followers.insert(doc, Follower { serial, level, ids, state: Following::Behind });
+    }
+
+    pub fn unfollow(&mut self, doc: DocId) {
+        self.interrupt(doc);
+        self.followers.remove(&doc);
+    }
+
+    /// The changes to come no longer follow from those that were sent or gathered.
+    pub fn interrupt(&mut self, doc: DocId) {
+        self.gathered.retain(|(other, _)| *other != doc);
+        self.catching_up.take_if(|(other, _)| *other == doc);
+        self.followers.get_mut(&doc).into_iter().for_each(|follower| follower.state = Following::Behind);
+    }
+
+    /// This peer's own lead has begun or ended.
+    pub fn note_own_lead(&mut self, doc: DocId) {
+        self.interrupt(doc);
+        self.considered.remove(&doc);
+        self.journalled.remove(&doc);
+    }
+
+    /// What was taken from the store may have died since.
+    pub fn reread(&mut self) {
+        self.offer.clear();
+        Vec::from_iter(self.followers.keys().copied()).into_iter().for_each(|doc| self.interrupt(doc));
+    }
+
+    pub fn gather(&mut self, doc: DocId, change: &Change) {
+        if self.followers.get(&doc).is_some_and(|it| it.state == Following::Live && !it.has(change.span().start)) {
+            if self.gathered.len() < MAX_GATHERED {
+                self.gathered.push((doc, change.clone()))
+            } else {
+                self.interrupt(doc)
+            }
+        }
+    }
+
+    /// Whether the neighbour shows this document's lead, so that nobody is waiting for the originals.
+    pub fn is_shown(&self, doc: DocId) -> bool {
+        self.followers.contains_key(&doc) || self.considered.get(&doc) == Some(&true)
+    }
+
+    /// When there is something to send, if the link has room.
+    pub fn due(&self) -> Time {
+        if !self.offers.is_empty() || self.catching_up.is_some() || self.first_behind().is_some() {
+            Time::default()
+        } else if self.gathered.is_empty() {
+            Time::NEVER
+        } else {
+            self.not_before
+        }
+    }
+
+    fn first_behind(&self) -> Option<DocId> {
+        self.followers.iter().find(|(_, follower)| follower.state == Following::Behind).map(|(&doc, _)| doc)
+    }
+
+    /// Takes the changes that a follower lacks out of the store, or tells it why it cannot have them.
+    fn catch_up(&mut self, doc: DocId, turn: &mut FeedContext) {
+        let (docs, follower) = (&mut turn.cx.docs, self.followers.get_mut(&doc).expect("it is behind"));
+        let of_journal = || Footing { level: docs.beneath_journal(doc), ids: Version::default() };
+        let footing = docs.leads.get(doc).map_or_else(of_journal, |lead| lead.floor.clone());
+        if follower.level.index < footing.level || !tips(&footing.ids).all(|tip| follower.has(tip)) {
+            follower.state = Following::Unfooted;
+            let name = docs.name(doc).clone();
+            return turn.send(&Message::LeadLacks { doc: &name, footing });
+        }
+        let mut replay = Replay::default();
+        match docs.leads.get(doc) {
+            Some(_) => docs.replay_lead(doc, |id| follower.has(id), &mut replay),
+            None => replay = docs.replay(doc, |id| follower.has(id)),
+        }
+        if replay.is_done() { follower.state = Following::Live } else { self.catching_up = Some((doc, replay)) }
+    }
+
+    /// Sends one message of the changes that `next` gives. Each is coded by itself, as a lead lasts only minutes.
+    fn send_changes(&mut self, doc: DocId, mut next: impl FnMut() -> Option<Change>, turn: &mut FeedContext) {
+        let (Some(follower), thresholds) = (self.followers.get_mut(&doc), *turn.cx.docs.thresholds()) else { return };
+        let (name, mut batch) = (turn.cx.docs.name(doc).clone(), ChangeEncoder::new(Coding::Entropy));
+        let mut send = |batch: &mut ChangeEncoder| {
+            let batch = std::mem::replace(batch, ChangeEncoder::new(Coding::Entropy)).finish();
+            (!batch.is_empty()).then(|| turn.send(&Message::OnLead { serial: follower.serial, batch: &batch }))
+        };
+        let mut sent = Vec::new();
+        while batch.len() < thresholds.piece_bytes
+            && let Some(change) = next()
+        {
+            if batch.unpacked_bytes() + change.unpacked_bytes() > thresholds.limits.unpacked_batch_bytes {
+                send(&mut batch);
+            }
+            batch.push(DocId(0), &name, &change);
+            sent.push(through(change.span()));
+        }
+        send(&mut batch);
+        follower.ids.extend(sent);
+    }
+
+    fn send_gathered(&mut self, turn: &mut FeedContext) {
+        self.not_before = turn.cx.now + PACE;
+        let mut by_doc = BTreeMap::<DocId, VecDeque<Change>>::new();
+        self.gathered.drain(..).for_each(|(doc, change)| by_doc.entry(doc).or_default().push_back(change));
+        for (doc, mut changes) in by_doc {
+            while !changes.is_empty() {
+                self.send_changes(doc, || changes.pop_front(), turn);
+            }
+            let shown = turn.cx.docs.leads.get(doc).is_none().then(|| turn.cx.docs.shown(doc));
+            if let Some((follower, shown)) =
+                self.followers.get_mut(&doc).zip(shown).filter(|it| it.0.level.index < it.1.index)
+            {
+                follower.level = shown.clone();
+            }
+        }
+    }
+}
+
+impl Feed {
+    /// Takes an owed document aside if a net change may show it sooner than its originals would.
+    pub(super) fn offers_lead(&mut self, doc: DocId, turn: &mut FeedContext) -> bool {
+        let (docs, level) = (&turn.cx.docs, self.level(doc));
+        let known = |id| self.knows(doc, id);
+        let (lacks_net, is_footed) = match docs.leads.get(doc) {
+            Some(Lead { net, .. }) => (
+                net.ids.spans().all(|span| !known(span.start)),
+                net.footing.level <= level.index && tips(&net.footing.ids).all(known),
+            ),
+            None => (docs.catalog[doc].journal.goes_beyond(known), docs.beneath_journal(doc) <= level.index),
+        };
+        let is_new = !self.leads.is_shown(doc) && !self.leads.considered.contains_key(&doc);
+        let offers =
+            is_new && lacks_net && is_footed && (docs.leads.get(doc).is_some() || self.is_backlog_long(doc, turn));
+        self.leads.offers.extend(offers.then_some(doc));
+        offers
+    }
+
+    /// Until the originals have come, the edits on a lead cannot be cut, and may lose their places. So it must save a good while.
+    fn is_backlog_long(&mut self, doc: DocId, turn: &FeedContext) -> bool {
+        let (docs, now) = (&turn.cx.docs, turn.cx.now);
+        if docs.catalog[doc].journal.bytes < docs.thresholds().lead_journal_bytes || docs.stability.is_deferred() {
+            return false;
+        }
+        if self.leads.is_long.1 <= now {
+            let per_second = u64::from(turn.cx.network.rate_kbit(turn.batcher.link)) * 125;
+            let is_long =
+                docs.uncut_bytes_beyond(&self.theirs.have) > per_second * docs.thresholds().lead_backlog.as_secs();
+            self.leads.is_long = (is_long, now + BACKLOG_STANDS_FOR);
+        }
+        self.leads.is_long.0
+    }
+
+    /// Whether the neighbour's journal can take the changes that are on this peer's lead.
+    pub(super) fn can_journal(&self, doc: DocId, documents: &Documents) -> bool {
+        documents.leads.get(doc).is_some_and(|lead| tips(&lead.net.ids).all(|tip| self.knows(doc, tip)))
+    }
+
+    /// The feed owes nothing more of this document.
+    pub(super) fn note_paid(&mut self, doc: DocId, documents: &Documents) {
+        if self.can_journal(doc, documents) {
+            self.leads.journalled.insert(doc);
+        } else if documents.leads.get(doc).is_none() {
+            self.leads.considered.remove(&doc);
+        }
+    }
+
+    /// Whether some changes on this peer's lead can reach the neighbour in neither way.
+    pub fn is_kept_waiting(&self, doc: DocId, documents: &Documents) -> bool {
+        documents.leads.get(doc).is_some_and(|lead| !lead.waiting.have().is_empty())
+            && self.leads.followers.get(&doc).is_none_or(|follower| follower.state == Following::Unfooted)
+            && !self.can_journal(doc, documents)
+    }
+
+    /// Sends what is due, while the link has room.
+    pub(super) fn send_leads(&mut self, turn: &mut FeedContext) {
+        while self.leads.due() <= turn.cx.now && turn.has_room() {
+            if !self.leads.gathered.is_empty() && self.leads.not_before <= turn.cx.now {
+                self.leads.send_gathered(turn);
+            } else if let Some(&doc) = self.leads.offers.front() {
+                self.send_offer(doc, turn);
+            } else if let Some((doc, mut replay)) = self.leads.catching_up.take() {
+                self.leads.send_changes(doc, || replay.take(), turn);
+                self.leads.catching_up = (!replay.is_done()).then_some((doc, replay));
+            } else if let Some(doc) = self.leads.first_behind() {
+                self.leads.catch_up(doc, turn);
+            }
+        }
+    }
+
+    /// Sends a piece of the document's net change. After the last, or if none is worth sending, the feed has it back.
+    fn send_offer(&mut self, doc: DocId, turn: &mut FeedContext) {
+        let is_first = self.leads.offer.is_empty();
+        if is_first && !self.leads.followers.contains_key(&doc) {
+            let mut known = self.theirs.have.clone();
+            known.merge(&self.level(doc).cut);
+            let net = turn.cx.docs.uncut_net_change(doc, &known).filter(|net| net.bytes.len() < MAX_NET_BYTES / 2);
+            self.leads.offer = net.map(|net| store::encode(&(turn.cx.docs.name(doc), net))).unwrap_or_default().into();
+        }
+        let len = self.leads.offer.len().min(turn.cx.docs.thresholds().piece_bytes);
+        let bytes = Vec::from_iter(self.leads.offer.drain(..len));
+        if len > 0 {
+            turn.send(&Message::LeadPiece { is_first, is_last: self.leads.offer.is_empty(), bytes: &bytes });
+        }
+        if self.leads.offer.is_empty() {
+            self.leads.offer = VecDeque::new();
+            self.leads.offers.pop_front();
+            self.leads.considered.insert(doc, len > 0);
+            if turn.wanted.contains(&doc) { self.wanted_queue.push(doc) } else { self.queue.push_front(doc) }
+        }
+    }
+}
+
+/// The receiving end.
+#[derive(Default)]
+pub struct LeadIntake {
+    /// What has come of a net change.
+    arriving: Vec<u8>,
+    /// The serial of each lead that the neighbour has been told of.
+    told: BTreeMap<DocId, u32>,
+    /// What it has said that they lack.
+    lacks: BTreeMap<DocId, Footing>,
+}
+
+impl LeadIntake {
+    /// Returns the net change's bytes if this piece completes it.
+    pub fn add_piece(&mut self, is_first: bool, is_last: bool, bytes: &[u8]) -> Result<Option<Vec<u8>>, Garbage> {
+        if is_first {
+            self.arriving.clear();
+        }
+        self.arriving.extend_from_slice(bytes);
+        if self.arriving.len() > MAX_NET_BYTES {
+            Err(Garbage)
+        } else {
+            Ok(is_last.then(|| std::mem::take(&mut self.arriving)))
+        }
+    }
+
+    pub fn note_lack(&mut self, doc: DocId, footing: Footing) {
+        if self.told.contains_key(&doc) {
+            self.lacks.insert(doc, footing);
+        }
+    }
+
+    /// A document whose lead has begun or ended, or has come to have what it lacked, since the neighbour was last told.
+    pub fn news(&mut self, documents: &Documents) -> Option<DocId> {
+        let is_footed = |lead: &Lead, footing: &Footing| {
+            documents.lead_level(lead).index >= footing.level && tips(&footing.ids).all(|tip| lead.has(tip.into()))
+        };
+        let is_news = |&(doc, lead): &(DocId, &Lead)| {
+            self.told.get(&doc) != Some(&lead.serial) || self.lacks.get(&doc).is_some_and(|it| is_footed(lead, it))
+        };
+        let ended = || self.told.keys().copied().find(|&doc| documents.leads.get(doc).is_none());
+        let doc = documents.leads.iter().find(is_news).map(|(doc, _)| doc).or_else(ended)?;
+        self.lacks.remove(&doc);
+        match documents.leads.get(doc) {
+            Some(lead) => self.told.insert(doc, lead.serial),
+            None => self.told.remove(&doc),
+        };
+        Some(doc)
+    }
+}
+
+/// Puts a batch of changes on the lead of this `serial`, if that is still there. Stops at one that is dead.
+pub fn hear_changes(serial: u32, batch: &[u8], docs: &mut DocAccess) -> Result<Arrival, Garbage> {
+    let Some((doc, _)) = docs.leads.iter().find(|(_, lead)| lead.serial == serial) else {
+        return Ok(Arrival::Duplicate);
+    };
+    let mut changes = Vec::new();
+    ChangeDecoder::new(docs.thresholds().limits.unpacked_batch_bytes).decode(batch, |_| doc, &mut changes)?;
+    let most_clock = highest_clock(docs.progress.read());
+    for (_, change) in changes {
+        if change.clock() > most_clock {
+            return Err(Garbage);
+        } else if docs.receive_on_lead(doc, serial, &change) == Arrival::Dead {
+            return Ok(Arrival::Dead);
+        }
+    }
+    Ok(Arrival::New)
+}

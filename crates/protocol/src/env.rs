@@ -70,8 +70,6 @@ pub enum DocEvent {
     Wanted(DocId),
     /// Nobody does any longer.
     Unwanted(DocId),
-    /// A job is done, and a delta that had to wait can be asked for again.
-    DeltaReady,
     /// The document's preview has begun to hide changes.
     Hiding(DocId),
     /// What this peer last told its neighbours that it holds is no longer so.

@@ -143,22 +143,17 @@ impl Segment {
 
     /// Reads either form, and checks all of it. Whether it fits a document shows only when it is applied.
     pub fn from_bytes(bytes: &[u8]) -> Result<Segment, Error> {
-        Segment::from_bytes_within(bytes, u64::MAX)
-    }
-
-    /// Like [`Segment::from_bytes`], unless it would take more memory than `most_bytes`.
-    pub fn from_bytes_within(bytes: &[u8], most_bytes: u64) -> Result<Segment, Error> {
         let mut reader = Reader(bytes);
-        let dropped = Dropped::read(&mut reader)?;
-        let mut ids = Vec::new();
-        for _ in 0..reader.count(usize::MAX)? {
-            ids.push(Span { start: crate::wire::read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
-        }
-        if Document::unpacked_snapshot_bytes(reader.0)? > most_bytes {
-            return Err(Error::TooLarge);
-        }
+        let (dropped, ids) = read_header(&mut reader)?;
         let outline = Outline { dropped, ..Document::from_snapshot(reader.0)?.into_outline() };
         Ok(Segment { outline, ids: hull(ids.into_iter()) })
+    }
+
+    /// See [`Document::unpacked_snapshot_bytes`].
+    pub fn unpacked_bytes(bytes: &[u8]) -> Result<u64, Error> {
+        let mut reader = Reader(bytes);
+        read_header(&mut reader)?;
+        Document::unpacked_snapshot_bytes(reader.0)
     }
 
     fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
@@ -196,6 +191,14 @@ impl Document {
     pub fn has_all(&self, characters: &Version) -> bool {
         characters.spans().all(|span| (0..span.len).all(|offset| self.position_of(span.start.plus(offset)).is_some()))
     }
+}
+
+fn read_header(reader: &mut Reader) -> Result<(Dropped, Vec<Span>), Error> {
+    let (dropped, mut ids) = (Dropped::read(reader)?, Vec::new());
+    for _ in 0..reader.count(usize::MAX)? {
+        ids.push(Span { start: crate::wire::read_id(reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
+    }
+    Ok((dropped, ids))
 }
 
 fn is_outside(piece: &Piece) -> bool {

@@ -45,7 +45,7 @@ impl Document {
     }
 
     /// About how much more memory than its own bytes it takes to read a snapshot. It is held to what it says here.
-    pub(crate) fn unpacked_snapshot_bytes(bytes: &[u8]) -> Result<u64, Error> {
+    pub fn unpacked_snapshot_bytes(bytes: &[u8]) -> Result<u64, Error> {
         let mut reader = Reader(bytes.split_last_chunk::<4>().ok_or(TRUNCATED)?.0);
         if reader.byte()? != COMPACT {
             return Ok(0);

@@ -1,10 +1,7 @@
 //! What it would take to bring a neighbour's copy of a document up from checkpoint `level`, without loading anything.
 
 use crate::change::{DocId, Index};
-use crate::config::Thresholds;
 use crate::documents::Documents;
-
-const MARKERS_PER_REPLAYED: u64 = 256;
 
 /// Whether the journal alone cannot do it.
 pub fn needs_base(documents: &Documents, doc: DocId, level: Index) -> bool {
@@ -24,11 +21,4 @@ pub fn bytes_from(documents: &Documents, doc: DocId, level: Index) -> u64 {
 pub fn turnover(documents: &Documents, doc: DocId) -> u64 {
     let meta = &documents.catalog[doc];
     4 * (meta.base.markers + meta.journal.deleted) / meta.base.live_bytes.max(1)
-}
-
-/// How many settled changes a neighbour may lack and still get them one by one. A net change takes both ends through
-/// every marker, however little it says.
-pub fn most_replayed(documents: &Documents, doc: DocId, thresholds: &Thresholds) -> usize {
-    let markers = if documents.has_segments(doc) { documents.catalog[doc].base.markers } else { 0 };
-    thresholds.replay_changes.max((markers / MARKERS_PER_REPLAYED) as usize)
 }

@@ -1,126 +1,103 @@
-//! Making what brings a neighbour's base up to date.
-//!
-//! After days without a purge, a busy document's base is tens of megabytes. So each copy is let go as soon as the next
-//! has been made from it, and only one large delta is coded at a time, as a job.
+//! Making what brings a neighbour's base up to date, or one step nearer to that.
 
+use super::chain::next_part;
 use super::net_change::{Form, NetChange, Priority, Recipient};
-use super::thin::thin_out;
+use super::thin;
 use crate::change::{DocId, Index};
 use crate::cleanup::compact;
-use crate::documents::{Condition, Documents, Keep, preview};
-use crate::env::{DocEvent, Env};
-use crate::job::Pending;
+use crate::documents::{Condition, Documents, WholeRoot, preview};
+use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
-use crate::time::Time;
-use driftline_text::{Document, Version};
+use driftline_text::Version;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-/// How long a large delta is kept for the feed that asked for it.
-const CODED_DELTA_WAIT: Duration = Duration::from_secs(15 * 60);
-
-/// A large document's delta, which is coded as a job and waits here until a feed asks for it again.
-struct LargeDelta {
-    /// The document, and the neighbour's level and priority.
-    asked: (DocId, Index, Priority),
-    change: NetChange,
-    bytes: Pending<Vec<u8>>,
-    done: Option<Time>,
-}
-
-/// The net changes that are dear enough to be made only once.
+/// The images that are being sent, by document, checkpoint and purge. A gateway sends each to its whole site at once.
 #[derive(Default)]
-pub struct Encoder {
-    /// The images that are being sent, by document, checkpoint and purge. A gateway sends each to its whole site at once.
-    images: BTreeMap<(DocId, Index, Index), Weak<Vec<u8>>>,
-    deltas: Vec<LargeDelta>,
-}
+pub struct Encoder(BTreeMap<(DocId, Index, Index), Weak<Vec<u8>>>);
 
 impl Encoder {
-    /// For a neighbour at this site. None if the base is damaged.
-    pub fn image(
+    /// None if the base is damaged.
+    pub fn net_change(
         &mut self,
         env: &mut Env,
         documents: &mut Documents,
         reports: &mut Reports,
         doc: DocId,
-    ) -> Option<NetChange> {
-        if let Some(at) = documents.previews.at(doc).cloned() {
-            let bytes = preview::load(&mut env.store, doc).snapshot_fast();
-            return Some(NetChange::whole_preview(at, Form::PreviewImage, bytes));
-        }
-        let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
-        let key = (doc, at.index, purged.index);
-        self.images.retain(|_, bytes| bytes.strong_count() > 0);
-        let bytes = match self.images.get(&key).and_then(Weak::upgrade) {
-            Some(bytes) => bytes,
-            None => {
-                let bytes = Arc::new(settled_image(env, documents, reports, doc)?);
-                self.images.insert(key, Arc::downgrade(&bytes));
-                bytes
-            }
-        };
-        Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Image, bytes })
-    }
-
-    /// For a neighbour elsewhere. None if the base is damaged, or if it will take until [`DocEvent::DeltaReady`].
-    pub fn delta(
-        &mut self,
-        env: &mut Env,
-        documents: &mut Documents,
-        reports: &mut Reports,
-        doc: DocId,
-        Recipient { level, have, priority }: Recipient,
+        recipient: Recipient,
     ) -> Option<NetChange> {
         if let Some(at) = documents.previews.at(doc).cloned() {
             // A preview can only be passed on whole, since it lacks markers that a net change might count on.
-            let bytes = preview::load(&mut env.store, doc).delta(&Version::default(), &at.cut, &Version::default());
-            return Some(NetChange::whole_preview(at, Form::PreviewDelta, bytes));
+            let (text, nothing) = (preview::load(&mut env.store, doc), Version::default());
+            return Some(match recipient.takes_images {
+                true => NetChange::whole_preview(at, Form::PreviewImage, text.snapshot_fast()),
+                false => {
+                    NetChange::whole_preview(at.clone(), Form::PreviewDelta, text.delta(&nothing, &at.cut, &nothing))
+                }
+            });
         }
-        let asked = (doc, level.index, priority);
-        if let Some(at) = self.deltas.iter().position(|delta| delta.asked == asked) {
-            let LargeDelta { change, bytes, .. } = self.deltas[at].done.map(|_| self.deltas.swap_remove(at))?;
-            return Some(NetChange { bytes: bytes.result().into(), ..change });
-        }
-        let must_wait = documents.has_segments(doc) && self.is_busy();
-        if must_wait && priority == Priority::Low {
+        let (meta, level) = (&documents.catalog[doc], documents.level(doc).clone());
+        if meta.condition() == Condition::Incomplete {
             return None;
         }
-        let base = settled_copy(env, documents, reports, doc)?;
-        let (at, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
-        // What was purged here can no longer be told as a change, and nor can a write-off.
-        let passes_write_off = !documents.progress.write_offs(level.index, at.index).is_empty();
-        let since = if purged.index > level.index || passes_write_off { Checkpoint::default() } else { level.clone() };
-        let mut change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
-        if let Some(preview) = thin_out(env, doc, &base, &change, have, priority) {
+        // Each compaction of a base with segments adds one, so that waits until the others have been sent.
+        if meta.base.purged < documents.purge_level(doc).index
+            || (!meta.base.has_segments() && meta.base.at < level.index)
+        {
+            compact(env, documents, reports, doc)?;
+        }
+        if !documents.has_segments(doc) {
+            let root = WholeRoot { at: level, purged: documents.purge_level(doc).clone() };
+            return self.whole_root(env, documents, doc, root, recipient);
+        }
+        if let Some(preview) = thin::of_segments(env, documents, doc, recipient) {
             return Some(preview);
         }
-        let [since, at, stable] = [&change.since, &change.at, &change.purged].map(|it| it.cut.clone());
-        let (markers, code) = (base.markers(), move || base.into_delta(&since, &at, &stable));
-        if !documents.has_segments(doc) {
-            change.bytes = code().into();
-            return Some(change);
+        let root = documents.read_segments(env, doc, |_, it| Ok((it.root_at, it.whole_root.clone())))?;
+        let is_a_step = |root: &WholeRoot| {
+            root.at.index >= recipient.least && documents.progress.write_offs(root.at.index, level.index).is_empty()
+        };
+        if let Some(root) = root.1.filter(|it| recipient.level.index < root.0 && is_a_step(it)) {
+            return self.whole_root(env, documents, doc, root, Recipient { priority: Priority::Low, ..recipient });
         }
-        if !must_wait {
-            self.deltas.push(LargeDelta { asked, change, bytes: env.effects.queue_job(markers, code), done: None });
-            env.counts.bump("delta coded as a job");
+        let (part, ends_base) = next_part(env, documents, doc, recipient)?;
+        if !ends_base || documents.catalog[doc].base.at == level.index {
+            return Some(part);
         }
-        None
+        compact(env, documents, reports, doc)?;
+        match documents.catalog[doc].base.at == level.index {
+            true => self.net_change(env, documents, reports, doc, recipient),
+            false => Some(part),
+        }
     }
 
-    /// Whether a job is coding a delta. Then a large base is in memory already, and whatever can wait loads no other.
-    pub fn is_busy(&self) -> bool {
-        self.deltas.iter().any(|delta| delta.done.is_none())
-    }
-
-    pub(super) fn review(&mut self, env: &mut Env) {
-        for delta in self.deltas.iter_mut().filter(|delta| delta.done.is_none() && delta.bytes.is_done()) {
-            delta.done = Some(env.now);
-            env.effects.raise(DocEvent::DeltaReady);
+    /// For a root that is a base in its own right.
+    fn whole_root(
+        &mut self,
+        env: &mut Env,
+        documents: &mut Documents,
+        doc: DocId,
+        WholeRoot { at, purged }: WholeRoot,
+        recipient: Recipient,
+    ) -> Option<NetChange> {
+        if recipient.takes_images {
+            self.0.retain(|_, bytes| bytes.strong_count() > 0);
+            let key = (doc, at.index, purged.index);
+            let bytes = match self.0.get(&key).and_then(Weak::upgrade) {
+                Some(bytes) => bytes,
+                None => Arc::new(documents.root_image(env, doc)?),
+            };
+            self.0.insert(key, Arc::downgrade(&bytes));
+            return Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Image, bytes });
         }
-        self.deltas.retain(|delta| delta.done.is_none_or(|done| env.now - done < CODED_DELTA_WAIT));
+        let root = documents.load_root(env, doc)?;
+        let since = recipient.delta_since(documents, &at, &purged);
+        let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
+        thin::of_document(env, doc, &root, &change, recipient, 0).or_else(|| {
+            let bytes = root.into_delta(&change.since.cut, &change.at.cut, &change.purged.cut).into();
+            Some(NetChange { bytes, ..change })
+        })
     }
 }
 
@@ -130,31 +107,4 @@ pub fn missing(documents: &Documents, doc: DocId) -> Option<NetChange> {
         (&documents.catalog[doc], documents.level(doc).clone(), Default::default());
     let is_missing = meta.is_damaged() && at.index >= meta.least_base();
     is_missing.then_some(NetChange { since, at, purged, form: Form::Missing, bytes })
-}
-
-/// A base that has only just come can go on as it is.
-fn settled_image(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Vec<u8>> {
-    let meta = &documents.catalog[doc];
-    if meta.base.at > Index(0)
-        && !meta.base.has_segments()
-        && meta.condition() != Condition::Incomplete
-        && (meta.base.at, meta.base.purged) == (documents.level(doc).index, documents.purge_level(doc).index)
-    {
-        return documents.read_root(env, doc, |bytes| Some(bytes.into_owned()));
-    }
-    Some(settled_copy(env, documents, reports, doc)?.into_snapshot_fast())
-}
-
-/// The document at its level. It is compacted on the way, unless writing a large base again would gain little.
-fn settled_copy(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<Document> {
-    let meta = &documents.catalog[doc];
-    if meta.condition() == Condition::Incomplete {
-        return None;
-    }
-    if !documents.has_segments(doc) || meta.base.purged < documents.purge_level(doc).index {
-        compact(env, documents, reports, doc)?;
-    }
-    let mut copy = documents.copy_at(env, doc, &documents.level(doc).clone(), Keep::All)?;
-    copy.purge(&documents.purge_level(doc).cut);
-    Some(copy)
 }

@@ -1,14 +1,18 @@
-//! Taking a base or a preview from a neighbour. A large one is decoded as a job, so it takes two steps.
+//! Taking a base, a part of one, or a preview from a neighbour.
 
+use super::chain::{Chain, StagedChains};
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Fetch, Keep, preview};
+use crate::cleanup::compact;
+use crate::documents::{Documents, Fetch, Keep, Segments, StoredSegment, journal, preview};
 use crate::env::{DocEvent, Env};
-use crate::job::Pending;
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
-use driftline_text::Document;
+use driftline_text::{Document, Segment};
 use std::sync::Arc;
+
+/// A delta is applied to a base with all its markers. With this many times more than is usual, the whole base costs less.
+const MOST_MARKERS_FOR_A_DELTA: u64 = 8;
 
 /// A neighbour has counted on something that this peer does not have, or no longer has.
 #[derive(Debug)]
@@ -25,78 +29,146 @@ pub enum Installed {
     Repaired,
 }
 
-/// A net change that is being decoded.
-pub struct Installing {
-    /// Whose it is.
-    pub doc: DocId,
-    since: Index,
-    at: Checkpoint,
-    purged: Checkpoint,
-    form: Form,
-    decoded: Pending<Option<Document>>,
+/// Puts a neighbour's net change in place, unless the document is as new already.
+pub fn install(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    chains: &mut StagedChains,
+    doc: DocId,
+    change: NetChange,
+) -> Result<Installed, Unfit> {
+    let installed = match change.form {
+        Form::Missing => do_without(env, documents, doc, &change.at).map(|()| Installed::Nothing)?,
+        Form::Part(joint) => match chains.add(env, documents, doc, &change, joint).map_err(|()| Unfit)? {
+            Some(chain) => install_chain(env, documents, reports, doc, chain, &change)?,
+            None => return Ok(Installed::Nothing),
+        },
+        _ => install_document(env, documents, reports, doc, change)?,
+    };
+    if installed != Installed::Nothing {
+        chains.forget(&mut env.store, doc);
+    }
+    Ok(installed)
 }
 
-impl Installing {
-    /// None if there is nothing more to do.
-    pub fn begin(
-        env: &mut Env,
-        documents: &mut Documents,
-        doc: DocId,
-        NetChange { since, at, purged, form, bytes }: NetChange,
-    ) -> Result<Option<Installing>, Unfit> {
-        if form == Form::Missing {
-            return do_without(env, documents, doc, &at).map(|()| None);
+fn install_document(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    NetChange { since, at, purged, form, bytes }: NetChange,
+) -> Result<Installed, Unfit> {
+    let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(Installed::Nothing) };
+    let (base, extends) = (documents.catalog[doc].base, since.index > Index(0));
+    let decoded = match form {
+        Form::PreviewSegment => with_segment(env, documents, doc, &since, &at, &bytes)?,
+        Form::Image | Form::PreviewImage => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
+        _ if extends && purged_here.index > since.index => return Err(Unfit),
+        _ if extends && base.purged > purged.index => {
+            // It counts on markers that have gone here, and its sender may stay that far behind.
+            env.counts.bump("delta for a base that was purged further");
+            None
         }
-        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(None) };
-        let old = match form {
-            Form::Image | Form::PreviewImage | Form::Missing => None,
-            _ if since.index > Index(0) && purged_here.index > since.index => return Err(Unfit),
-            _ if since.index > Index(0) && documents.catalog[doc].base.purged > purged.index => {
-                // It counts on markers that have gone here, and its sender may stay that far behind.
-                env.counts.bump("delta for a base that was purged further");
-                return Err(ask_for_whole_base(documents, doc));
-            }
-            Form::Delta | Form::PreviewDelta => Some(documents.copy_at(env, doc, &since, Keep::All).ok_or(Unfit)?),
+        _ if extends && base.markers > MOST_MARKERS_FOR_A_DELTA * env.thresholds.many_markers.max(base.live_bytes) => {
+            None
+        }
+        _ => {
+            let old = documents.copy_at(env, doc, &since, Keep::All).ok_or(Unfit)?;
+            old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).ok()
+        }
+    };
+    let Some(mut base) = decoded.filter(|base| base.clock() <= highest_clock(documents.progress.read())) else {
+        return Err(ask_for_whole_base(documents, doc));
+    };
+    reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
+    if form.is_preview() {
+        return install_preview(env, documents, doc, base, &at).map(|()| Installed::Newer);
+    }
+    documents.catalog[doc].fetch = Fetch::Difference;
+    if purged_here.index > purged.index {
+        base.purge(&purged_here.cut);
+    }
+    env.counts.bump(if extends { "base by net change" } else { "base by snapshot" });
+    Ok(install_base(env, documents, reports, doc, base, &at, &purged_here))
+}
+
+/// The document as of `since`, with a thin segment that takes it to `at`. None if that is garbage.
+///
+/// It keeps the markers that this peer's journal names, and those that a shipmate may still take for text.
+fn with_segment(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    since: &Checkpoint,
+    at: &Checkpoint,
+    bytes: &[u8],
+) -> Result<Option<Document>, Unfit> {
+    let Ok(segment) = Segment::from_bytes(bytes) else { return Ok(None) };
+    if documents.catalog[doc].base.changed > since.index {
+        return Err(Unfit);
+    }
+    let (anchors, mut keep) = (segment.anchors(), documents.seen_at(env, doc, documents.progress.held_on_site()));
+    keep.merge(&documents.seen_at(env, doc, since.index));
+    keep.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
+    keep.merge(&anchors);
+    let old = documents.copy_at(env, doc, since, Keep::Also(&keep)).ok_or(Unfit)?;
+    Ok(old.has_all(&anchors).then(|| old.with_segment(segment).ok()).flatten())
+}
+
+/// For a chain that has just been completed.
+fn install_chain(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    mut chain: Chain,
+    NetChange { at, purged, form, .. }: &NetChange,
+) -> Result<Installed, Unfit> {
+    let fits = purge_for(documents, doc, at, purged, *form).and_then(|purged_here| {
+        // What it extends must be just what was taken out of its segments, and must have left the journal.
+        let mut is_ready = |documents: &mut Documents| {
+            documents.level(doc).index <= chain.since.index
+                && !documents.catalog[doc].is_damaged()
+                && compact(env, documents, reports, doc).is_some()
         };
-        // A marker takes about a byte of a delta, and four of an image.
-        let markers = old.as_ref().map_or(bytes.len() as u64 / 4, |old| old.markers() + bytes.len() as u64);
-        let [from, to, stable] = [&since, &at, &purged].map(|checkpoint| checkpoint.cut.clone());
-        let decode = move || match old {
-            Some(old) => old.with_delta(&from, &to, &stable, &bytes).ok(),
-            None => Document::from_snapshot(Arc::unwrap_or_clone(bytes)).ok(),
-        };
-        let decoded = if markers > env.thresholds.many_markers {
-            env.effects.queue_job(markers, decode)
+        if purged_here.is_none() || chain.root.is_some() || is_ready(documents) {
+            Ok(purged_here.is_some())
         } else {
-            Pending::done(decode())
-        };
-        Ok(Some(Installing { doc, since: since.index, at, purged, form, decoded }))
-    }
-
-    /// Whether [`Installing::finish`] would not have to wait.
-    pub fn is_decoded(&self) -> bool {
-        self.decoded.is_done()
-    }
-
-    /// Puts it in place, unless the document has become as new meanwhile.
-    pub fn finish(self, env: &mut Env, documents: &mut Documents, reports: &mut Reports) -> Result<Installed, Unfit> {
-        let Installing { doc, since, at, purged, form, decoded } = self;
-        let Some(purged_here) = purge_for(documents, doc, &at, &purged, form)? else { return Ok(Installed::Nothing) };
-        let most_clock = highest_clock(documents.progress.read());
-        let Some(mut base) = decoded.result().filter(|base| base.clock() <= most_clock) else {
-            return Err(ask_for_whole_base(documents, doc));
-        };
-        reports.losses.compare_across_write_offs(env, documents, doc, &base, at.index);
-        if form.is_preview() {
-            return install_preview(env, documents, doc, base, &at).map(|()| Installed::Newer);
+            Err(Unfit)
         }
-        documents.catalog[doc].fetch = Fetch::Difference;
-        if purged_here.index > purged.index {
-            base.purge(&purged_here.cut);
-        }
-        env.counts.bump(if since > Index(0) { "base by net change" } else { "base by snapshot" });
-        Ok(install_base(env, documents, reports, doc, base, &at, &purged_here))
+    });
+    if !matches!(fits, Ok(true)) {
+        chain.discard(&mut env.store);
+        return fits.map(|_| Installed::Nothing);
     }
+    let Some((root_at, root)) = chain.root.take() else {
+        let mut between = Vec::new();
+        journal::for_each(&mut env.store, doc, |span| chain.since.cut.covers(span), |change| between.push(change));
+        if !between.is_empty() {
+            let segment = StoredSegment {
+                completes: Some(chain.since.clone()),
+                ..StoredSegment::of(&between, chain.since.index)
+            };
+            chain.segments.insert(0, segment.stage(&mut env.store));
+        }
+        env.counts.bump("base extended by segments");
+        let extend = |env: &mut Env, documents: &mut Documents| documents.extend_base(env, doc, chain.segments, at);
+        return Ok(replace(env, documents, reports, doc, at, None, extend));
+    };
+    let mut segments = Segments::new(root_at, None);
+    chain.segments.into_iter().for_each(|segment| segments.push(segment));
+    if !documents.progress.write_offs(documents.shown(doc).index, at.index).is_empty()
+        && let Ok(whole) = segments.whole(&mut env.store, root.clone())
+    {
+        reports.losses.compare_across_write_offs(env, documents, doc, &whole, at.index);
+    }
+    env.counts.bump("base by a chain of parts");
+    documents.catalog[doc].fetch = Fetch::Difference;
+    documents.progress.keep_cut(&mut env.store, purged);
+    Ok(replace(env, documents, reports, doc, at, None, |env, documents| {
+        documents.replace_base_and_segments(env, doc, root, segments, at, purged.index)
+    }))
 }
 
 /// Makes `base`, which holds checkpoint `at` and has lost the markers of `purged`, the document's own.
@@ -109,15 +181,29 @@ pub fn install_base(
     at: &Checkpoint,
     purged: &Checkpoint,
 ) -> Installed {
+    documents.progress.keep_cut(&mut env.store, purged);
+    let write = |env: &mut Env, documents: &mut Documents| documents.replace_base(env, doc, &base, at, purged.index);
+    replace(env, documents, reports, doc, at, Some(&base), write)
+}
+
+/// All that goes with having `write` take the document's base to checkpoint `at`. `base` spares loading it.
+fn replace(
+    env: &mut Env,
+    documents: &mut Documents,
+    reports: &mut Reports,
+    doc: DocId,
+    at: &Checkpoint,
+    base: Option<&Document>,
+    write: impl FnOnce(&mut Env, &mut Documents),
+) -> Installed {
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
     documents.progress.keep_cut(&mut env.store, at);
-    documents.progress.keep_cut(&mut env.store, purged);
     reports.keep_survivors(&mut env.store, documents, doc, |span| at.cut.covers(span));
     let installed = if documents.catalog[doc].is_damaged() { Installed::Repaired } else { Installed::Newer };
-    documents.replace_base(env, doc, &base, at, purged.index);
-    documents.previews.remove_up_to(&mut env.store, doc, at.index);
+    write(env, documents);
+    documents.previews.remove_up_to(&mut env.store, doc, documents.catalog[doc].base.at);
     if documents.previews.get(doc).is_none() {
-        documents.show_base(env, doc, Some(base));
+        documents.show_base(env, doc, base.filter(|_| documents.views.get(doc).is_some()).cloned());
     }
     installed
 }
@@ -131,7 +217,7 @@ fn install_preview(
 ) -> Result<(), Unfit> {
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
     if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
-        let hidden = preview::apply_journal(&mut env.store, doc, &mut text.clone(), at);
+        let hidden = preview::with_journal(&mut env.store, doc, text.clone(), at).1;
         if !documents.previews.get(doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden)) {
             env.counts.bump("preview refused");
             return Err(ask_for_whole_base(documents, doc));

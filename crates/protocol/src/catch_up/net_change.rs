@@ -1,9 +1,14 @@
 //! What passes between two peers in place of many changes.
 
+use super::chain::Joint;
+use super::resume::Fingerprint;
+use crate::change::Index;
 use crate::config::Limits;
+use crate::documents::Documents;
 use crate::ledger::Checkpoint;
-use driftline_text::{Document, Version};
+use driftline_text::{Document, Segment, Version};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// What turns a document that holds `since` into the sender's base, or into a preview of it.
@@ -30,6 +35,11 @@ impl NetChange {
         match self.form {
             Form::Delta | Form::PreviewDelta => Document::unpacked_bytes(&self.bytes) <= limits.unpacked_delta_bytes,
             Form::Image | Form::PreviewImage => Document::is_fast_snapshot(&self.bytes),
+            Form::PreviewSegment => {
+                Segment::unpacked_bytes(&self.bytes).is_ok_and(|it| it <= limits.unpacked_delta_bytes)
+            }
+            // Each is checked as it is staged.
+            Form::Part(_) => true,
             Form::Missing => self.bytes.is_empty(),
         }
     }
@@ -42,6 +52,10 @@ pub enum Form {
     Delta,
     /// A snapshot as it lies on disk. Within a site, coding would take longer than sending that.
     Image,
+    /// The root or one segment of a base that has them.
+    Part(Joint),
+    /// The net change beyond `since` by ids, without most of its markers.
+    PreviewSegment,
     /// A delta that leaves out most markers.
     PreviewDelta,
     /// An image that does.
@@ -53,7 +67,12 @@ pub enum Form {
 impl Form {
     /// Whether its receiver keeps it beside the base, and not in its place.
     pub fn is_preview(self) -> bool {
-        matches!(self, Form::PreviewDelta | Form::PreviewImage)
+        matches!(self, Form::PreviewSegment | Form::PreviewDelta | Form::PreviewImage)
+    }
+
+    /// Whether it does nothing to the document until more parts have come.
+    pub fn is_staged(self) -> bool {
+        matches!(self, Form::Part(Joint { through: Some(_), .. }))
     }
 }
 
@@ -68,7 +87,7 @@ pub enum Priority {
     High,
 }
 
-/// The neighbour that a delta is made for.
+/// The neighbour that a net change is made for.
 #[derive(Clone, Copy)]
 pub struct Recipient<'a> {
     /// The checkpoint that its copy holds in full.
@@ -77,4 +96,18 @@ pub struct Recipient<'a> {
     pub have: &'a Version,
     /// How soon it needs the text.
     pub priority: Priority,
+    /// The oldest checkpoint at which a whole base is of use to it.
+    pub least: Index,
+    /// The chains of which it has some parts.
+    pub staged: &'a BTreeSet<Fingerprint>,
+    /// Coding would take longer than sending a snapshot as it lies on disk, or make more than it may unpack.
+    pub takes_images: bool,
+}
+
+impl Recipient<'_> {
+    /// What was purged here can no longer be told as a change, and nor can a write-off.
+    pub(super) fn delta_since(&self, documents: &Documents, at: &Checkpoint, purged: &Checkpoint) -> Checkpoint {
+        let passes_write_off = !documents.progress.write_offs(self.level.index, at.index).is_empty();
+        if purged.index > self.level.index || passes_write_off { Checkpoint::default() } else { self.level.clone() }
+    }
 }

@@ -1,49 +1,83 @@
 //! Making a [preview](crate::documents::preview): a base without the markers that its receiver has no use for yet.
 
-use super::net_change::{Form, NetChange, Priority};
-use crate::change::{Change, DocId};
-use crate::documents::journal;
+use super::net_change::{Form, NetChange, Priority, Recipient};
+use crate::change::{DocId, Index};
+use crate::documents::{Documents, Keep, Segments, journal};
 use crate::env::Env;
-use driftline_text::{Document, Edit, Version};
+use crate::ledger::Checkpoint;
+use driftline_text::Document;
 
-/// `base` as a preview for a neighbour that has `have`, if that is enough smaller than the net change.
-pub(super) fn thin_out(
+/// `copy` as a preview, if that is enough smaller than `change` would be. It lacks so many `dropped` markers already.
+pub(super) fn of_document(
     env: &mut Env,
     doc: DocId,
-    base: &Document,
+    copy: &Document,
     NetChange { since, at, purged, .. }: &NetChange,
-    have: &Version,
-    priority: Priority,
+    recipient: Recipient,
+    dropped: u64,
 ) -> Option<NetChange> {
-    let few = env.thresholds.preview_markers;
-    if priority == Priority::Low || base.markers() <= few {
+    if !is_worth_trying(env, recipient, copy.markers() + dropped) {
         return None;
     }
-    let mut anchors = Version::default();
-    let note_anchors = |change: Change| {
-        let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
-        inserts.for_each(|insert| anchors.extend(insert.names()));
-    };
-    journal::for_each(&mut env.store, doc, |span| !at.cut.covers(span), note_anchors);
     // The neighbour's user may have typed next to anything that it saw.
-    let mut kept = have.clone();
+    let mut kept = recipient.have.clone();
     kept.merge(&since.cut);
-    let (seen, unseen) = base.markers_after(&since.cut, &kept);
-    let shared = base.markers() - unseen - seen.spans().map(|span| span.len).sum::<u64>();
-    if unseen <= few {
+    let unseen = copy.markers_after(&since.cut, &kept).1 + dropped;
+    if !is_worth_trying(env, recipient, unseen) {
         return None;
     }
-    let preview = if shared > env.thresholds.many_markers {
-        // As a change, it would take both ends through all the markers that they share, and then the whole site.
-        anchors.merge(&seen);
-        let bytes = base.thinned(&anchors, &at.cut).into_delta(&Version::default(), &at.cut, &purged.cut);
-        NetChange::whole_preview(at.clone(), Form::PreviewDelta, bytes)
-    } else {
-        kept.merge(&anchors);
-        let bytes = base.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut).into();
-        NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes }
-    };
+    kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
+    let bytes = copy.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut).into();
+    let preview =
+        NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes };
+    is_worth_sending(env, recipient, &preview, unseen).then_some(preview)
+}
+
+/// The same for a base that has segments, which is made from their summaries.
+pub(super) fn of_segments(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    recipient: Recipient,
+) -> Option<NetChange> {
+    let (level, at) = (recipient.level, documents.level(doc).clone());
+    let lacked = |it: &Segments| it.iter().skip(it.count_within(level.index)).map(|info| info.bytes).sum::<u64>();
+    let (root_at, whole_root, lacked_bytes) =
+        documents.read_segments(env, doc, |_, it| Ok((it.root_at, it.whole_root.clone(), lacked(it))))?;
+    let has_root =
+        level.index >= root_at.max(Index(1)) && documents.progress.write_offs(level.index, at.index).is_empty();
     // A marker costs about a byte for each character that it stands for.
-    let worthwhile = preview.bytes.len() as u64 <= if priority == Priority::High { unseen * 3 } else { unseen };
-    (worthwhile || few == 0).then_some(preview)
+    let unseen = if has_root {
+        lacked_bytes + documents.catalog[doc].journal.deleted
+    } else {
+        documents.catalog[doc].base.markers
+    };
+    if !is_worth_trying(env, recipient, unseen) {
+        return None;
+    }
+    let mut kept = recipient.have.without(&level.cut);
+    kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
+    if has_root {
+        let net = documents.net_change(env, doc, &level.cut, Some(&at), Keep::Also(&kept))?.thinned(&kept);
+        let (since, purged, bytes) = (level.clone(), Checkpoint::default(), net.to_bytes().into());
+        let preview = NetChange { since, at, purged, form: Form::PreviewSegment, bytes };
+        return (preview.is_within(&env.thresholds.limits) && is_worth_sending(env, recipient, &preview, unseen))
+            .then_some(preview);
+    }
+    let copy = documents.copy_at(env, doc, &at, Keep::Also(&kept))?;
+    let (since, purged) = match whole_root {
+        Some(root) => (recipient.delta_since(documents, &at, &root.purged), root.purged),
+        None => Default::default(),
+    };
+    let change = NetChange { since, at, purged, form: Form::PreviewDelta, bytes: Default::default() };
+    of_document(env, doc, &copy, &change, recipient, copy.dropped_markers())
+}
+
+fn is_worth_trying(env: &Env, recipient: Recipient, unseen_markers: u64) -> bool {
+    recipient.priority != Priority::Low && unseen_markers > env.thresholds.preview_markers
+}
+
+fn is_worth_sending(env: &Env, recipient: Recipient, preview: &NetChange, unseen_markers: u64) -> bool {
+    let most_bytes = unseen_markers * if recipient.priority == Priority::High { 3 } else { 1 };
+    preview.bytes.len() as u64 <= most_bytes || env.thresholds.preview_markers == 0
 }

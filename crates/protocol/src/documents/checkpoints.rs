@@ -16,7 +16,7 @@ impl Documents {
     /// [`Progress::finish_reading`].
     pub fn begin_reading(&mut self, store: &mut Store, ledger: &Ledger, me: Option<PeerId>) {
         self.me = me;
-        self.progress.begin_reading(ledger);
+        self.progress.begin_reading(ledger, me);
         let standing = me.and_then(|me| ledger.roster().get(me)).map(|me| me.standing);
         self.stability.read(store, &self.catalog, standing, self.progress.read(), ledger.stable().index);
     }
@@ -49,7 +49,7 @@ impl Documents {
     fn forget_unused_cuts(&mut self, store: &mut Store) {
         let held = self.held_in_full();
         let is_in_use = |index: Index| {
-            self.catalog.iter().any(|(_, meta)| (meta.base.at == index && index > held) || meta.base.purged == index)
+            self.catalog.iter().any(|(_, meta)| (meta.base.at == index && index >= held) || meta.base.purged == index)
         };
         self.progress.retain_cuts(store, is_in_use);
     }

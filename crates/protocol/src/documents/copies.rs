@@ -110,7 +110,7 @@ impl Documents {
     /// Applies the journal to the document's preview, if it has one, and notes what that hides. Or else to its base.
     pub(super) fn with_journal(&mut self, env: &mut Env, doc: DocId, mut document: Document) -> Document {
         if let Some(preview) = self.previews.get_mut(doc) {
-            preview.hidden = preview::apply_journal(&mut env.store, doc, &mut document, &preview.at);
+            (document, preview.hidden) = preview::with_journal(&mut env.store, doc, document, &preview.at);
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));
@@ -147,6 +147,14 @@ impl Documents {
             return Some(Document::new());
         }
         self.read_root(env, doc, |bytes| Document::from_own_snapshot(bytes).ok())
+    }
+
+    /// The root's snapshot as it lies on disk.
+    pub fn root_image(&mut self, env: &mut Env, doc: DocId) -> Option<Vec<u8>> {
+        match self.catalog[doc].base.at {
+            Index(0) => Some(Document::new().snapshot_fast()),
+            _ => self.read_root(env, doc, |bytes| Some(bytes.into_owned())),
+        }
     }
 
     /// Hands `read` the root's snapshot. The base counts as damaged if that returns None.

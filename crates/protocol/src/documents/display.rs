@@ -56,7 +56,12 @@ impl Documents {
                 }
             }
             (Some(view), Some(preview)) => {
-                preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices)
+                let hid_nothing = preview.hidden.is_empty();
+                preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices);
+                if hid_nothing && !preview.hidden.is_empty() && self.catalog[doc].journal.has_parts() {
+                    // The marker may be one of the journal's own, which its summaries had dropped.
+                    splices = self.widen_view(env, doc, Keep::Named).unwrap_or_default();
+                }
             }
             // Only a view can tell whether this one is hidden.
             (None, Some(preview)) if change.basis < preview.at.index || !preview.hidden.is_empty() => {

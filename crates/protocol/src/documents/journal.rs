@@ -197,6 +197,17 @@ pub fn for_each_in(
     });
 }
 
+/// The characters of `cut` at which the changes beyond it insert.
+pub fn anchors_within(store: &mut Store, doc: DocId, cut: &Version) -> Version {
+    let mut anchors = Version::default();
+    let note = |change: Change| {
+        let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
+        anchors.extend(inserts.flat_map(Edit::names).filter(|&anchor| cut.covers(anchor)));
+    };
+    for_each(store, doc, |span| !cut.covers(span), note);
+    anchors
+}
+
 /// The net change of what `query` takes of a journal. Its newest changes keep all their markers.
 pub(super) fn net_change(store: &mut Store, doc: DocId, query: Query) -> Segment {
     let mut net_change = || {

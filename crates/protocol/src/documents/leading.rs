@@ -112,7 +112,8 @@ impl Documents {
             && tips(&net.footing.ids).all(|tip| self.holds(doc, tip.into()))
             && net.ids.spans().all(|span| !self.holds(doc, span.start.into()));
         (is_alive && fits && !net.ids.is_empty() && self.may_lead(doc)).then_some(())?;
-        let segment = Segment::from_bytes_within(&net.bytes, env.thresholds.limits.unpacked_delta_bytes).ok()?;
+        Segment::unpacked_bytes(&net.bytes).ok().filter(|&it| it <= env.thresholds.limits.unpacked_delta_bytes)?;
+        let segment = Segment::from_bytes(&net.bytes).ok()?;
         // Its authors may go on typing at anything that they saw before the fleet split.
         let (anchors, mut keep) = (segment.anchors(), self.seen_at(env, doc, net.basis));
         keep.merge(&anchors);

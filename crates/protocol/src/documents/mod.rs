@@ -54,6 +54,6 @@ pub use changes::Arrival;
 pub use history::Shift;
 pub use manifest::Keep;
 pub use progress::Progress;
-pub use segments::{SegmentInfo, Segments, StagedSegment, StoredSegment, WholeRoot};
+pub use segments::{Segments, StagedSegment, StoredSegment, WholeRoot};
 pub use state::{Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

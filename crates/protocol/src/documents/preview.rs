@@ -6,6 +6,7 @@
 //! follow at leisure. If every member acknowledges meanwhile, they never need to.
 
 use super::journal;
+use super::manifest::{Keep, Query};
 use crate::change::{Change, DocId, Index};
 use crate::env::{DocEvent, Effects};
 use crate::ledger::Checkpoint;
@@ -106,12 +107,20 @@ pub fn load(store: &mut Store, doc: DocId) -> Document {
     preview.unwrap_or_else(|| store.fail(store::damaged(slot)))
 }
 
-/// Applies the journal to a preview of checkpoint `at`. Returns the ids of the changes that stay hidden.
-pub fn apply_journal(store: &mut Store, doc: DocId, preview: &mut Document, at: &Checkpoint) -> Version {
+/// A preview of checkpoint `at` with the journal, and the ids of the changes that stay hidden.
+///
+/// A long journal goes on by its summaries, unless it names a marker that is missing.
+pub fn with_journal(store: &mut Store, doc: DocId, mut preview: Document, at: &Checkpoint) -> (Document, Version) {
     let mut hidden = Version::default();
-    let apply_one = |change| apply(preview, &change, &mut hidden, &mut Vec::new());
+    if journal::parts(store, doc).is_ok_and(|parts| !parts.parts().is_empty()) {
+        let net = journal::net_change(store, doc, Query { keep: Keep::Named, known: Some(&at.cut), within: None });
+        if let Some(copy) = preview.has_all(&net.anchors()).then(|| preview.clone().with_segment(net).ok()).flatten() {
+            return (copy, hidden);
+        }
+    }
+    let apply_one = |change| apply(&mut preview, &change, &mut hidden, &mut Vec::new());
     journal::for_each(store, doc, |span| !at.cut.covers(span), apply_one);
-    hidden
+    (preview, hidden)
 }
 
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.

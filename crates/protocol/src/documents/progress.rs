@@ -2,6 +2,7 @@
 //! markers they may discard. Each only moves forward, unless damage makes the peer forget them all.
 
 use crate::change::Index;
+use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Ledger, WriteOff};
 use crate::store::{Kind, Slot, Store};
 use driftline_rules::Rule;
@@ -25,6 +26,7 @@ pub struct Progress {
     /// Oldest first.
     write_offs: Vec<WriteOff>,
     has_caught_up: bool,
+    held_on_site: Index,
 }
 
 impl Progress {
@@ -46,8 +48,8 @@ impl Progress {
         let cuts = store.numbers(Kind::Cut).into_iter().filter_map(|number| store.load(Kind::Cut.slot(number)));
         let cuts = cuts.map(|checkpoint: Checkpoint| (checkpoint.index, checkpoint)).collect();
         let has_caught_up = store.try_load(CAUGHT_UP).is_ok_and(|it| it == Some(true));
-        let (newest, write_offs) = Default::default();
-        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up }
+        let (newest, write_offs, held_on_site) = Default::default();
+        Progress { read, admitted, newest, held, purged, cuts, write_offs, has_caught_up, held_on_site }
     }
 
     /// How far the documents on this disk have heeded the ledger.
@@ -82,6 +84,11 @@ impl Progress {
         &self.held
     }
 
+    /// The oldest checkpoint that a member at this site has acknowledged, as far as the ledger says.
+    pub fn held_on_site(&self) -> Index {
+        self.held_on_site
+    }
+
     /// The newest checkpoint whose markers may go.
     pub fn purged(&self) -> &Checkpoint {
         &self.purged
@@ -107,7 +114,10 @@ impl Progress {
         }
     }
 
-    pub(super) fn begin_reading(&mut self, ledger: &Ledger) {
+    pub(super) fn begin_reading(&mut self, ledger: &Ledger, me: Option<PeerId>) {
+        let site = me.and_then(|me| ledger.roster().get(me)).map(|me| &me.profile.site);
+        let shipmates = ledger.roster().members().filter(|member| Some(&member.profile.site) == site);
+        self.held_on_site = shipmates.map(|member| ledger.row(member.id)).min().unwrap_or_default();
         self.write_offs.extend(ledger.write_offs_after(self.newest.index));
         self.newest = ledger.newest().clone();
     }

@@ -25,7 +25,7 @@ pub struct StoredSegment {
 
 impl StoredSegment {
     /// Of changes that checkpoint `at` covers.
-    pub(super) fn of(changes: &[Change], at: Index) -> StoredSegment {
+    pub fn of(changes: &[Change], at: Index) -> StoredSegment {
         let bytes = Segment::of(changes.iter().flat_map(|change| &change.edits)).to_bytes();
         let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
         StoredSegment { info: SegmentInfo { at, basis, bytes: bytes.len() as u64 }, completes: None, bytes }

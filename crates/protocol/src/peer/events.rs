@@ -22,10 +22,11 @@ impl Peer {
             }
             Event::Down { link } => self.close_link(link),
             Event::Message { link, bytes } => {
-                if let Some(link) = self.links.get_mut(link) {
-                    link.intake.push_message(bytes);
+                if self.hear(link, &bytes).is_err() {
+                    self.env.counts.bump("garbage on a link");
+                    self.network.drop_link(self.env.now, link);
+                    self.close_link(link);
                 }
-                self.hear_all(link);
             }
             Event::Routed { from, bytes } => self.council.handle(cx.now, from, &bytes),
         }
@@ -36,33 +37,6 @@ impl Peer {
         if let Some(link) = self.links.remove(id) {
             link.close(&mut self.replica.access(&mut self.env));
             self.submissions.forget_guest(&mut self.council, id);
-        }
-    }
-
-    /// Hears what has come on a link, as far as a base that is still being decoded.
-    fn hear_all(&mut self, id: LinkId) {
-        while let Some(link) = self.links.get_mut(id) {
-            if let Some(base) = link.intake.take_decoded() {
-                let result = self.replica.install(&mut self.env, base);
-                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
-            }
-            let bytes = link.intake.next_message();
-            self.spread_events();
-            let Some(bytes) = bytes else { return };
-            if self.hear(id, &bytes).is_err() {
-                self.env.counts.bump("garbage on a link");
-                self.network.drop_link(self.env.now, id);
-                self.close_link(id);
-            }
-            self.spread_events();
-        }
-    }
-
-    /// Carries on with whatever was waiting for a job.
-    pub(super) fn resume(&mut self) {
-        self.replica.net_changes.review(&mut self.env, &self.replica.documents);
-        while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
-            self.hear_all(id);
         }
     }
 
@@ -90,6 +64,10 @@ impl Peer {
                     link.note_read(index);
                     self.read_ledger(Some(id));
                 }
+            }
+            Some(ForPeer::Install(doc, change)) => {
+                let result = self.replica.install(&mut self.env, doc, *change);
+                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
             }
             Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),
             Some(ForPeer::Stable(stable)) => self.hear_stable(stable),

@@ -2,7 +2,7 @@
 
 use super::Peer;
 use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
-use crate::change::Index;
+use crate::change::{DocId, Index};
 use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
@@ -208,16 +208,13 @@ impl Inspector<'_> {
     /// Whether the document's text has come ahead of its markers, as a preview or a lead.
     pub fn is_preview(&self, doc: &str) -> bool {
         let documents = &self.0.replica.documents;
-        documents
-            .catalog
-            .find(doc)
-            .is_some_and(|doc| documents.previews.get(doc).is_some() || documents.leads.get(doc).is_some())
+        documents.catalog.find(doc).is_some_and(|doc| documents.previews.get(doc).is_some() || shows_lead(documents, doc))
     }
 
-    /// How many documents show a lead, or did and still show its text.
+    /// How many documents show a lead.
     pub fn leads(&self) -> usize {
         let documents = &self.0.replica.documents;
-        documents.leads.iter().count() + documents.stranded.iter().filter(|it| !it.provenance.lead.is_empty()).count()
+        documents.leads.docs().into_iter().chain(documents.stranded.docs()).filter(|&doc| shows_lead(documents, doc)).count()
     }
 
     /// Never more than this peer knows for sure.
@@ -280,6 +277,11 @@ impl Inspector<'_> {
         let views = documents.views.iter();
         views.map(|(doc, view)| (documents.name(doc).clone(), view.heap_bytes(), view.document.live_bytes())).collect()
     }
+}
+
+/// One that was given up lives on as an old copy.
+fn shows_lead(documents: &Documents, doc: DocId) -> bool {
+    documents.leads.get(doc).is_some() || documents.stranded.get(doc).is_some_and(|it| !it.provenance.lead.is_empty())
 }
 
 fn has_stranded_own(documents: &Documents) -> bool {

@@ -107,9 +107,6 @@ impl Peer {
 
     /// When to call [`Peer::poll`] again if no input comes.
     pub fn deadline(&self) -> Time {
-        if self.links.iter().any(|link| link.intake.can_resume()) {
-            return self.env.now;
-        }
         let others = [self.network.deadline(), self.council.deadline(), self.replica.deadline(), self.leads_deadline];
         others.into_iter().fold(self.links_deadline, Time::min).min(self.env.store.scrub_deadline())
     }

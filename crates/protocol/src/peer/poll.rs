@@ -88,7 +88,7 @@ impl Peer {
         }
         self.env.store.is_cut_off = !self.links.iter().any(|link| self.network.is_alive(link.id()));
         self.env.store.scrub(now);
-        self.resume();
+        self.replica.net_changes.review(&mut self.env, &self.replica.documents);
         self.advance_fleet();
         self.speak();
         let committed = self.commit();
@@ -188,7 +188,6 @@ impl Peer {
     fn lacks_in_vain(&self) -> bool {
         self.council.ledger().is_some_and(|ledger| self.replica.documents.held_in_full() < ledger.newest().index)
             && self.me().is_some_and(Member::is_member)
-            && !self.replica.net_changes.encoder.is_busy()
             && self.links.iter().all(|link| link.freshness(&self.network).is_none() || link.is_idle())
     }
 

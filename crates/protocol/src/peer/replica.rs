@@ -3,7 +3,7 @@
 //! No part calls one that stands above it. What several must do about one event is put in order here, and nowhere else.
 //! Nothing here needs a network or a council, so a disk can also be founded, examined and tested through it.
 
-use crate::catch_up::{Installed, Installing, NetChanges, Unfit};
+use crate::catch_up::{self, Installed, NetChange, NetChanges, Unfit};
 use crate::change::DocId;
 use crate::cleanup::Cleanup;
 use crate::config::Config;
@@ -142,9 +142,9 @@ impl Replica {
     }
 
     /// Puts a neighbour's base or preview in place.
-    pub(super) fn install(&mut self, env: &mut Env, installing: Installing) -> Result<(), Unfit> {
-        let doc = installing.doc;
-        let installed = installing.finish(env, &mut self.documents, &mut self.reports)?;
+    pub(super) fn install(&mut self, env: &mut Env, doc: DocId, change: NetChange) -> Result<(), Unfit> {
+        let Replica { documents, reports, net_changes, .. } = self;
+        let installed = catch_up::install(env, documents, reports, &mut net_changes.chains, doc, change)?;
         self.documents.advance_lead(env, doc);
         self.note_installed(env, installed);
         Ok(())

@@ -1,10 +1,10 @@
 //! All that a link may do to this peer's documents.
 //!
 //! It can read what is in memory about them, through [`Deref`]. It can change them only by the methods here, and cannot
-//! reach the store, recovery, reports or cleanup. What needs those goes back up to the peer: a decoded base, and a
+//! reach the store, recovery, reports or cleanup. What needs those goes back up to the peer: a base that has arrived, and a
 //! neighbour's word that a checkpoint is held.
 
-use crate::catch_up::{Fingerprint, Installing, NetChange, NetChanges, Recipient, Unfit};
+use crate::catch_up::{Fingerprint, NetChange, NetChanges, Recipient};
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
@@ -15,7 +15,7 @@ use crate::env::{DocEvent, Env};
 use crate::reports::Reports;
 use crate::time::{Time, Wall};
 use driftline_text::{Id, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 /// A loan of the documents to one link, for one call.
@@ -103,10 +103,6 @@ impl DocAccess<'_> {
     pub(super) fn receive_on_lead(&mut self, doc: DocId, serial: u32, change: &Change) -> Arrival {
         self.documents.receive_on_lead(self.env, doc, serial, change)
     }
-
-    pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
-        Installing::begin(self.env, self.documents, doc, change)
-    }
 }
 
 /// What a neighbour is sent.
@@ -130,12 +126,8 @@ impl DocAccess<'_> {
         }
     }
 
-    pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
-        self.net_changes.encoder.image(self.env, self.documents, self.reports, doc)
-    }
-
-    pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
-        self.net_changes.encoder.delta(self.env, self.documents, self.reports, doc, recipient)
+    pub(super) fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        self.net_changes.encoder.net_change(self.env, self.documents, self.reports, doc, recipient)
     }
 }
 
@@ -143,6 +135,10 @@ impl DocAccess<'_> {
 impl DocAccess<'_> {
     pub(super) fn partial_bases(&self) -> BTreeMap<Fingerprint, u32> {
         self.net_changes.partial.lengths()
+    }
+
+    pub(super) fn staged_chains(&self) -> BTreeSet<Fingerprint> {
+        self.net_changes.chains.names()
     }
 
     /// Unless every member has got beyond checkpoint `at`.

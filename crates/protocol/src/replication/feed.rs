@@ -33,6 +33,8 @@ pub struct Holdings {
     pub lost: BTreeMap<DocId, Index>,
     /// How many bytes it has of bases whose transfers were cut short.
     pub partial: BTreeMap<Fingerprint, u32>,
+    /// The chains of which it has some parts.
+    pub staged: BTreeSet<Fingerprint>,
 }
 
 /// The neighbour shows this document as of `at`, but has its markers only up to `whole`.
@@ -80,7 +82,7 @@ pub struct Feed {
     /// Previewed documents that hide changes. Once wanted, they get a newer preview without waiting for the markers.
     pub(super) hiding: BTreeSet<DocId>,
     pub(super) transfers: [Option<Transfer>; 2],
-    /// Owed documents that this peer cannot send yet, because its own copy is too old or a job is still coding it.
+    /// Owed documents that this peer cannot send yet, because its own copy is too old or is damaged.
     pub(super) parked: Vec<DocId>,
     pub(super) told: ProgressSent,
     pub(super) leads: LeadFeed,
@@ -137,6 +139,9 @@ impl Feed {
 
     /// The neighbour has this base, or has been sent it.
     pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, form: Form) {
+        if form.is_staged() {
+            return;
+        }
         let (whole, preview) = (self.whole_level(doc).clone(), form.is_preview());
         let is_newer = at.index > self.theirs.previews.get(&doc).map_or(whole.index, |known| known.at);
         if is_newer {
@@ -192,7 +197,6 @@ impl Feed {
     /// Gives the parked documents another try, since this peer may now have what they were waiting for.
     pub fn unpark(&mut self) {
         for doc in self.parked.drain(..).rev() {
-            // A delta may be waiting for it in memory.
             if self.owed.contains_key(&doc) { self.queue.push_front(doc) } else { self.marker_queue.push_front(doc) }
         }
     }

@@ -25,6 +25,8 @@ pub(crate) enum ForPeer {
     Compare(Position),
     Learn(Update),
     Admit(Motion),
+    /// A base, a part of one or a preview has arrived.
+    Install(DocId, Box<NetChange>),
     /// It has taken this checkpoint for stable.
     Stable(Index),
     Denied(Denial, Index),
@@ -92,7 +94,7 @@ impl Link {
                     self.intake.begin_base(lane, doc, change, len, resumable, docs)?;
                 }
             }
-            Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, docs)?,
+            Message::Piece { lane, bytes } if fed => return self.hear_piece(lane, bytes, docs),
             Message::Holds(mention) => {
                 let checkpoint = self.resolve(mention)?;
                 self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
@@ -206,19 +208,22 @@ impl Link {
         Ok(())
     }
 
-    fn hear_piece(&mut self, lane: TransferLane, bytes: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
-        if let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? {
-            if !change.is_within(&docs.thresholds().limits) {
-                return Err(Garbage);
-            }
-            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
-            self.intake.install(doc, change, docs);
+    fn hear_piece(
+        &mut self,
+        lane: TransferLane,
+        bytes: &[u8],
+        docs: &mut DocAccess,
+    ) -> Result<Option<ForPeer>, Garbage> {
+        let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? else { return Ok(None) };
+        if !change.is_within(&docs.thresholds().limits) {
+            return Err(Garbage);
         }
-        Ok(())
+        self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
+        Ok(Some(ForPeer::Install(doc, Box::new(change))))
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, levels, previews, lost, partial, .. } = subscription;
+        let Subscription { serial, read, held, have, levels, previews, lost, partial, staged, .. } = subscription;
         let held = held.map(|held| self.resolve(held)).transpose()?;
         let (levels, previews) = (self.resolve_all(levels, docs)?, self.resolve_all(previews, docs)?);
         // Of a parent's first subscription there may be two, and the first that can be read counts.
@@ -226,7 +231,8 @@ impl Link {
         let Some(held) = held.or_else(|| self.presumption.checkpoint().cloned()).filter(|_| is_new) else {
             return Ok(());
         };
-        let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
+        let mut theirs =
+            Holdings { have: decode_version(&have, &held.cut)?, held, partial, staged, ..Holdings::default() };
         theirs.ahead.extend(levels);
         for (doc, at) in previews {
             let (at, whole) = (at.index, theirs.ahead.insert(doc, at).unwrap_or_else(|| theirs.held.clone()));

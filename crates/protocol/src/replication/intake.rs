@@ -1,24 +1,20 @@
 //! The receiving end of a feed: whether this peer is subscribed, and the bases that are arriving.
 //!
-//! Documents are taken only in answer to the newest subscription. Messages that follow a base wait until it is in
-//! place.
+//! Documents are taken only in answer to the newest subscription.
 
 use super::access::DocAccess;
 use super::freshness::Freshness;
 use super::leads::LeadIntake;
 use super::message::{Garbage, Resumable, TransferLane};
 use super::repeat::LastIgnored;
-use crate::catch_up::{Fingerprint, Installing, NetChange, Unfit};
+use crate::catch_up::{Fingerprint, NetChange, Unfit};
 use crate::change::DocId;
 use crate::time::Time;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Twice the longest text that a client may write, and it is only allocated as it arrives.
 const MAX_BASE_BYTES: u32 = 1 << 30;
-/// Once this much has gathered behind a base, the peer waits for its decoding.
-const MAX_UNHEARD_BYTES: usize = 16 << 20;
 
 /// A base that does not fit is asked for whole, and that fits if the sender is sound. If more fail in a row than chance would
 /// explain, the pauses between subscriptions double, up to an hour or so.
@@ -56,16 +52,12 @@ pub struct Intake {
     pub last_large: LastIgnored,
     pub(super) leads: LeadIntake,
     arriving: [Option<Arriving>; 2],
-    /// One that has arrived. What follows may rest on it, and is not heard until it is in place.
-    installing: Option<Installing>,
-    unheard: VecDeque<Vec<u8>>,
-    unheard_bytes: usize,
 }
 
 impl Intake {
     pub fn reset(&mut self) {
         (self.stage, self.arriving) = (Stage::Unsubscribed, [None, None]);
-        (self.installing, self.leads) = Default::default();
+        self.leads = LeadIntake::default();
         self.freshness.forget();
     }
 
@@ -75,42 +67,14 @@ impl Intake {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_fed() && self.installing.is_none() && self.arriving.iter().all(Option::is_none)
+        self.is_fed() && self.arriving.iter().all(Option::is_none)
     }
 
-    pub fn push_message(&mut self, bytes: Vec<u8>) {
-        self.unheard_bytes += bytes.len();
-        self.unheard.push_back(bytes);
-    }
-
-    pub fn can_resume(&self) -> bool {
-        self.installing.as_ref().map_or(!self.unheard.is_empty(), Installing::is_decoded)
-    }
-
-    /// A base for the peer to put in place: once it is decoded, or sooner if too much has gathered behind it.
-    pub fn take_decoded(&mut self) -> Option<Installing> {
-        self.installing.take_if(|installing| self.unheard_bytes > MAX_UNHEARD_BYTES || installing.is_decoded())
-    }
-
-    /// What came of that.
+    /// The peer has put a base in place, or could not.
     pub fn note_installed(&mut self, result: Result<(), Unfit>, docs: &mut DocAccess) {
         match result {
             Ok(()) => self.refusals = 0,
             Err(Unfit) => self.refuse_base(docs),
-        }
-    }
-
-    /// None while a base is being decoded.
-    pub fn next_message(&mut self) -> Option<Vec<u8>> {
-        let bytes = self.unheard.pop_front_if(|_| self.installing.is_none())?;
-        self.unheard_bytes -= bytes.len();
-        Some(bytes)
-    }
-
-    pub fn install(&mut self, doc: DocId, change: NetChange, docs: &mut DocAccess) {
-        match docs.begin_install(doc, change) {
-            Ok(installing) => self.installing = installing,
-            Err(_) => self.refuse_base(docs),
         }
     }
 
@@ -119,8 +83,7 @@ impl Intake {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.unheard.iter().map(Vec::len).sum::<usize>(), self.unheard_bytes, "what waits is counted");
-        let has_base = self.installing.is_some() || self.arriving.iter().any(Option::is_some);
+        let has_base = self.arriving.iter().any(Option::is_some);
         assert!(self.is_fed() || !has_base, "a base is taken only in answer to the current subscription");
         assert!(self.stage == Stage::Unsubscribed || self.serial > 0, "a subscription has a number");
     }

@@ -9,7 +9,7 @@ use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
 use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
 pub const CHANGES: u8 = 0xff;
@@ -183,4 +183,6 @@ pub struct Subscription {
     pub lost: Vec<(String, Index)>,
     /// The bases whose transfers were cut short, and how many bytes of each had come.
     pub partial: BTreeMap<Fingerprint, u32>,
+    /// The chains of which it has some parts.
+    pub staged: BTreeSet<Fingerprint>,
 }

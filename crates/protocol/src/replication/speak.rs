@@ -43,10 +43,6 @@ impl Link {
             }),
             DocEvent::Wanted(doc) => self.tell_wanted(*doc, Wish::Wanted, cx),
             DocEvent::Unwanted(doc) => self.tell_wanted(*doc, Wish::Unwanted, cx),
-            DocEvent::DeltaReady => self.feed.iter_mut().for_each(|feed| {
-                feed.unpark();
-                self.wanted.iter().for_each(|&doc| feed.promote(doc));
-            }),
             DocEvent::Hiding(doc) => self.tell_hiding(*doc, cx),
             DocEvent::Retracted => self.start_over(),
         }
@@ -220,6 +216,7 @@ impl Link {
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
             lost: lost.map(|(_, meta)| (meta.name.to_string(), meta.least_base())).collect(),
             partial: docs.partial_bases(),
+            staged: docs.staged_chains(),
         };
         self.send(&Message::Subscribe(subscription), cx);
     }

@@ -2,7 +2,7 @@
 
 use super::access::DocAccess;
 use super::batcher::Medium;
-use super::feed::{Feed, FeedContext, Payload, Transfer};
+use super::feed::{Feed, FeedContext, Holdings, Payload, Transfer};
 use super::message::{Message, Resumable, TransferLane};
 use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};
@@ -20,15 +20,12 @@ impl FeedContext<'_, '_> {
     /// In the form that suits the link.
     fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
         let docs = &mut self.cx.docs;
-        if self.batcher.medium == Medium::Local {
-            return docs.image(doc);
-        }
-        let delta = docs.delta(doc, recipient)?;
+        let delta = docs.net_change(doc, recipient)?;
         if delta.is_within(&docs.thresholds().limits) {
             return Some(delta);
         }
         docs.counts().bump("delta too heavy, sent as an image");
-        docs.image(doc)
+        docs.net_change(doc, Recipient { takes_images: true, priority: Priority::Low, ..recipient })
     }
 }
 
@@ -86,7 +83,8 @@ impl Feed {
                 && (priority != Priority::Low || !change.form.is_preview())
         };
         let interrupted = turn.cx.docs.take_interrupted_base(doc, suits);
-        interrupted.or_else(|| turn.net_change(doc, Recipient { level, have: &self.theirs.have, priority }))
+        let (Holdings { have, staged, .. }, takes_images) = (&self.theirs, turn.batcher.medium == Medium::Local);
+        interrupted.or_else(|| turn.net_change(doc, Recipient { level, have, priority, least, staged, takes_images }))
     }
 
     /// Sends owed documents while the link has room.
@@ -181,8 +179,7 @@ impl Feed {
             let is_awaited =
                 turn.batcher.is_thin() && turn.wanted.contains(&doc) && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
-            let most =
-                cost::most_replayed(docs, doc, docs.thresholds()).max(patience * docs.thresholds().replay_changes);
+            let most = patience * docs.thresholds().replay_changes;
             if replay.settled <= most || !docs.is_whole(doc) {
                 let level = if replay.is_complete { docs.shown(doc) } else { level }.clone();
                 return Some(Transfer { doc, payload: Payload::Changes(replay), level });
@@ -214,7 +211,7 @@ impl Feed {
         }
         let docs = &turn.cx.docs;
         let able = docs.level(doc).index >= needed && docs.is_whole(doc);
-        let change = able.then(|| self.net_change(doc, self.whole_level(doc), needed, Priority::Low, turn)).flatten();
+        let change = able.then(|| self.net_change(doc, self.whole_level(doc), Index(0), Priority::Low, turn)).flatten();
         self.begin_base(lane, doc, change, turn)
     }
 
@@ -259,7 +256,11 @@ impl Feed {
                 turn.send(&Message::Piece { lane, bytes: piece });
                 *sent += piece.len();
                 if *sent == bytes.len() {
-                    if change.form != Form::Missing {
+                    if let Form::Part(joint) = change.form {
+                        self.theirs.staged.retain(|&chain| Some(chain) != joint.follows);
+                        self.theirs.staged.extend(joint.through);
+                    }
+                    if change.form != Form::Missing && !change.form.is_staged() {
                         self.theirs.lost.remove(&doc);
                     }
                     self.note_base(doc, &transfer.level, change.form);

@@ -39,6 +39,12 @@ impl Storm {
         true
     }
 
+    /// Packets then cross its site's link one at a time, so that something can happen between them.
+    pub(super) fn slow_down(&mut self, peer: usize) {
+        let crowding = Crowding { kbit: 88, queue: Duration::from_secs(2), transfers: [false; 2] };
+        self.fleet.crowd(self.plan.sites[peer], crowding);
+    }
+
     pub(super) fn cut_one_way(&mut self, peer: usize) -> bool {
         let (other, outward) = (self.any_peer(), self.rng.random());
         for other in self.crew_of(other).into_iter().filter(|&other| other != peer) {

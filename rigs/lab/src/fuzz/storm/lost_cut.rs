@@ -33,6 +33,9 @@ impl Storm {
             self.writers.forget(survivor);
             self.fleet.start(survivor);
         }
+        if self.rng.random_bool(0.7) {
+            self.slow_down(survivor);
+        }
         self.fleet.heal();
         self.fleet.run_to_the_moment(|fleet| read(fleet, survivor) == read(fleet, others[0]));
         self.fleet.run_for(self.fleet.weather.latency.mul_f64(self.rng.random_range(0.0..3.0)));

@@ -2,7 +2,7 @@
 
 use super::Peer;
 use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, State};
-use crate::change::{DocId, Index};
+use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
 use crate::documents::{Documents, Metadata};
@@ -207,14 +207,15 @@ impl Inspector<'_> {
 
     /// Whether the document's text has come ahead of its markers, as a preview or a lead.
     pub fn is_preview(&self, doc: &str) -> bool {
-        let documents = &self.0.replica.documents;
-        documents.catalog.find(doc).is_some_and(|doc| documents.previews.get(doc).is_some() || shows_lead(documents, doc))
+        let Documents { catalog, previews, leads, .. } = &self.0.replica.documents;
+        catalog.find(doc).is_some_and(|doc| previews.get(doc).is_some() || leads.get(doc).is_some())
     }
 
-    /// How many documents show a lead.
-    pub fn leads(&self) -> usize {
+    /// The documents that have a lead, or an old copy that was one.
+    pub fn leads(&self) -> Vec<Arc<str>> {
         let documents = &self.0.replica.documents;
-        documents.leads.docs().into_iter().chain(documents.stranded.docs()).filter(|&doc| shows_lead(documents, doc)).count()
+        let given_up = documents.stranded.docs().filter(|&doc| !documents.stranded[doc].provenance.lead.is_empty());
+        documents.leads.docs().into_iter().chain(given_up).map(|doc| documents.name(doc).clone()).collect()
     }
 
     /// Never more than this peer knows for sure.
@@ -277,11 +278,6 @@ impl Inspector<'_> {
         let views = documents.views.iter();
         views.map(|(doc, view)| (documents.name(doc).clone(), view.heap_bytes(), view.document.live_bytes())).collect()
     }
-}
-
-/// One that was given up lives on as an old copy.
-fn shows_lead(documents: &Documents, doc: DocId) -> bool {
-    documents.leads.get(doc).is_some() || documents.stranded.get(doc).is_some_and(|it| !it.provenance.lead.is_empty())
 }
 
 fn has_stranded_own(documents: &Documents) -> bool {

@@ -91,7 +91,8 @@ impl Fleet {
             let (health, ledger) = (inspector.health(), inspector.ledger()?);
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
-                && health.stranded + inspector.leads() == 0
+                && health.stranded == 0
+                && inspector.leads().is_empty()
                 && health.damaged.is_empty()
                 && (health.confirmed || is_left_alone);
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;

@@ -106,7 +106,8 @@ impl Host {
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
             (!inspector.health().damaged.contains(&doc)).then_some(())?;
-            Some(Audit { at: now, is_preview: inspector.is_preview(&doc), doc, shown, holds, read })
+            let is_preview = inspector.is_preview(&doc) || inspector.leads().contains(&doc);
+            Some(Audit { at: now, is_preview, doc, shown, holds, read })
         });
         audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
     }

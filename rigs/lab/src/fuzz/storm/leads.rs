@@ -19,7 +19,7 @@ impl Storm {
         }
         self.fleet.isolate(&crew);
         self.fleet.run_for(Duration::from_secs(20));
-        for _ in 0..self.rng.random_range(4..12) {
+        for _ in 0..self.rng.random_range(8..20) {
             let author = *crew.choose(&mut self.rng).expect("it has the peer");
             self.write_and_take_back(author, &doc);
             self.write(author);
@@ -28,7 +28,7 @@ impl Storm {
         self.fleet.connect(&Vec::from_iter(self.fleet.peers().filter(|peer| !self.adrift.contains(peer))));
         let has_lead = (0..3000).any(|_| {
             self.fleet.run_for(Duration::from_millis(10));
-            others.iter().any(|&peer| self.fleet.inspect(peer, |it| it.leads()) > Some(0))
+            others.iter().any(|&peer| self.fleet.inspect(peer, |it| it.leads().is_empty()) == Some(false))
         });
         if !has_lead {
             return false;
@@ -45,10 +45,10 @@ impl Storm {
         true
     }
 
-    /// Leaves a character or two.
+    /// Leaves a character or two. A longer delete would be too large for the fuzzer's limits.
     fn write_and_take_back(&mut self, peer: usize, doc: &str) {
         let Some(now) = self.fleet.read(peer, doc) else { return };
-        let (position, len) = (self.rng.random_range(0..=now.text.chars().count()), self.rng.random_range(40..150));
+        let (position, len) = (self.rng.random_range(0..=now.text.chars().count()), self.rng.random_range(40..80));
         // In their order they would take next to no bytes.
         let mut characters = Vec::from_iter(self.writers.fresh_text(len).chars());
         characters.shuffle(&mut self.rng);

@@ -42,6 +42,8 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// A base with more markers than this keeps all further ones in segments.
     pub many_markers: u64,
+    /// A view drops its markers once it has this many more, unless its text is long.
+    pub view_markers: u64,
     /// About how much of a journal makes one segment.
     pub segment_bytes: u64,
     /// A link that would take longer than this for the changes that no cut has sends leads first.
@@ -106,6 +108,7 @@ impl Thresholds {
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 50_000,
+        view_markers: 8_000,
         segment_bytes: 512 << 10,
         lead_backlog: Duration::from_secs(20),
         lead_journal_bytes: 32 << 10,
@@ -127,6 +130,7 @@ impl Thresholds {
         replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
+        view_markers: 2,
         segment_bytes: 120,
         lead_backlog: Duration::ZERO,
         lead_journal_bytes: 100,

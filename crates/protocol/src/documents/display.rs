@@ -1,5 +1,6 @@
 //! Keeping views in step with the store, and telling their watchers.
 
+use super::base::LIVE_BYTES_PER_MARKER;
 use super::manifest::Keep;
 use super::preview;
 use super::state::{Documents, Visible};
@@ -81,18 +82,27 @@ impl Documents {
             // More are likely to follow from the same absence.
             env.counts.bump("view widened for a late edit");
             let seen = self.seen_at(env, doc, change.basis);
-            splices.extend(self.widen_view(env, doc, Keep::Also(&seen)).into_iter().flatten());
+            let copy = self.copy(env, doc, Keep::Also(&seen));
+            let view = self.views.get_mut(doc).expect("it has a view");
+            match copy {
+                Some(copy) => splices.extend(view.replace(copy)),
+                None => view.state = ViewState::Frozen,
+            }
         }
         splices
     }
 
-    /// Makes the view again, with other markers. Returns what that does to its text, or None if the base is damaged.
-    pub(super) fn widen_view(&mut self, env: &mut Env, doc: DocId, keep: Keep) -> Option<Vec<Splice>> {
-        let (copy, view) = (self.copy(env, doc, keep), self.views.get_mut(doc)?);
-        if copy.is_none() {
-            view.state = ViewState::Frozen;
+    /// Drops a view's markers if it has many, but for those of the newest deletes, which changes on their way may name.
+    /// It must be purged as far as it can be.
+    pub fn thin_view(&mut self, env: &mut Env, doc: DocId) {
+        let (past, is_of_base) = (self.level(doc).cut.clone(), self.visible(doc) == Visible::Base);
+        let Some(view) = self.views.get_mut(doc).filter(|view| is_of_base && view.purging.is_none()) else { return };
+        let few = env.thresholds.view_markers.max(view.document.live_bytes() as u64 / LIVE_BYTES_PER_MARKER);
+        if view.document.markers() > view.markers_left + few {
+            env.counts.bump("view thinned");
+            view.document = std::mem::take(&mut view.document).without_markers(&past);
+            view.markers_left = view.document.markers();
         }
-        Some(view.replace(copy?))
     }
 
     /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.

@@ -280,7 +280,7 @@ impl Documents {
         Provenance {
             fidelity: Fidelity::Reconstructed,
             left_out: lead.hidden.clone(),
-            has_living: true,
+            must_show: true,
             others,
             level: level.index,
             lead: lead.net.ids.clone(),

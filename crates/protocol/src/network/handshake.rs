@@ -64,6 +64,19 @@ impl Handshake {
         }
     }
 
+    /// Takes what a member's packet says of its starts and of ours.
+    pub fn note_starts(&mut self, member: Key, control: &Control) {
+        if let Control::Join(Join { start, .. })
+        | Control::Welcome(Welcome { start, .. })
+        | Control::Answer { welcome: Some(Welcome { start, .. }), .. } = *control
+        {
+            self.twins.note_start_of(member, start);
+        }
+        if let Control::Join(Join { your_last, .. }) | Control::Answer { your_last, .. } = *control {
+            self.twins.note_told(member, your_last);
+        }
+    }
+
     pub fn joining(&self) -> Option<&Joining> {
         self.joining.as_ref()
     }
@@ -108,7 +121,7 @@ impl Handshake {
             self.joining.as_ref().is_some_and(|joining| joining.key == from && *neighbours.topology.key() > from);
         let makes_cycle = neighbours.place().lineage().is_cycle_for(peer) || has_priority;
         let is_one_too_many = match peer {
-            Some(_) => end.site != self.end.site && !insists && neighbours.is_full(),
+            Some(_) => end.site != self.end.site && !insists && neighbours.is_full_for(&from),
             None => !self.guests.make_space(now, neighbours, &from, invitation),
         };
         let may_host = neighbours.topology.me().is_some() || neighbours.topology.may_be_told(&from);

@@ -9,6 +9,7 @@ use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::leads::LeadFeed;
 use super::message::Message;
+use super::old_copies::OldCopiesSent;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -86,6 +87,7 @@ pub struct Feed {
     pub(super) parked: Vec<DocId>,
     pub(super) told: ProgressSent,
     pub(super) leads: LeadFeed,
+    pub(super) old_copies: OldCopiesSent,
 }
 
 /// What a feed is lent while it sends.

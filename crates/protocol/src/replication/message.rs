@@ -54,6 +54,16 @@ pub struct Resumable {
     pub skipped: u32,
 }
 
+/// A [`SharedCopy`](crate::documents::stranded::SharedCopy) on a link.
+#[derive(Serialize, Deserialize)]
+pub struct EncodedCopy {
+    /// How far its sender had read. It is of no use to a peer that has withdrawn or renamed more.
+    pub read: Index,
+    pub image: Vec<u8>,
+    pub changes: Vec<u8>,
+    pub seen: Version,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Message<'a> {
     /// The first message, with how far the sender has read the ledger, and that entry's term.
@@ -153,6 +163,11 @@ pub enum Message<'a> {
 
     /// The sender has these edits of the receiver's on its disk.
     Custody(Vec<Span>),
+    /// What the sender shows of this document, with its stranded changes. The rest of it has gone before.
+    OldCopy {
+        doc: &'a str,
+        copy: EncodedCopy,
+    },
 }
 
 impl Message<'_> {

@@ -154,6 +154,10 @@ impl Link {
             let leads_due = feed.leads.due();
             deadline = deadline.min(feed.deadline()).min(if leads_due > cx.now { leads_due } else { Time::NEVER });
             backlog = feed.has_backlog() || leads_due <= cx.now;
+            if self.local && feed.announced {
+                let is_owed = |doc| feed.owed.contains_key(&doc);
+                deadline = deadline.min(feed.old_copies.send(is_owed, &mut self.batcher, cx));
+            }
         }
         let sending_since = self.feed.as_ref().and_then(Feed::sending_since);
         cx.network.set_transfer(self.id(), sending_since.into_iter().chain(self.intake.receiving_since()).min());

@@ -281,6 +281,12 @@ impl Record {
         }
     }
 
+    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone.
+    pub fn withdrew(&mut self, ids: &Version) {
+        self.entrust(ids);
+        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(ids));
+    }
+
     /// Its disk can no longer give these changes back, or only without the name of their document. Its next
     /// report of a loss will have at least the number `next_loss`.
     pub fn damaged(&mut self, spoilt: &Version, nameless: &Version, next_loss: u64) {
@@ -404,9 +410,11 @@ impl Record {
     }
 
     /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
-    pub fn has_read(&mut self, read: Index, stable: Index) {
-        // Cleanup has passed such a return without it, so it was removed again before it had caught up.
-        let acknowledged = self.newest_acknowledged();
+    pub fn has_read(&mut self, now: Time, read: Index, stable: Index) {
+        // Cleanup has passed such a return without it, so it was removed again before it had caught up. It may have read
+        // of that and caught up in one poll.
+        let earlier = self.acknowledged.iter().rfind(|&&(at, _)| at < now);
+        let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
         let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
         passed.for_each(|back| back.cut = Version::default());
         for back in self.returns.iter_mut().filter(|back| back.at > read) {

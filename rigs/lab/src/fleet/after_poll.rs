@@ -144,9 +144,9 @@ impl Fleet {
             match observation {
                 Observation::Issued { doc, change, .. } => {
                     self.changes.entry(doc.clone()).or_default().push(change.span());
-                    self.versions.add(doc, &change.edits, false);
+                    self.versions.add(doc, &change.edits, None);
                 }
-                Observation::Reissued { doc, change, .. } => self.versions.add(doc, &change.edits, true),
+                Observation::Reissued { doc, change, claim } => self.versions.add(doc, &change.edits, Some(*claim)),
                 Observation::Grew { doc } | Observation::Discarded { doc, .. } => _ = changed.insert(doc),
                 Observation::Withdrawn { doc, ids } => {
                     changed.insert(doc);
@@ -184,7 +184,7 @@ impl Fleet {
         if !std::mem::replace(&mut client.has_seen_a_poll, true) || !outputs.is_empty() {
             host.entrust_all();
             let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().index)));
-            read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(read, stable));
+            read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(self.now, read, stable));
         }
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {

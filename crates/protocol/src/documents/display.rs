@@ -61,7 +61,7 @@ impl Documents {
                 preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices);
                 if hid_nothing && !preview.hidden.is_empty() && self.catalog[doc].journal.has_parts() {
                     // The marker may be one of the journal's own, which its summaries had dropped.
-                    splices = self.widen_view(env, doc, Keep::Named).unwrap_or_default();
+                    splices = self.widen_view(env, doc, Keep::Named);
                 }
             }
             // Only a view can tell whether this one is hidden.
@@ -82,14 +82,18 @@ impl Documents {
             // More are likely to follow from the same absence.
             env.counts.bump("view widened for a late edit");
             let seen = self.seen_at(env, doc, change.basis);
-            let copy = self.copy(env, doc, Keep::Also(&seen));
-            let view = self.views.get_mut(doc).expect("it has a view");
-            match copy {
-                Some(copy) => splices.extend(view.replace(copy)),
-                None => view.state = ViewState::Frozen,
-            }
+            splices.extend(self.widen_view(env, doc, Keep::Also(&seen)));
         }
         splices
+    }
+
+    /// Makes a view again, with the markers that its changes name. Returns what that does to its text.
+    fn widen_view(&mut self, env: &mut Env, doc: DocId, keep: Keep) -> Vec<Splice> {
+        let (copy, view) = (self.copy(env, doc, keep), self.views.get_mut(doc).expect("it has a view"));
+        if copy.is_none() {
+            view.state = ViewState::Frozen;
+        }
+        copy.map(|copy| view.replace(copy)).unwrap_or_default()
     }
 
     /// Drops a view's markers if it has many, but for those of the newest deletes, which changes on their way may name.

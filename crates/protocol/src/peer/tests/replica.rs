@@ -1,7 +1,7 @@
 //! One replica and a ledger, at moments that a whole fleet seldom reaches.
 
 use crate::api::{Outcome, Rejection, Reply, Revision};
-use crate::catch_up::{Form, Installing, NetChange, Unfit};
+use crate::catch_up::{Form, NetChange, Priority, Recipient, Unfit};
 use crate::change::{Change, DocId};
 use crate::cleanup::compact;
 use crate::clients::edit::{self, Draft};
@@ -89,7 +89,9 @@ impl Shelf {
 
     fn image(&mut self) -> Option<NetChange> {
         let Replica { documents, reports, net_changes, .. } = &mut self.replica;
-        net_changes.encoder.image(&mut self.env, documents, reports, LOG)
+        let (level, have, staged) = &Default::default();
+        let recipient = Recipient { level, have, priority: Priority::Low, least: Default::default(), staged, takes_images: true };
+        net_changes.encoder.net_change(&mut self.env, documents, reports, LOG, recipient)
     }
 
     fn journalled(&mut self, ids: Span) -> Change {
@@ -127,8 +129,7 @@ impl Shelf {
     }
 
     fn install(&mut self, change: NetChange) -> Result<(), Unfit> {
-        let installing = Installing::begin(&mut self.env, &mut self.replica.documents, LOG, change)?.unwrap();
-        self.replica.install(&mut self.env, installing)
+        self.replica.install(&mut self.env, LOG, change)
     }
 
     /// A newer checkpoint comes, and a preview of it that has none of the old text.
@@ -520,8 +521,7 @@ fn a_base_that_does_not_fit_is_asked_for_whole_and_then_ever_more_seldom() {
     while env.now - Time::default() < Duration::from_secs(3600) {
         let (at, (since, purged)) = (ledger.newest().clone(), Default::default());
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::new(vec![0; 40]) };
-        intake.install(doc, change, &mut replica.access(&mut env));
-        let result = replica.install(&mut env, intake.take_decoded().unwrap());
+        let result = replica.install(&mut env, doc, change);
         intake.note_installed(result, &mut replica.access(&mut env));
         assert_eq!(replica.documents.catalog[doc].fetch, Fetch::WholeBase);
         (env.now, asked) = (intake.ask_at.max(env.now + Duration::from_secs(1)), asked + 1);

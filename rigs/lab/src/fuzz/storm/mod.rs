@@ -42,7 +42,7 @@ const MOVES: &[(&str, f64, f64, Move)] = &[
     ("fuzz: documents with long names", 2.0, 0.06, Storm::add_to_catalogue),
     ("fuzz: ledger outgrows a thin link", 4.0, 0.5, Storm::outgrow_a_ship),
     ("fuzz: base cut short", 6.0, 0.7, Storm::cut_a_base_short),
-    ("fuzz: lead cut short", 4.0, 1.0, Storm::cut_a_lead_short),
+    ("fuzz: lead cut short", 3.0, 0.25, Storm::cut_a_lead_short),
     ("fuzz: many restarts", 2.0, 0.04, Storm::restart_often),
     ("fuzz: retry", 4.0, 0.7, Storm::retry),
     ("fuzz: watch", 6.0, 0.7, Storm::watch),

@@ -62,12 +62,14 @@ pub enum DocEvent {
     Change(DocId, Change),
     /// The document has a new base or preview. Until then it showed this checkpoint.
     Base(DocId, Checkpoint),
+    /// The document's lead has begun or ended.
+    Lead(DocId),
+    /// This change is new on the document's lead.
+    OnLead(DocId, Change),
     /// Someone has begun to want this document before the others.
     Wanted(DocId),
     /// Nobody does any longer.
     Unwanted(DocId),
-    /// A job is done, and a delta that had to wait can be asked for again.
-    DeltaReady,
     /// The document's preview has begun to hide changes.
     Hiding(DocId),
     /// What this peer last told its neighbours that it holds is no longer so.

@@ -144,13 +144,17 @@ impl Segment {
     /// Reads either form, and checks all of it. Whether it fits a document shows only when it is applied.
     pub fn from_bytes(bytes: &[u8]) -> Result<Segment, Error> {
         let mut reader = Reader(bytes);
-        let mut ids = Vec::new();
-        for _ in 0..reader.count(usize::MAX)? {
-            ids.push(Span { start: read_id(&mut reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
-        }
+        let ids = read_ids(&mut reader)?;
         let outline = Document::from_snapshot(reader.0)?.into_outline();
         let segment = Segment { outline, ids: hull(ids.into_iter()) };
         Ok(if segment.is_thin() { segment } else { segment.without(&Version::default()) })
+    }
+
+    /// See [`Document::unpacked_snapshot_bytes`].
+    pub fn unpacked_bytes(bytes: &[u8]) -> Result<u64, Error> {
+        let mut reader = Reader(bytes);
+        read_ids(&mut reader)?;
+        Document::unpacked_snapshot_bytes(reader.0)
     }
 
     fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
@@ -189,6 +193,14 @@ impl Document {
     pub fn has_all(&self, characters: &Version) -> bool {
         characters.spans().all(|span| (0..span.len).all(|offset| self.position_of(span.start.plus(offset)).is_some()))
     }
+}
+
+fn read_ids(reader: &mut Reader) -> Result<Vec<Span>, Error> {
+    let mut ids = Vec::new();
+    for _ in 0..reader.count(usize::MAX)? {
+        ids.push(Span { start: read_id(reader)?, len: reader.varint()?.min(COUNTER_LIMIT) });
+    }
+    Ok(ids)
 }
 
 fn is_outside(piece: &Piece) -> bool {

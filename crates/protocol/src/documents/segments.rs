@@ -37,7 +37,7 @@ impl StoredSegment {
 }
 
 /// A segment that has just been made of a journal's changes.
-pub(super) struct Compacted {
+pub struct Compacted {
     segment: Segment,
     at: Index,
     basis: Index,
@@ -48,6 +48,13 @@ impl Compacted {
     pub fn of(changes: &[Change], at: Index) -> Compacted {
         let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
         Compacted { segment: Segment::of(changes.iter().flat_map(|change| &change.edits)), at, basis }
+    }
+
+    /// See [`StoredSegment::stage`].
+    pub fn stage(&self, store: &mut Store, completes: Option<Checkpoint>) -> StagedSegment {
+        let bytes = self.segment.to_bytes();
+        let info = SegmentInfo { at: self.at, basis: self.basis, bytes: bytes.len() as u64 };
+        StoredSegment { info, completes, bytes }.stage(store)
     }
 }
 
@@ -153,9 +160,7 @@ impl Segments {
 
     /// Writes the newest, and its summary.
     pub(super) fn push_new(&mut self, store: &mut Store, new: Compacted, completes: Option<Checkpoint>) {
-        let (at, basis, bytes) = (new.at, new.basis, new.segment.to_bytes());
-        let info = SegmentInfo { at, basis, bytes: bytes.len() as u64 };
-        self.push(StoredSegment { info, completes, bytes }.stage(store));
+        self.push(new.stage(store, completes));
         self.manifest.summarise_newest(store, new.segment);
     }
 

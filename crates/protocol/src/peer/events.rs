@@ -1,6 +1,7 @@
 //! What a peer does when the network brings something, and when its ledger has changed.
 
 use super::Peer;
+use super::replica::Replica;
 use crate::change::Index;
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Ledger, Member};
@@ -22,10 +23,11 @@ impl Peer {
             }
             Event::Down { link } => self.close_link(link),
             Event::Message { link, bytes } => {
-                if let Some(link) = self.links.get_mut(link) {
-                    link.intake.push_message(bytes);
+                if self.hear(link, &bytes).is_err() {
+                    self.env.counts.bump("garbage on a link");
+                    self.network.drop_link(self.env.now, link);
+                    self.close_link(link);
                 }
-                self.hear_all(link);
             }
             Event::Routed { from, bytes } => self.council.handle(cx.now, from, &bytes),
         }
@@ -36,33 +38,6 @@ impl Peer {
         if let Some(link) = self.links.remove(id) {
             link.close(&mut self.replica.access(&mut self.env));
             self.submissions.forget_guest(&mut self.council, id);
-        }
-    }
-
-    /// Hears what has come on a link, as far as a base that is still being decoded.
-    fn hear_all(&mut self, id: LinkId) {
-        while let Some(link) = self.links.get_mut(id) {
-            if let Some(base) = link.intake.take_decoded() {
-                let result = self.replica.install(&mut self.env, base);
-                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
-            }
-            let bytes = link.intake.next_message();
-            self.spread_events();
-            let Some(bytes) = bytes else { return };
-            if self.hear(id, &bytes).is_err() {
-                self.env.counts.bump("garbage on a link");
-                self.network.drop_link(self.env.now, id);
-                self.close_link(id);
-            }
-            self.spread_events();
-        }
-    }
-
-    /// Carries on with whatever was waiting for a job.
-    pub(super) fn resume(&mut self) {
-        self.replica.net_changes.review(&mut self.env, &self.replica.documents);
-        while let Some(id) = self.links.iter().find(|link| link.intake.can_resume()).map(Link::id) {
-            self.hear_all(id);
         }
     }
 
@@ -91,12 +66,21 @@ impl Peer {
                     self.read_ledger(Some(id));
                 }
             }
+            Some(ForPeer::Install(doc, change)) => {
+                let result = self.replica.install(&mut self.env, doc, *change);
+                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
+            }
             Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),
             Some(ForPeer::Stable(stable)) => self.hear_stable(stable),
             Some(ForPeer::Denied(denial, read)) => self.denied = Some((denial, read)),
             Some(ForPeer::Hold(checkpoint)) => {
                 self.replica.hold_as_told(&mut self.env, checkpoint);
                 self.forked_from.remove(&key);
+            }
+            Some(ForPeer::Merge(theirs)) => {
+                let Replica { documents, reports, recovery, .. } = &mut self.replica;
+                let ledger = self.council.ledger().ok_or(Garbage)?;
+                recovery.merge(&mut self.env, documents, reports, ledger, *theirs);
             }
             None if link.intake.is_fed() => _ = self.forked_from.remove(&key),
             None => {}

@@ -7,11 +7,12 @@ use super::refresh::Refresher;
 use super::reissue::{STEP_CHANGES, reissue};
 use super::unfinished::UnfinishedDeletes;
 use super::withdraw::{Doomed, withdraw};
-use super::{rename, strand};
+use super::{merge, rename, strand};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
-use crate::documents::stranded::Outstanding;
+use crate::documents::lead::tips;
+use crate::documents::stranded::{Outstanding, ShipmatesCopy};
 use crate::env::Env;
 use crate::ledger::{Claim, Denial, Ledger, Standing};
 use crate::reports::Reports;
@@ -78,7 +79,7 @@ impl Recovery {
         ledger: &Ledger,
         read_in_full: Index,
     ) -> bool {
-        self.refresher.postpone(env.now);
+        self.refresher.postpone(env.now, documents);
         let mut claimed = Version::default();
         for (_, claim) in ledger.claims_after(documents.progress.read()) {
             if Rule::ClaimsRemembered.holds() || !ledger.newest().cut.overlaps(&claim.ids) {
@@ -143,15 +144,22 @@ impl Recovery {
             let is_ready = is_current && is_fresh(doc);
             // A claim makes the feeds start over, but its documents were fresh a moment ago.
             let was_ready = is_current && self.claims.was_just_claimed(doc);
-            if ids.is_empty() || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
-                if issued < STEP_CHANGES {
-                    issued += documents.stranded[doc].changes;
-                    let Recovery { claims, deletes, .. } = self;
-                    advance.has_reissued |= reissue(env, documents, reports, claims, deletes, doc, &ids);
-                } else {
+            // The text of a lead that was given up should not vanish if it is about to come back.
+            let awaits_lead = me.is_member()
+                && !tips(&documents.stranded[doc].provenance.lead).all(|tip| documents.holds(doc, tip.into()));
+            if (ids.is_empty() && !awaits_lead) || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
+                if issued >= STEP_CHANGES {
                     self.resume_at = Some(env.now + PAUSE);
+                    continue;
                 }
-            } else if is_ready {
+                issued += documents.stranded[doc].changes;
+                let is_done = reissue(env, documents, reports, &mut self.claims, &mut self.deletes, doc, &ids);
+                advance.has_reissued |= is_done;
+                if is_done || self.claims.may_issue().includes(&ids) {
+                    continue;
+                }
+            }
+            if is_ready {
                 unclaimed.push((doc, ids));
             } else if is_current {
                 self.stale.push(doc);
@@ -169,6 +177,20 @@ impl Recovery {
             advance.claim = self.claims.make(env, documents, me.id, unclaimed).inspect(|_| self.timer.note_submitted());
         }
         advance
+    }
+
+    /// Shows what a shipmate has stranded, unless that would do more harm than good.
+    pub fn merge(
+        &self,
+        env: &mut Env,
+        documents: &mut Documents,
+        reports: &mut Reports,
+        ledger: &Ledger,
+        ShipmatesCopy { doc, mut copy, mut precedence }: ShipmatesCopy,
+    ) {
+        if merge::select(env, documents, reports, ledger, doc, &mut copy, &mut precedence) {
+            merge::merge(env, documents, reports, &self.claims, doc, copy, precedence);
+        }
     }
 
     /// A claim that was denied is made again later, unless the rival's versions have come by then.

@@ -4,6 +4,7 @@
 //! revoked, or if it depends on one that dies. That rests on the ledger alone, so all peers agree on it.
 
 use super::claims::Claims;
+use super::leads::give_up_lead;
 use super::reconstruct::strand_loose;
 use super::strand::{Dead, strand};
 use crate::api::Observation;
@@ -69,17 +70,12 @@ pub(super) fn withdraw(
         if dying.is_empty() {
             continue;
         }
+        give_up_lead(env, documents, doc);
         let dead: Version = dying.iter().map(Change::span).collect();
-        let copy = documents.fleet_copy_for(env, doc, &dying);
-        let leaning =
-            |copy| typed_before(&mut env.store, doc, &dead.without(&doomed.shut_out), copy, &ledger.newest().cut);
-        let mut taken = copy.as_ref().map(leaning).unwrap_or_default();
-        env.counts.add("given up with a dead right neighbour", taken.spans().count() as u64);
-        let has_living = !dead.includes(&taken);
-        taken.merge(&dead);
-        let mut changes = if has_living { with_dependents(&mut env.store, doc, &taken) } else { dying };
-        let copy = if has_living { documents.fleet_copy_for(env, doc, &changes) } else { copy };
+        let (mut changes, copy) = with_leaning(env, documents, doc, dying, &doomed.shut_out, &ledger.newest().cut);
         let ids: Version = changes.iter().map(Change::span).collect();
+        env.counts.add("given up with a dead right neighbour", ids.without(&dead).spans().count() as u64);
+        let must_show = ids != dead;
         withdrawn.extend(changes.iter().map(Change::span));
         env.counts.add("changes withdrawn", changes.len() as u64);
 
@@ -87,7 +83,7 @@ pub(super) fn withdraw(
             place_hidden(documents, doc, &mut copy, &mut changes);
             let was_seen = |span: &Span| !was_away || reissued.touches(*span) || !dead.touches(*span);
             let seen = changes.iter().map(Change::span).filter(was_seen).collect();
-            let provenance = Provenance { seen, moved: moved.intersection(&ids), has_living, ..Provenance::default() };
+            let provenance = Provenance { seen, moved: moved.intersection(&ids), must_show, ..Provenance::default() };
             strand(env, documents, reports, claims, doc, copy, Dead { changes, provenance });
         } else {
             changes.extend(stranded::changes(&mut env.store, doc));
@@ -125,16 +121,36 @@ fn place_hidden(documents: &Documents, doc: DocId, copy: &mut Document, dead: &m
     dead.retain(|change| documents.is_ours(change.span()) || change.edits.iter().all(has_place));
 }
 
-/// The changes in no cut that may have been typed just before something `dead`.
+/// `dead`, and the changes in no cut that may have been typed just before any of it that will be issued again.
 ///
 /// They are alive, but whoever issues the dead text again may not have them, and would pass them. So they are withdrawn
 /// alive, and claimed with it. That is as safe as a death: no vote cast before this reading of the ledger counts any
-/// more. The order of arrival is no guide, since it differs among holders.
-fn typed_before(store: &mut Store, doc: DocId, dead: &Version, copy: &Document, cut: &Version) -> Version {
-    let (leaning, mut changes) = (copy.leaning_on(dead, cut), Version::default());
-    let may_have_any = |part: &Sealed| part.ids.overlaps(&leaning);
-    journal::for_each_in(store, doc, may_have_any, |span| leaning.touches(span), |it| changes.insert(it.span()));
-    changes
+/// more. The order of arrival is no guide, since it differs among holders. Their dependents go with them, and are
+/// issued again too, so the same holds for what stands before those.
+///
+/// Returns them with `taken`, and the fleet's copy unless that is damaged.
+fn with_leaning(
+    env: &mut Env,
+    documents: &mut Documents,
+    doc: DocId,
+    mut taken: Vec<Change>,
+    shut_out: &Version,
+    cut: &Version,
+) -> (Vec<Change>, Option<Document>) {
+    loop {
+        let Some(copy) = documents.fleet_copy_for(env, doc, &taken) else { return (taken, None) };
+        let ids: Version = taken.iter().map(Change::span).collect();
+        let mut leaning = copy.leaning_on(&ids.without(shut_out), cut);
+        if ids.includes(&leaning) {
+            return (taken, Some(copy));
+        }
+        leaning.merge(&ids);
+        let wider = with_dependents(&mut env.store, doc, &leaning);
+        if wider.len() == taken.len() {
+            return (taken, Some(copy));
+        }
+        taken = wider;
+    }
 }
 
 /// The changes of one journal that are `doomed`, or depend on one that is.

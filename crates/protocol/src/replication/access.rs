@@ -1,20 +1,22 @@
 //! All that a link may do to this peer's documents.
 //!
 //! It can read what is in memory about them, through [`Deref`]. It can change them only by the methods here, and cannot
-//! reach the store, recovery, reports or cleanup. What needs those goes back up to the peer: a decoded base, and a
+//! reach the store, recovery, reports or cleanup. What needs those goes back up to the peer: a base that has arrived, and a
 //! neighbour's word that a checkpoint is held.
 
-use crate::catch_up::{Fingerprint, Installing, NetChange, NetChanges, Recipient, Unfit};
+use crate::catch_up::{Fingerprint, NetChange, NetChanges, Recipient};
 use crate::change::{Change, DocId, Index};
 use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
+use crate::documents::lead::{self, UncutNetChange};
+use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
 use crate::reports::Reports;
 use crate::time::{Time, Wall};
-use driftline_text::Id;
-use std::collections::BTreeMap;
+use driftline_text::{Id, Version};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 /// A loan of the documents to one link, for one call.
@@ -89,12 +91,18 @@ impl DocAccess<'_> {
         let arrival = self.documents.receive(self.env, doc, &change);
         if arrival == Arrival::New {
             self.env.effects.raise(DocEvent::Change(doc, change));
+            self.documents.advance_lead(self.env, doc);
         }
         arrival
     }
 
-    pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
-        Installing::begin(self.env, self.documents, doc, change)
+    pub(super) fn take_lead(&mut self, doc: DocId, net: UncutNetChange) {
+        let taken = self.documents.take_lead(self.env, doc, net);
+        self.env.counts.bump(if taken.is_some() { "lead taken" } else { "lead refused" });
+    }
+
+    pub(super) fn receive_on_lead(&mut self, doc: DocId, serial: u32, change: &Change) -> Arrival {
+        self.documents.receive_on_lead(self.env, doc, serial, change)
     }
 }
 
@@ -106,12 +114,26 @@ impl DocAccess<'_> {
         journal.replay(&mut self.env.store, doc, known, cut, self.env.thresholds.replay_bytes)
     }
 
-    pub(super) fn image(&mut self, doc: DocId) -> Option<NetChange> {
-        self.net_changes.encoder.image(self.env, self.documents, self.reports, doc)
+    pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {
+        let (store, seen) = (&mut self.env.store, self.documents.stranded[doc].provenance.seen.clone());
+        SharedCopy { copy: stranded::old_copy(store, doc), changes: stranded::changes(store, doc), seen }
     }
 
-    pub(super) fn delta(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
-        self.net_changes.encoder.delta(self.env, self.documents, self.reports, doc, recipient)
+    /// Adds the changes on the document's lead that are not `known`.
+    pub(super) fn replay_lead(&mut self, doc: DocId, known: impl Fn(Id) -> bool, replay: &mut Replay) {
+        replay.extend(stranded::changes(&mut self.env.store, doc).into_iter().filter(|it| !known(it.span().start)));
+    }
+
+    /// The net change of the document's lead, or else a new one for a neighbour that has `known`.
+    pub(super) fn uncut_net_change(&mut self, doc: DocId, known: &Version) -> Option<UncutNetChange> {
+        match self.documents.leads.get(doc) {
+            Some(_) => lead::net_change(&mut self.env.store, doc),
+            None => self.documents.uncut_net_change(self.env, doc, known),
+        }
+    }
+
+    pub(super) fn net_change(&mut self, doc: DocId, recipient: Recipient) -> Option<NetChange> {
+        self.net_changes.encoder.net_change(self.env, self.documents, self.reports, doc, recipient)
     }
 }
 
@@ -119,6 +141,10 @@ impl DocAccess<'_> {
 impl DocAccess<'_> {
     pub(super) fn partial_bases(&self) -> BTreeMap<Fingerprint, u32> {
         self.net_changes.partial.lengths()
+    }
+
+    pub(super) fn staged_chains(&self) -> BTreeSet<Fingerprint> {
+        self.net_changes.chains.names()
     }
 
     /// Unless every member has got beyond checkpoint `at`.

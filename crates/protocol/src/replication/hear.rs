@@ -6,13 +6,16 @@
 use super::access::DocAccess;
 use super::feed::{Feed, Holdings, TheirPreview};
 use super::intake::Stage;
+use super::leads;
 use super::link::Link;
 use super::message::{CHANGES, CheckpointRef, Garbage, Held, Message, Subscription, TransferLane, Wish};
 use super::repeat::LastIgnored;
+use super::trust::Trust;
 use crate::catch_up::NetChange;
 use crate::change::{Change, DocId, Index, highest_clock, is_valid_name};
 use crate::codec::decode_version;
 use crate::documents::Arrival;
+use crate::documents::stranded::{Precedence, ShipmatesCopy};
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Denial, Motion, Position, Update};
 
@@ -24,11 +27,14 @@ pub(crate) enum ForPeer {
     Compare(Position),
     Learn(Update),
     Admit(Motion),
+    /// A base, a part of one or a preview has arrived.
+    Install(DocId, Box<NetChange>),
     /// It has taken this checkpoint for stable.
     Stable(Index),
     Denied(Denial, Index),
     /// It has sent all of this checkpoint.
     Hold(Checkpoint),
+    Merge(Box<ShipmatesCopy>),
 }
 
 impl Link {
@@ -86,13 +92,37 @@ impl Link {
                     self.intake.begin_base(lane, doc, change, len, resumable, docs)?;
                 }
             }
-            Message::Piece { lane, bytes } if fed => self.hear_piece(lane, bytes, docs)?,
+            Message::Piece { lane, bytes } if fed => return self.hear_piece(lane, bytes, docs),
             Message::Holds(mention) => {
                 let checkpoint = self.resolve(mention)?;
                 self.feed.iter_mut().filter(|_| fed).for_each(|feed| feed.note_held(&checkpoint));
                 self.custody.note_arrival();
                 return Ok(fed.then_some(ForPeer::Hold(checkpoint)));
             }
+            Message::LeadPiece { is_first, is_last, bytes } if fed => {
+                if let Some(bytes) = self.intake.leads.add_piece(is_first, is_last, bytes)? {
+                    let (name, net) = postcard::from_bytes(&bytes).map_err(|_| Garbage)?;
+                    let doc = intern(docs, name)?;
+                    docs.take_lead(doc, net);
+                }
+            }
+            Message::Leading { doc, lead: Some((serial, level, ids)) } => {
+                let (doc, level) = (intern(docs, doc)?, self.resolve(level)?);
+                if let Some(feed) = &mut self.feed {
+                    feed.leads.follow(doc, serial, level, ids);
+                }
+            }
+            Message::Leading { doc, lead: None } => {
+                let doc = intern(docs, doc)?;
+                self.feed.iter_mut().for_each(|feed| feed.leads.unfollow(doc));
+            }
+            Message::LeadLacks { doc, footing } if fed => self.intake.leads.note_lack(intern(docs, doc)?, footing),
+            Message::OnLead { serial, batch } if fed => {
+                if leads::hear_changes(serial, batch, docs)? == Arrival::Dead {
+                    self.intake.reset();
+                }
+            }
+            Message::LeadPiece { .. } | Message::LeadLacks { .. } | Message::OnLead { .. } => {}
             Message::Repeat if fed => self.hear_repeat(docs)?,
             Message::Owed { count, is_stuck, fresh } if fed => {
                 if count == 0 {
@@ -112,7 +142,12 @@ impl Link {
             Message::Backlog(backlog) => self.backlog = backlog,
             Message::Tick { seconds } => self.dates.hear_tick(docs.now(), seconds),
             Message::Age { doc, seconds } => self.dates.hear_age(intern(docs, doc)?, seconds, docs),
-            Message::Piece { .. } | Message::Repeat | Message::Owed { .. } => {}
+            Message::OldCopy { doc, copy } if fed => {
+                let (doc, precedence) = (intern(docs, doc)?, self.precedence(docs));
+                let copy = copy.decode(docs.progress.read())?;
+                return Ok(copy.map(|copy| ForPeer::Merge(Box::new(ShipmatesCopy { doc, copy, precedence }))));
+            }
+            Message::Piece { .. } | Message::Repeat | Message::Owed { .. } | Message::OldCopy { .. } => {}
         }
         Ok(None)
     }
@@ -120,6 +155,12 @@ impl Link {
     /// The neighbour has read the ledger at least this far.
     pub fn note_read(&mut self, read: Index) {
         self.their_read = self.their_read.max(Some(read));
+    }
+
+    /// The order of the root prevails. Among removed peers, whose links lead to lower numbers, that is the lowest.
+    fn precedence(&self, docs: &DocAccess) -> Precedence {
+        let is_nearer = if self.trust == Trust::Crewmate { self.neighbour < docs.me() } else { self.upward };
+        if is_nearer { Precedence::Theirs } else { Precedence::Ours }
     }
 
     fn hear_changes(&mut self, batch: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
@@ -176,19 +217,22 @@ impl Link {
         Ok(())
     }
 
-    fn hear_piece(&mut self, lane: TransferLane, bytes: &[u8], docs: &mut DocAccess) -> Result<(), Garbage> {
-        if let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? {
-            if !change.is_within(&docs.thresholds().limits) {
-                return Err(Garbage);
-            }
-            self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
-            self.intake.install(doc, change, docs);
+    fn hear_piece(
+        &mut self,
+        lane: TransferLane,
+        bytes: &[u8],
+        docs: &mut DocAccess,
+    ) -> Result<Option<ForPeer>, Garbage> {
+        let Some((doc, change)) = self.intake.add_piece(lane, bytes, docs)? else { return Ok(None) };
+        if !change.is_within(&docs.thresholds().limits) {
+            return Err(Garbage);
         }
-        Ok(())
+        self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
+        Ok(Some(ForPeer::Install(doc, Box::new(change))))
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, levels, previews, lost, partial, .. } = subscription;
+        let Subscription { serial, read, held, have, levels, previews, lost, partial, staged, .. } = subscription;
         let held = match held {
             Held::Mentioned(mention) => Some(self.resolve(mention)?),
             Held::Presumed(fingerprint) => {
@@ -203,7 +247,8 @@ impl Link {
         let Some(held) = held.filter(|_| is_new) else {
             return Ok(());
         };
-        let mut theirs = Holdings { have: decode_version(&have, &held.cut)?, held, partial, ..Holdings::default() };
+        let mut theirs =
+            Holdings { have: decode_version(&have, &held.cut)?, held, partial, staged, ..Holdings::default() };
         theirs.ahead.extend(levels);
         for (doc, at) in previews {
             let (at, whole) = (at.index, theirs.ahead.insert(doc, at).unwrap_or_else(|| theirs.held.clone()));

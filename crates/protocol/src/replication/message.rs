@@ -4,11 +4,12 @@ use super::backlog::Backlog;
 use crate::catch_up::{Fingerprint, Form};
 use crate::change::Index;
 use crate::codec::Malformed;
+use crate::documents::lead::Footing;
 use crate::identity::{Invitation, Profile};
 use crate::ledger::Denial;
-use driftline_text::Span;
+use driftline_text::{Span, Version};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A batch of changes is this byte and then the codec's own format. It is by far the commonest message.
 pub const CHANGES: u8 = 0xff;
@@ -51,6 +52,16 @@ pub struct Resumable {
     pub fingerprint: Fingerprint,
     /// The receiver has said that it has this many of its bytes, and the pieces begin after them.
     pub skipped: u32,
+}
+
+/// A [`SharedCopy`](crate::documents::stranded::SharedCopy) on a link.
+#[derive(Serialize, Deserialize)]
+pub struct EncodedCopy {
+    /// How far its sender had read. It is of no use to a peer that has withdrawn or renamed more.
+    pub read: Index,
+    pub image: Vec<u8>,
+    pub changes: Vec<u8>,
+    pub seen: Version,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +117,27 @@ pub enum Message<'a> {
         lane: TransferLane,
         bytes: &'a [u8],
     },
+    /// A piece of a document's name and its [`UncutNetChange`](crate::documents::lead::UncutNetChange).
+    LeadPiece {
+        is_first: bool,
+        is_last: bool,
+        bytes: &'a [u8],
+    },
+    /// The sender's lead on this document has this serial, and shows this checkpoint and these ids. None if it has ended.
+    Leading {
+        doc: &'a str,
+        lead: Option<(u32, CheckpointRef, Version)>,
+    },
+    /// The receiver's lead can be sent no changes until it has this.
+    LeadLacks {
+        doc: &'a str,
+        footing: Footing,
+    },
+    /// A batch of changes for the receiver's lead of this serial.
+    OnLead {
+        serial: u32,
+        batch: &'a [u8],
+    },
     /// Stands for the last large change on this link, once more.
     Repeat,
     /// The receiver has now been sent all of this checkpoint, but for the markers of its previews.
@@ -131,6 +163,11 @@ pub enum Message<'a> {
 
     /// The sender has these edits of the receiver's on its disk.
     Custody(Vec<Span>),
+    /// What the sender shows of this document, with its stranded changes. The rest of it has gone before.
+    OldCopy {
+        doc: &'a str,
+        copy: EncodedCopy,
+    },
 }
 
 impl Message<'_> {
@@ -166,4 +203,6 @@ pub struct Subscription {
     pub lost: Vec<(String, Index)>,
     /// The bases whose transfers were cut short, and how many bytes of each had come.
     pub partial: BTreeMap<Fingerprint, u32>,
+    /// The chains of which it has some parts.
+    pub staged: BTreeSet<Fingerprint>,
 }

@@ -100,6 +100,11 @@ impl Limits {
 }
 
 impl Thresholds {
+    /// A limit on markers, as it applies to so much text. A long text has room for one in every few bytes.
+    pub(crate) fn for_text(markers: u64, live_bytes: u64) -> u64 {
+        markers.max(live_bytes / 8)
+    }
+
     /// What every real peer uses.
     pub const USUAL: Thresholds = Thresholds {
         flush_bytes: 2 << 20,

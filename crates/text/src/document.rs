@@ -4,10 +4,10 @@
 //! and a **key**: the clock of its insert, with its stream to break ties. An insert goes right after its anchor, and
 //! then past every character with a greater key. That walk is called the **scan**.
 
+use crate::dropped::Dropped;
 use crate::fingerprint::Fingerprint;
 use crate::sequence::run::{self, Run};
 use crate::sequence::{self, Sequence};
-use crate::thin::Dropped;
 use crate::{Error, Id, Span, StreamId};
 use std::fmt;
 use std::ops::Range;

@@ -56,6 +56,7 @@ pub mod coding;
 mod compare;
 mod delta;
 mod document;
+mod dropped;
 mod edit;
 mod error;
 mod fingerprint;

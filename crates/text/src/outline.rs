@@ -4,11 +4,11 @@
 //! Turning an outline back into a document checks all of it.
 
 use crate::document::ExtraDelete;
+use crate::dropped::Dropped;
 use crate::fingerprint::Fingerprint;
 use crate::pieces::{Piece, Pieces};
 use crate::sequence::run::{LIVE, LOWEST, Run};
 use crate::sequence::{Sequence, Streams};
-use crate::thin::Dropped;
 use crate::{Document, Error, Id, Span, Version};
 use smallvec::SmallVec;
 use std::ops::Range;

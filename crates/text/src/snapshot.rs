@@ -2,10 +2,10 @@
 
 use crate::bytes::{Reader, Spool, TRUNCATED, put_varint};
 use crate::document::ExtraDelete;
+use crate::dropped::Dropped;
 use crate::fingerprint::Fingerprint;
 use crate::outline::Outline;
 use crate::sequence::Sequence;
-use crate::thin::Dropped;
 use crate::wire::{put_id, read_id};
 use crate::{Document, Error, Span, Version};
 use std::borrow::Cow;

@@ -1,40 +1,12 @@
 //! A **thin** copy of a document lacks most of its markers. It crosses a link much sooner than the whole, and so can
 //! show the text while the rest is on its way.
 
-use crate::bytes::{Reader, put_varint};
 use crate::document::{FORGOTTEN, GAP};
-use crate::fingerprint::Fingerprint;
+use crate::dropped::Dropped;
 use crate::outline::Outline;
 use crate::pieces::{Piece, Pieces};
-use crate::{Document, Edit, Error, Id, Span, Version};
+use crate::{Document, Edit, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
-
-/// Bytes may claim any number. The count stops here, so that sums of it cannot overflow.
-const MOST_DROPPED: u64 = 1 << 40;
-
-/// The markers that thinning has taken out.
-#[derive(Clone, Copy, Default)]
-pub struct Dropped {
-    pub count: u64,
-    pub fingerprint: Fingerprint,
-}
-
-impl Dropped {
-    pub fn and(self, other: Dropped) -> Dropped {
-        Dropped {
-            count: self.count.saturating_add(other.count).min(MOST_DROPPED),
-            fingerprint: self.fingerprint + other.fingerprint,
-        }
-    }
-
-    pub fn write(self, out: &mut Vec<u8>) {
-        [self.count, self.fingerprint.0.into()].into_iter().for_each(|number| put_varint(out, number));
-    }
-
-    pub fn read(reader: &mut Reader) -> Result<Dropped, Error> {
-        Ok(Dropped { count: reader.varint()?.min(MOST_DROPPED), fingerprint: Fingerprint(reader.varint()? as u32) })
-    }
-}
 
 impl Outline {
     /// Drops the markers that are not in `keep` and that do not have to `stay`.

@@ -49,7 +49,7 @@ pub(super) fn next_part(
     let (level, purged) = (documents.level(doc).clone(), documents.purge_level(doc).clone());
     let passes_write_off = !documents.progress.write_offs(recipient.level.index, level.index).is_empty();
     let (me, most_bytes) = (documents.me(), env.thresholds.limits.unpacked_delta_bytes);
-    let segments = documents.read_segments(env, doc, |store, _| Segments::load(store, doc))?;
+    let segments = documents.stored(env, doc).segments(|store, _| Segments::load(store, doc))?;
     let has_root = recipient.level.index >= segments.root_at.max(Index(1)) && !passes_write_off;
     let since = if has_root { recipient.level.clone() } else { Checkpoint::default() };
 
@@ -71,13 +71,13 @@ pub(super) fn next_part(
     let part = match places.get(next) {
         None => Part::Nothing,
         Some(None) => {
-            let root = documents.load_root(env, doc)?;
+            let root = documents.stored(env, doc).root()?;
             let compact = Some(root.snapshot())
                 .filter(|it| Document::unpacked_snapshot_bytes(it).is_ok_and(|it| it <= most_bytes));
             Part::Root(segments.root_at, compact.unwrap_or_else(|| root.snapshot_fast()))
         }
         Some(&Some(place)) => {
-            let mut segment = documents.read_segments(env, doc, |store, it| it.read(store, place))?;
+            let mut segment = documents.stored(env, doc).segments(|store, it| it.read(store, place))?;
             // The last of a chain completes the checkpoint that its header names.
             if let Some(completed) = segment.completes.take_if(|_| has_root || ends_base).filter(|_| !ends_base) {
                 (at, is_last) = (completed, true);

@@ -47,14 +47,14 @@ impl Encoder {
         {
             compact(env, documents, reports, doc)?;
         }
-        if !documents.has_segments(doc) {
+        if !documents.catalog[doc].base.has_segments() {
             let root = WholeRoot { at: level, purged: documents.purge_level(doc).clone() };
             return self.whole_root(env, documents, doc, root, recipient);
         }
         if let Some(preview) = thin::of_segments(env, documents, doc, recipient) {
             return Some(preview);
         }
-        let root = documents.read_segments(env, doc, |_, it| Ok((it.root_at, it.whole_root.clone())))?;
+        let root = documents.stored(env, doc).segments(|_, it| Ok((it.root_at, it.whole_root.clone())))?;
         let is_a_step = |root: &WholeRoot| {
             root.at.index >= recipient.least && documents.progress.write_offs(root.at.index, level.index).is_empty()
         };
@@ -86,12 +86,12 @@ impl Encoder {
             let key = (doc, at.index, purged.index);
             let bytes = match self.0.get(&key).and_then(Weak::upgrade) {
                 Some(bytes) => bytes,
-                None => Arc::new(documents.root_image(env, doc)?),
+                None => Arc::new(documents.stored(env, doc).root_image()?),
             };
             self.0.insert(key, Arc::downgrade(&bytes));
             return Some(NetChange { since: Checkpoint::default(), at, purged, form: Form::Image, bytes });
         }
-        let root = documents.load_root(env, doc)?;
+        let root = documents.stored(env, doc).root()?;
         let since = recipient.delta_since(documents, &at, &purged);
         let change = NetChange { since, at, purged, form: Form::Delta, bytes: Arc::default() };
         thin::of_document(env, doc, &root, &change, recipient, 0).or_else(|| {

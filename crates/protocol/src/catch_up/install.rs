@@ -4,7 +4,7 @@ use super::chain::{Chain, StagedChains};
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
 use crate::cleanup::compact;
-use crate::documents::{Compacted, Documents, Fetch, Keep, Segments, journal, preview};
+use crate::documents::{BaseWriter, Compacted, Documents, Fetch, Keep, Segments, journal, preview};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
@@ -74,7 +74,7 @@ fn install_document(
             None
         }
         _ => {
-            let old = documents.copy_at(env, doc, &since, Keep::All).ok_or(Unfit)?;
+            let old = documents.stored(env, doc).copy_at(&since, Keep::All).ok_or(Unfit)?;
             old.with_delta(&since.cut, &at.cut, &purged.cut, &bytes).ok()
         }
     };
@@ -108,11 +108,12 @@ fn with_segment(
     if documents.catalog[doc].base.changed > since.index {
         return Err(Unfit);
     }
-    let (anchors, mut keep) = (segment.anchors(), documents.seen_at(env, doc, documents.progress.held_on_site()));
-    keep.merge(&documents.seen_at(env, doc, since.index));
+    let on_site = documents.progress.held_on_site();
+    let (anchors, mut keep) = (segment.anchors(), documents.stored(env, doc).seen_at(on_site));
+    keep.merge(&documents.stored(env, doc).seen_at(since.index));
     keep.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
     keep.merge(&anchors);
-    let old = documents.copy_at(env, doc, since, Keep::Also(&keep)).ok_or(Unfit)?;
+    let old = documents.stored(env, doc).copy_at(since, Keep::Also(&keep)).ok_or(Unfit)?;
     Ok(old.has_all(&anchors).then(|| old.with_segment(segment).ok()).flatten())
 }
 
@@ -150,7 +151,8 @@ fn install_chain(
             chain.segments.insert(0, segment.stage(&mut env.store, Some(chain.since.clone())));
         }
         env.counts.bump("base extended by segments");
-        let extend = |env: &mut Env, documents: &mut Documents| documents.extend_base(env, doc, chain.segments, at);
+        let extend =
+            |env: &mut Env, documents: &mut Documents| BaseWriter::new(env, documents, doc).extend(chain.segments, at);
         return Ok(replace(env, documents, reports, doc, at, None, extend));
     };
     let mut segments = Segments::new(root_at, None);
@@ -164,7 +166,7 @@ fn install_chain(
     documents.catalog[doc].fetch = Fetch::Difference;
     documents.progress.keep_cut(&mut env.store, purged);
     Ok(replace(env, documents, reports, doc, at, None, |env, documents| {
-        documents.replace_base_and_segments(env, doc, root, segments, at, purged.index)
+        BaseWriter::new(env, documents, doc).replace_with_segments(root, segments, at, purged.index)
     }))
 }
 
@@ -179,7 +181,9 @@ pub fn install_base(
     purged: &Checkpoint,
 ) -> Installed {
     documents.progress.keep_cut(&mut env.store, purged);
-    let write = |env: &mut Env, documents: &mut Documents| documents.replace_base(env, doc, &base, at, purged.index);
+    let write = |env: &mut Env, documents: &mut Documents| {
+        BaseWriter::new(env, documents, doc).replace(&base, at, purged.index)
+    };
     replace(env, documents, reports, doc, at, Some(&base), write)
 }
 

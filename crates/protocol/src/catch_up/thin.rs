@@ -43,7 +43,7 @@ pub(super) fn of_segments(
     let (level, at) = (recipient.level, documents.level(doc).clone());
     let lacked = |it: &Segments| it.iter().skip(it.count_within(level.index)).map(|info| info.bytes).sum::<u64>();
     let (root_at, whole_root, lacked_bytes) =
-        documents.read_segments(env, doc, |_, it| Ok((it.root_at, it.whole_root.clone(), lacked(it))))?;
+        documents.stored(env, doc).segments(|_, it| Ok((it.root_at, it.whole_root.clone(), lacked(it))))?;
     let has_root =
         level.index >= root_at.max(Index(1)) && documents.progress.write_offs(level.index, at.index).is_empty();
     // A marker costs about a byte for each character that it stands for.
@@ -58,13 +58,13 @@ pub(super) fn of_segments(
     let mut kept = recipient.have.without(&level.cut);
     kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
     if has_root {
-        let net = documents.net_change(env, doc, &level.cut, Some(&at), Keep::Also(&kept))?.thinned(&kept);
+        let net = documents.stored(env, doc).net_change(&level.cut, Some(&at), Keep::Also(&kept))?.thinned(&kept);
         let (since, purged, bytes) = (level.clone(), Checkpoint::default(), net.to_bytes().into());
         let preview = NetChange { since, at, purged, form: Form::PreviewSegment, bytes };
         return (preview.is_within(&env.thresholds.limits) && is_worth_sending(env, recipient, &preview, unseen))
             .then_some(preview);
     }
-    let copy = documents.copy_at(env, doc, &at, Keep::Also(&kept))?;
+    let copy = documents.stored(env, doc).copy_at(&at, Keep::Also(&kept))?;
     let (since, purged) = match whole_root {
         Some(root) => (recipient.delta_since(documents, &at, &root.purged), root.purged),
         None => Default::default(),

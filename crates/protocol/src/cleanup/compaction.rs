@@ -5,7 +5,7 @@
 
 use crate::api::Observation;
 use crate::change::DocId;
-use crate::documents::{Documents, Metadata, VIEW_IDLE_AFTER, Visible};
+use crate::documents::{BaseWriter, Documents, Metadata, VIEW_IDLE_AFTER, Visible};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::reports::Reports;
@@ -33,9 +33,9 @@ const PAUSE: Duration = Duration::from_millis(25);
 
 /// Compacts one document now. None if its base is damaged.
 pub fn compact(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) -> Option<()> {
-    let root = documents.load_root(env, doc)?;
+    let root = documents.stored(env, doc).root()?;
     reports.keep_survivors(&mut env.store, documents, doc, |span| documents.level(doc).cut.covers(span));
-    documents.compact(env, doc, root);
+    BaseWriter::new(env, documents, doc).compact(root);
     (!documents.catalog[doc].is_damaged()).then_some(())
 }
 
@@ -96,7 +96,7 @@ impl Compactor {
     fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
         let (now, level) = (env.now, documents.purge_level(doc).index);
         // One that is made from summaries is made again after each compaction.
-        let is_purged_here = documents.visible(doc) == Visible::Base && !documents.has_summaries(doc);
+        let is_purged_here = documents.visible(doc) == Visible::Base && !documents.catalog[doc].has_summaries();
         let Some(view) = documents.views.get(doc) else { return };
         if view.is_idle(now) {
             return documents.views.evict(doc);
@@ -129,6 +129,11 @@ impl Compactor {
                 spent += self.purge_view(env, documents, doc);
             } else if let Some(doc) = self.to_compact.pop() {
                 spent += 2048 + documents.catalog[doc].base.bytes + documents.catalog[doc].journal.bytes;
+                // Days without a checkpoint take many steps.
+                if !reports.keeps_survivors() && BaseWriter::new(env, documents, doc).compact_oldest_part() {
+                    self.to_compact.push(doc);
+                    break;
+                }
                 compact(env, documents, reports, doc);
             } else {
                 if std::mem::take(&mut self.flush_after) {

@@ -58,7 +58,7 @@ fn as_stored(store: &mut Store, documents: &Documents, doc: DocId) -> Option<Sou
     let meta = &documents.catalog[doc];
     if documents.views.get(doc).is_some()
         || meta.is_damaged()
-        || documents.has_summaries(doc)
+        || documents.catalog[doc].has_summaries()
         || documents.visible(doc) != Visible::Base
     {
         return None;

@@ -51,7 +51,8 @@ pub enum Fetch {
 /// What is known of a base without loading it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct BaseInfo {
-    /// It holds exactly the edits of this checkpoint's cut. Zero if there is no base.
+    /// It holds exactly the edits of this checkpoint's cut. Zero if there is no base. While a long journal is being
+    /// compacted it has some later edits too, and `changed` is ahead.
     pub at: Index,
     /// It has taken no edits since this checkpoint.
     pub changed: Index,
@@ -124,6 +125,11 @@ impl Metadata {
     /// Whether it cannot be read until a neighbour has sent a base.
     pub fn is_damaged(&self) -> bool {
         matches!(self.condition, Condition::Damaged | Condition::Incomplete)
+    }
+
+    /// Whether its copies are made from summaries, and so may be thin.
+    pub fn has_summaries(&self) -> bool {
+        self.base.has_segments() || self.journal.has_parts()
     }
 
     /// Whether there is nothing to compact, and nothing that a later purge could take.
@@ -298,7 +304,12 @@ impl Catalog {
             let base = meta.base;
             assert!(meta.name.is_empty() || self.find(&meta.name) == Some(doc), "a name leads to another document");
             assert!(meta.exists() || (base.at == Index(0) && meta.journal.is_empty()), "an absent document has text");
-            assert!(meta.is_damaged() || base.changed.max(base.purged) <= base.at, "a base is ahead of its checkpoint");
+            let is_being_compacted = base.has_segments() && !meta.journal.is_empty();
+            assert!(
+                meta.is_damaged() || is_being_compacted || base.changed <= base.at,
+                "a base is ahead of its checkpoint"
+            );
+            assert!(meta.is_damaged() || base.purged <= base.at, "a base is purged beyond its checkpoint");
         }
     }
 }

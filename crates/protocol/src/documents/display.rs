@@ -1,12 +1,12 @@
 //! Keeping views in step with the store, and telling their watchers.
 
-use super::base::LIVE_BYTES_PER_MARKER;
 use super::manifest::Keep;
 use super::preview;
 use super::state::{Documents, Visible};
 use super::view::{View, ViewState};
 use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
+use crate::config::Thresholds;
 use crate::env::Env;
 use driftline_text::{Document, Error, Span, Splice};
 
@@ -81,7 +81,7 @@ impl Documents {
         if change.edits.iter().any(lacks_anchor) {
             // More are likely to follow from the same absence.
             env.counts.bump("view widened for a late edit");
-            let seen = self.seen_at(env, doc, change.basis);
+            let seen = self.stored(env, doc).seen_at(change.basis);
             splices.extend(self.widen_view(env, doc, Keep::Also(&seen)));
         }
         splices
@@ -101,7 +101,7 @@ impl Documents {
     pub fn thin_view(&mut self, env: &mut Env, doc: DocId) {
         let (past, is_of_base) = (self.level(doc).cut.clone(), self.visible(doc) == Visible::Base);
         let Some(view) = self.views.get_mut(doc).filter(|view| is_of_base && view.purging.is_none()) else { return };
-        let few = env.thresholds.view_markers.max(view.document.live_bytes() as u64 / LIVE_BYTES_PER_MARKER);
+        let few = Thresholds::for_text(env.thresholds.view_markers, view.document.live_bytes() as u64);
         if view.document.markers() > view.markers_left + few {
             env.counts.bump("view thinned");
             view.document = std::mem::take(&mut view.document).without_markers(&past);
@@ -122,7 +122,7 @@ impl Documents {
     /// Puts a base or a preview that has just been saved before the user. `base` spares loading it.
     pub fn show_base(&mut self, env: &mut Env, doc: DocId, base: Option<Document>) {
         if matches!(self.visible(doc), Visible::Base | Visible::Preview) {
-            let is_of_use = self.previews.get(doc).is_some() || !self.has_summaries(doc);
+            let is_of_use = self.previews.get(doc).is_some() || !self.catalog[doc].has_summaries();
             self.grow_view(env, doc, base.filter(|_| is_of_use));
         }
         self.stranded.disturb(doc);

@@ -303,12 +303,17 @@ pub fn rewrite(store: &mut Store, doc: DocId, changes: impl Iterator<Item = Chan
 /// Deletes a journal's sealed parts, if it has any.
 pub fn delete_parts(store: &mut Store, doc: DocId) {
     // Summaries that are left on no list go at the next start.
-    let summaries = parts(store, doc).unwrap_or_default();
-    for slot in slots(store, doc).into_iter().flatten().filter(|it| it.kind != Kind::Journal).chain(summaries.slots()) {
+    let summaries = listed_slots(store, doc);
+    for slot in slots(store, doc).into_iter().flatten().filter(|it| it.kind != Kind::Journal).chain(summaries) {
         store.forget(slot);
         store.want_flush();
     }
     store.delete(Kind::JournalParts.slot(doc.0));
+}
+
+/// Those of a journal's sealed parts and their summaries, if the list can be read.
+pub fn listed_slots(store: &mut Store, doc: DocId) -> Vec<Slot> {
+    parts(store, doc).unwrap_or_default().slots().collect()
 }
 
 /// The slots that a journal's changes lie in, oldest first, with an error in place of any that cannot be found.

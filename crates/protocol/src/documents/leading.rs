@@ -115,7 +115,7 @@ impl Documents {
         Segment::unpacked_bytes(&net.bytes).ok().filter(|&it| it <= env.thresholds.limits.unpacked_delta_bytes)?;
         let segment = Segment::from_bytes(&net.bytes).ok()?;
         // Its authors may go on typing at anything that they saw before the fleet split.
-        let (anchors, mut keep) = (segment.anchors(), self.seen_at(env, doc, net.basis));
+        let (anchors, mut keep) = (segment.anchors(), self.stored(env, doc).seen_at(net.basis));
         keep.merge(&anchors);
         let copy = self.copy(env, doc, Keep::Also(&keep)).filter(|copy| copy.has_all(&anchors))?;
         self.previews.get(doc).is_none_or(|preview| preview.hidden.is_empty()).then_some(())?;

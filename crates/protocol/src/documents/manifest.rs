@@ -42,7 +42,7 @@ impl Query<'_> {
     }
 
     /// Whether it takes all the changes that lie in these ranges, one for each stream.
-    fn takes_all(&self, ids: &Version) -> bool {
+    pub fn takes_all(&self, ids: &Version) -> bool {
         self.known.is_none_or(|known| !known.overlaps(ids)) && self.within.is_none_or(|within| has_tips(within, ids))
     }
 

@@ -45,14 +45,17 @@ mod renames;
 mod segments;
 mod stability;
 mod state;
+mod stored;
 pub mod stranded;
 mod streams;
 #[cfg(test)]
 mod tests;
 mod view;
 
+pub use base::BaseWriter;
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
 pub use changes::Arrival;
+pub use copies::bearing_on;
 pub use history::Shift;
 pub use manifest::Keep;
 pub use progress::Progress;

@@ -138,6 +138,11 @@ impl Segments {
         store.delete(Kind::Segments.slot(doc.0));
     }
 
+    /// Of the segments and their summaries.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + '_ {
+        self.manifest.slots()
+    }
+
     /// How many there are. A root has none at first.
     pub fn count(&self) -> usize {
         self.manifest.parts().len()

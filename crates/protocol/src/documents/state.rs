@@ -153,16 +153,6 @@ impl Documents {
         self.is_whole(doc) && self.level(doc).index >= self.stability.stable()
     }
 
-    /// Whether its base has too many markers to be loaded whole.
-    pub fn has_segments(&self, doc: DocId) -> bool {
-        self.catalog[doc].base.has_segments()
-    }
-
-    /// Whether its copies are made from summaries, and so may be thin.
-    pub fn has_summaries(&self, doc: DocId) -> bool {
-        self.has_segments(doc) || self.catalog[doc].journal.has_parts()
-    }
-
     /// Whether the fleet's copy has this change, even if a preview hides it.
     pub fn holds(&self, doc: DocId, ids: Span) -> bool {
         self.have().touches(ids) || self.is_ahead_with(doc, ids)

@@ -1,6 +1,6 @@
 //! One document with a long history, against a copy that never forgets.
 
-use super::{Documents, Keep, Segments};
+use super::{BaseWriter, Documents, Keep, Segments};
 use crate::change::{Change, DocId, Index};
 use crate::clients::read;
 use crate::config::{Config, Thresholds};
@@ -19,7 +19,8 @@ use std::sync::Arc;
 const LOG: DocId = DocId(0);
 const ME: PeerId = PeerId(1);
 const TEXT_BYTES: usize = 40;
-const THRESHOLDS: Thresholds = Thresholds { many_markers: 50, segment_bytes: 400, ..Thresholds::USUAL };
+const THRESHOLDS: Thresholds =
+    Thresholds { many_markers: 50, view_markers: 20, segment_bytes: 400, ..Thresholds::USUAL };
 
 /// Someone who types into a copy of their own.
 #[derive(Clone)]
@@ -56,7 +57,7 @@ impl History {
     fn new() -> History {
         let (disk, next) = (MemoryDisk::new(), Id { stream: ME.stream(0), counter: 0 });
         let (mut env, mut documents) = open(&disk);
-        documents.found(&mut env, "log", &Document::new(), Index(1));
+        BaseWriter::found(&mut env, &mut documents, "log", &Document::new(), Index(1));
         documents.hold(&mut env, Checkpoint { index: Index(1), cut: Arc::default() });
         documents.progress.finish_reading(&mut env.store, Index(1), Index(0));
         let shore = Author { copy: Document::new(), next, basis: Index(1) };
@@ -85,8 +86,9 @@ impl History {
     }
 
     fn compact(&mut self) {
-        let root = self.documents.load_root(&mut self.env, LOG).unwrap();
-        self.documents.compact(&mut self.env, LOG, root);
+        let root = self.documents.stored(&mut self.env, LOG).root().unwrap();
+        BaseWriter::new(&mut self.env, &mut self.documents, LOG).compact(root);
+        self.documents.thin_view(&mut self.env, LOG);
     }
 
     /// Adds about so many segments. Returns the last checkpoint.
@@ -249,6 +251,12 @@ fn a_journal_with_no_checkpoint_is_viewed_and_compacted_a_part_at_a_time() {
     let cut = Version::from_iter([Span::new(middle.stream, 0..middle.counter)]);
     history.documents.hold(&mut history.env, Checkpoint { index: Index(2), cut: Arc::new(cut) });
     history.shore.basis = Index(2);
+    for _ in 0..10 {
+        assert!(BaseWriter::new(&mut history.env, &mut history.documents, LOG).compact_oldest_part());
+    }
+    history.flush();
+    history.restart();
+    assert_eq!((history.check() < 200, history.slots(Kind::Segment)), (true, 10));
     history.compact();
     assert!(history.check() < 200 && history.slots(Kind::JournalPart).min(history.slots(Kind::Segment)) > 25);
     history.checkpoint();
@@ -271,7 +279,7 @@ fn a_damaged_summary_costs_nothing_and_a_damaged_segment_its_base() {
 
     spoil(&mut history, Kind::Segment);
     let slot = Segments::load(&mut history.env.store, LOG).unwrap().manifest.slots().next().unwrap();
-    history.documents.check_segments(&mut history.env, slot);
+    history.documents.stored(&mut history.env, LOG).check(slot);
     assert!(history.documents.catalog[LOG].is_damaged());
 }
 

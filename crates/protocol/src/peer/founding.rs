@@ -3,6 +3,7 @@
 use super::replica::Replica;
 use crate::config::Config;
 use crate::council::Council;
+use crate::documents::BaseWriter;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Founder, Ledger, Policy};
@@ -63,7 +64,7 @@ pub fn found(disk: Box<dyn Disk>, founding: Founding) -> Result<(), DiskError> {
             document.insert(next, 0, text).map_err(|error| DiskError::Failed(format!("{name}: {error}")))?;
         }
         document.purge(&ledger.stable().cut);
-        replica.documents.found(env, name, &document, ledger.index());
+        BaseWriter::found(env, &mut replica.documents, name, &document, ledger.index());
         next = next.plus(ids_of(text));
     }
     replica.hold_as_told(env, ledger.newest().clone());

@@ -179,8 +179,10 @@ impl Replica {
         for slot in env.store.take_damaged() {
             let (doc, catalog) = (DocId(slot.number), &mut self.documents.catalog);
             match slot.kind {
-                Kind::Base if catalog.is_listed(doc) => _ = self.documents.read_root(env, doc, |_| Some(())),
-                Kind::Segments | Kind::Segment => self.documents.check_segments(env, slot),
+                Kind::Base if catalog.is_listed(doc) => self.documents.stored(env, doc).check(slot),
+                Kind::Segments | Kind::Segment => Vec::from_iter(catalog.docs())
+                    .into_iter()
+                    .for_each(|doc| self.documents.stored(env, doc).check(slot)),
                 Kind::Summary => env.store.forget(slot),
                 Kind::Dates => catalog.save_dates_in(&mut env.store, slot.number as usize),
                 Kind::Partial => self.net_changes.partial.delete(&mut env.store, slot.number),

@@ -7,7 +7,7 @@
 use super::order::in_causal_order;
 use crate::change::{Change, DocId};
 use crate::documents::stranded::{self, Fidelity};
-use crate::documents::{Condition, Documents};
+use crate::documents::{Condition, Documents, Keep, bearing_on};
 use crate::env::Env;
 use crate::store::Kind;
 use driftline_text::{Document, Edit, Id, Span, Version};
@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 pub fn strand_loose(env: &mut Env, documents: &mut Documents, doc: DocId, changes: Vec<Change>) {
     let changes = in_causal_order(changes);
     let (earlier, ground) =
-        (stranded::saved_old_copy(&mut env.store, doc), documents.readable_copy_for(env, doc, &changes));
+        (stranded::saved_old_copy(&mut env.store, doc), readable_copy(env, documents, doc, &changes));
     // Keys only mean something among changes that were made on the same copy, which those stranded before were not.
     let keeps_keys = !documents.stranded.contains(doc) && env.store.try_read(Kind::Stranded.slot(doc.0)) == Ok(None);
     let mut provenance = documents.stranded.take_provenance(doc);
@@ -75,6 +75,15 @@ pub(super) fn guess_old_copy(copy: &Document, changes: &mut Vec<&Change>, guide:
     let left_out = old.patch_in(changes.iter().flat_map(|change| &change.edits), guide);
     changes.retain(|change| !left_out.touches(change.span()));
     old
+}
+
+/// Base and journal, even if they are known to lack something. None if the base cannot be read.
+fn readable_copy(env: &mut Env, documents: &mut Documents, doc: DocId, changes: &[Change]) -> Option<Document> {
+    if documents.previews.get(doc).is_some() {
+        return documents.fleet_copy(env, doc);
+    }
+    let keep = bearing_on(&mut env.store, doc, changes);
+    documents.stored(env, doc).copy_as_it_is(None, Keep::Also(&keep))
 }
 
 /// Applies each change just as any replica would, unless it names or follows one that is missing. Returns the others.

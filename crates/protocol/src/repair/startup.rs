@@ -9,11 +9,11 @@
 use super::salvage::{Orphans, read_journal, readable_text};
 use crate::api::{Lost, Report};
 use crate::change::{Change, DocId, Index};
-use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
+use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, Segments, StoredMetadata, journal, stranded};
 use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
 use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
-use crate::store::{Damaged, Kind, StoreLoss};
+use crate::store::{Damaged, Kind, Store, StoreLoss};
 use std::collections::BTreeSet;
 
 /// How much of a journal is known to rest on what its base has.
@@ -69,7 +69,7 @@ pub fn load(env: &mut Env, documents: &mut Documents, reports: &mut Reports) {
         documents.fleet_copy(env, doc);
     }
     load_records(env, documents, reports, &orphans);
-    documents.forget_unlisted(&mut env.store);
+    forget_unlisted(&mut env.store);
 }
 
 /// Loads the journal and the stranded changes. If they are not as they should be, returns all that must be stranded.
@@ -115,6 +115,23 @@ fn load_changes(
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
     documents.load_lead(env, doc, if needs_stranding { Err(Damaged) } else { Ok(()) });
     needs_stranding.then(|| loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect())
+}
+
+/// Deletes the segments, parts and summaries that a crash or damage has left on no list.
+fn forget_unlisted(store: &mut Store) {
+    let mut listed = BTreeSet::new();
+    for doc in store.numbers(Kind::Segments).into_iter().map(DocId) {
+        listed.extend(Segments::load(store, doc).iter().flat_map(Segments::slots));
+    }
+    for doc in store.numbers(Kind::JournalParts).into_iter().map(DocId) {
+        listed.extend(journal::listed_slots(store, doc));
+    }
+    for kind in [Kind::Segment, Kind::JournalPart, Kind::Summary] {
+        for slot in store.numbers(kind).into_iter().map(|it| kind.slot(it)).filter(|it| !listed.contains(it)) {
+            store.forget(slot);
+            store.want_flush();
+        }
+    }
 }
 
 /// Receipts and reports. Each stands by itself, so a hole costs only what was in it.

@@ -50,6 +50,11 @@ impl Reports {
         }
     }
 
+    /// Whether [`Reports::keep_survivors`] has anything to do.
+    pub fn keeps_survivors(&self) -> bool {
+        self.absence.first_removal.is_some()
+    }
+
     /// Keeps those of this peer's journalled changes that the fleet lacked at its removal, if it is removed or just back.
     /// It must come before a compaction or a new base takes any out of the journal.
     pub fn keep_survivors(

@@ -7,7 +7,7 @@ use crate::cleanup::compact;
 use crate::clients::edit::{self, Draft};
 use crate::clients::{Transcript, read};
 use crate::config::Config;
-use crate::documents::{Arrival, Fetch, Progress, journal, stranded};
+use crate::documents::{Arrival, BaseWriter, Fetch, Progress, journal, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
@@ -53,7 +53,7 @@ impl Shelf {
     fn on(disk: MemoryDisk) -> Shelf {
         let ((mut env, mut replica), ledger) = (open(disk.clone(), 0, Wall::default()), found(3));
         replica.read_ledger(&mut env, &ledger, Some(ME));
-        replica.documents.found(&mut env, "log", &text_by(PeerId(0), "ice"), ledger.index());
+        BaseWriter::found(&mut env, &mut replica.documents, "log", &text_by(PeerId(0), "ice"), ledger.index());
         replica.hold_as_told(&mut env, ledger.newest().clone());
         Shelf { env, replica, ledger, disk }
     }

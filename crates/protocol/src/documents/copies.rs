@@ -21,7 +21,7 @@ impl Documents {
         if self.shows_old_copy(doc) {
             self.stranded[doc].is_fit_to_show(env).then(|| stranded::old_copy(&mut env.store, doc))
         } else if self.leads.get(doc).is_some() {
-            Some(self.lead_copy(env, doc))
+            Some(self.leads.copy(&mut env.store, doc))
         } else {
             self.copy(env, doc, Keep::Named)
         }

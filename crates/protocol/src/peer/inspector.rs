@@ -5,6 +5,7 @@ use crate::api::{Health, Listing, Loss, Reach, Rejection, Report, Revision, Stat
 use crate::change::Index;
 use crate::clients::{Transcript, read};
 use crate::council::Council;
+use crate::documents::leading;
 use crate::documents::{Documents, Metadata};
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Ledger, Standing};
@@ -195,7 +196,7 @@ impl Inspector<'_> {
     pub fn shown(&self, doc: &str) -> Option<Version> {
         let documents = &self.0.replica.documents;
         let doc = documents.catalog.find(doc)?;
-        let of_lead = || documents.lead_as_old_copy(doc);
+        let of_lead = || leading::as_old_copy(documents, doc);
         Some(
             documents
                 .leads

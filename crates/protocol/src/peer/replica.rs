@@ -8,6 +8,7 @@ use crate::change::DocId;
 use crate::cleanup::Cleanup;
 use crate::config::Config;
 use crate::documents::Documents;
+use crate::documents::leading;
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::{Checkpoint, Claim, Ledger, Row, Standing};
@@ -37,7 +38,7 @@ impl Replica {
         let (mut reports, recovery) = (Reports::open(env), Recovery::open(&mut env.store));
         let net_changes = NetChanges::open(env);
         repair::load(env, &mut documents, &mut reports);
-        documents.leads.docs().into_iter().for_each(|doc| documents.advance_lead(env, doc));
+        documents.leads.docs().into_iter().for_each(|doc| leading::advance(env, &mut documents, doc));
         Replica { documents, reports, recovery, cleanup: Cleanup::new(env.now), net_changes }
     }
 
@@ -145,7 +146,7 @@ impl Replica {
     pub(super) fn install(&mut self, env: &mut Env, doc: DocId, change: NetChange) -> Result<(), Unfit> {
         let Replica { documents, reports, net_changes, .. } = self;
         let installed = catch_up::install(env, documents, reports, &mut net_changes.chains, doc, change)?;
-        self.documents.advance_lead(env, doc);
+        leading::advance(env, &mut self.documents, doc);
         self.note_installed(env, installed);
         Ok(())
     }

@@ -7,6 +7,7 @@
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::lead::{Lead, tips};
+use crate::documents::leading;
 use crate::documents::{Documents, stranded};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
@@ -40,7 +41,7 @@ fn is_doomed(documents: &Documents, ledger: &Ledger, doc: DocId, lead: &Lead) ->
     });
     was_removed
         || is_claimed
-        || documents.lead_level(lead).index < stable
+        || leading::level(documents, lead).index < stable
         || !progress.write_offs(progress.read(), newest.index).is_empty()
         || tips(&lead.net.ids).any(|tip| !newest.cut.contains(tip) && dies(lead.net.basis, tip.into()))
         || lead.waiting.uncut().any(|(basis, ids)| ids.spans().any(|ids| dies(basis, ids)))
@@ -62,7 +63,7 @@ pub fn give_up_stalled_leads(
         let (quiet, does_no_harm) = (env.now - lead.progress_at, || {
             lead.hidden.is_empty()
                 && lead.changes <= MOST_WAITING
-                && !documents.is_lead_overtaken(doc)
+                && !leading::is_overtaken(documents, doc)
                 && !is_in_the_way(documents, doc)
         });
         let is_awaited = || lead.is_backed() || lead.missing.iter().any(|tip| is_away(PeerId::author_of(tip.stream)));
@@ -84,7 +85,7 @@ pub(super) fn give_up_lead(env: &mut Env, documents: &mut Documents, doc: DocId)
         return;
     }
     env.counts.bump("lead given up");
-    let (copy, provenance) = (documents.lead_copy(env, doc), documents.lead_as_old_copy(doc));
+    let (copy, provenance) = (documents.leads.copy(&mut env.store, doc), leading::as_old_copy(documents, doc));
     let mut changes = stranded::changes(&mut env.store, doc);
     changes.retain(|change| !documents.holds(doc, change.span()));
     let ids: Version = changes.iter().map(Change::span).collect();

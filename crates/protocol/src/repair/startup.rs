@@ -9,6 +9,7 @@
 use super::salvage::{Orphans, read_journal, readable_text};
 use crate::api::{Lost, Report};
 use crate::change::{Change, DocId, Index};
+use crate::documents::leading;
 use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
 use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
@@ -113,7 +114,7 @@ fn load_changes(
     let mut later = orphans.changes(doc);
     later.retain(|change| !documents.holds(doc, change.span()));
     let needs_stranding = is_broken || has_lost_its_cut || !is_intact || !later.is_empty();
-    documents.load_lead(env, doc, if needs_stranding { Err(Damaged) } else { Ok(()) });
+    leading::load(env, documents, doc, if needs_stranding { Err(Damaged) } else { Ok(()) });
     needs_stranding.then(|| loose.into_iter().chain(stranded.into_iter().flatten()).chain(later).collect())
 }
 

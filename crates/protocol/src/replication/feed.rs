@@ -8,7 +8,8 @@ use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::leads::LeadFeed;
-use super::message::Message;
+use super::low_priority::Place;
+use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
@@ -65,6 +66,10 @@ pub struct ProgressSent {
     pub looked: Index,
     pub owed: Option<(u32, bool, Vec<DocId>)>,
     pub progress_at: Time,
+    /// Something was owed when it last looked, here or further up.
+    pub was_in_debt: bool,
+    /// That debt is paid once the low-priority queue has arrived so far.
+    pub paid_at: Place,
 }
 
 /// The sending end of the documents that pass one way over a link.
@@ -101,8 +106,9 @@ pub struct FeedContext<'a, 'b> {
 }
 
 impl FeedContext<'_, '_> {
-    pub fn has_room(&self) -> bool {
-        self.cx.network.room(self.batcher.link) > 0
+    /// Whether the neighbour has said that it wants this document. A parent never does.
+    pub fn is_asked_for(&self, doc: DocId) -> bool {
+        !self.upward && self.wanted.contains(&doc)
     }
 
     pub fn send(&mut self, message: &Message) {
@@ -184,6 +190,11 @@ impl Feed {
         if let Some(at) = self.owed.get(&doc).and_then(|_| self.queue.iter().position(|&queued| queued == doc)) {
             self.wanted_queue.extend(self.queue.remove(at));
         }
+        let is_its_replay =
+            |transfer: &mut Transfer| transfer.doc == doc && matches!(transfer.payload, Payload::Changes(_));
+        if self.transfers[TransferLane::Ordinary as usize].take_if(is_its_replay).is_some() {
+            self.wanted_queue.push(doc);
+        }
     }
 
     /// Changes read from a journal may have died since, and a base that turned out damaged leaves only the journal.
@@ -236,7 +247,7 @@ impl Feed {
     /// will do: its cut has those changes, or else it keeps the markers that they name.
     pub(super) fn can_unhide(&self, doc: DocId, turn: &FeedContext) -> bool {
         let is_newer = || self.theirs.previews.get(&doc).is_some_and(|it| turn.cx.docs.ground(doc).index > it.at);
-        turn.wanted.contains(&doc) && self.hiding.contains(&doc) && is_newer()
+        turn.is_asked_for(doc) && self.hiding.contains(&doc) && is_newer()
     }
 
     /// Whether the neighbour's base or journal has this id of the document.

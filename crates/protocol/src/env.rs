@@ -7,12 +7,10 @@ use crate::api::{Observation, Output};
 use crate::change::{Change, DocId};
 use crate::config::{Config, Thresholds};
 use crate::counts::Counts;
-use crate::job::{Job, Pending};
 use crate::ledger::Checkpoint;
 use crate::store::Store;
 use crate::time::{Time, Wall};
 use rand::{SeedableRng, rngs::SmallRng};
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,12 +74,11 @@ pub enum DocEvent {
     Retracted,
 }
 
-/// Three queues: outputs for the driver, events for the links, and jobs for another thread.
+/// Two queues: outputs for the driver, and events for the links.
 #[derive(Default)]
 pub struct Effects {
     outputs: Vec<Output>,
     events: Vec<DocEvent>,
-    jobs: VecDeque<Job>,
     is_observed: bool,
     /// Spares the checker an [`Observation::Grew`] for each of many changes in a row to one document.
     last_grown: Option<DocId>,
@@ -140,19 +137,5 @@ impl Effects {
         events.clear();
         events.shrink_to(USUAL_EVENTS);
         self.events = events;
-    }
-
-    /// Has the driver run `work`, which goes through about so many markers.
-    pub fn queue_job<T: Send + 'static>(
-        &mut self,
-        markers: u64,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Pending<T> {
-        Pending::queue(&mut self.jobs, markers, work)
-    }
-
-    /// The oldest.
-    pub fn take_job(&mut self) -> Option<Job> {
-        self.jobs.pop_front()
     }
 }

@@ -27,7 +27,6 @@ mod env;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod identity;
-mod job;
 pub mod ledger;
 pub mod network;
 mod peer;
@@ -40,6 +39,5 @@ pub mod time;
 pub mod wait;
 
 pub use clients::Transcript;
-pub use job::Job;
 pub use peer::{Examination, Founding, Inspector, Peer, Salvaged, found};
 pub use repair::readable_changes;

@@ -6,7 +6,7 @@ use driftline_protocol::identity::{Invitation, Key, PeerId, Profile};
 use driftline_protocol::ledger::{Founder, Ledger, Motion, Policy};
 use driftline_protocol::store::MemoryDisk;
 use driftline_protocol::time::{Time, Wall};
-use driftline_protocol::{Founding, Job, Peer, found};
+use driftline_protocol::{Founding, Peer, found};
 use driftline_text::Splice;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -66,7 +66,6 @@ impl Running {
         self.now = self.now + STEP;
         let wall = Wall { unix_seconds: WALL.unix_seconds + self.now.micros / 1_000_000 };
         self.peer.poll(self.now, wall, &mut outputs).expect("the disk is sound");
-        self.peer.take_job().into_iter().for_each(Job::run);
         let packet = |output| if let Output::Packet { to, bytes } = output { Some((to, bytes)) } else { None };
         outputs.into_iter().filter_map(packet).collect()
     }

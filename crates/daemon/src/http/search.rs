@@ -22,7 +22,7 @@ const SLICE: Duration = Duration::from_millis(5);
 /// These two bound the memory of all searches together.
 const BATCH_BYTES: usize = 512 << 10;
 static BATCHES: Semaphore = Semaphore::const_new(2 * THREADS);
-/// Shared with the peer's jobs. Each keeps a few megabytes of heap, and a third would mostly wait for the fetching.
+/// Each keeps a few megabytes of heap, and a third would mostly wait for the fetching.
 pub const THREADS: usize = 2;
 const MAX_QUERY_BYTES: usize = 256;
 const MAX_COUNTED_MATCHES: usize = 100;

@@ -30,6 +30,7 @@ use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
 use directory::Directory;
+use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, Request, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Config;
@@ -37,14 +38,12 @@ use driftline_protocol::identity::{PeerId, Profile};
 use driftline_protocol::ledger::Ledger;
 use driftline_protocol::store::DiskError;
 use driftline_protocol::wait::{Cause, Wait, Work};
-use driftline_protocol::{Inspector, Peer};
 use handle::{Command, Inspection};
 use history::History;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use supervisor::Supervisor;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use wire::{Traffic, Wire};
 
 /// Also the most that one turn takes.
@@ -69,7 +68,6 @@ pub struct Engine {
     /// Who was last found to have another wire format, and when.
     mismatch: Option<(String, Instant)>,
     observation: Option<Writer>,
-    job: Option<JoinHandle<()>>,
 }
 
 /// All that an inspection can see.
@@ -182,7 +180,6 @@ impl Engine {
             logged: None,
             mismatch: None,
             observation,
-            job: None,
         };
         Ok((engine, Handle(sender)))
     }
@@ -199,20 +196,12 @@ impl Engine {
         let mut commands = Vec::new();
         loop {
             self.turn(&mut commands)?;
-            if self.job.is_none() {
-                let job = self.supervisor.working().ok().and_then(Peer::take_job);
-                self.job = job.map(|job| tokio::task::spawn_blocking(|| job.run()));
-            }
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
             alarm.as_mut().reset(self.deadline().into());
             tokio::select! {
                 biased;
                 () = &mut stop => return self.close(),
-                Some(done) = async { Some(self.job.as_mut()?.await) } => {
-                    self.job = None;
-                    done.context("a background job failed")?;
-                }
                 1.. = self.commands.recv_many(&mut commands, MAX_WAITING_COMMANDS) => {}
                 () = self.wire.readable() => {}
                 () = &mut alarm => {}

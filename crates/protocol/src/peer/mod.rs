@@ -30,7 +30,6 @@ use crate::config::Config;
 use crate::council::Council;
 use crate::env::Env;
 use crate::identity::Key;
-use crate::job::Job;
 use crate::ledger::{Denial, Member};
 use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
@@ -98,11 +97,6 @@ impl Peer {
     /// This machine is on another network, so neighbours may be out of reach, or may not know where it is.
     pub fn handle_move(&mut self, now: Time) {
         self.network.handle_move(now);
-    }
-
-    /// Work for another thread. Ask after each poll, unless one is under way.
-    pub fn take_job(&mut self) -> Option<Job> {
-        self.env.effects.take_job()
     }
 
     /// When to call [`Peer::poll`] again if no input comes.

@@ -49,7 +49,6 @@ impl Site {
             self.now = self.now + Duration::from_millis(20);
             for from in (0..self.peers.len()).filter(|peer| !self.absent.contains(peer)) {
                 self.peers[from].poll(self.now, Wall::default(), &mut out).unwrap();
-                self.peers[from].take_job().into_iter().for_each(Job::run);
                 let from = self.peers[from].config.profile.key;
                 for output in out.drain(..) {
                     let Output::Packet { to, bytes } = output else { continue };

@@ -19,7 +19,7 @@ const LAYERS: &[&[&str]] = &[
     &["ledger"],
     &["store", "codec"],
     &["config"],
-    &["change", "counts", "identity", "job", "time"],
+    &["change", "counts", "identity", "time"],
 ];
 
 /// A type with more than this is sure to hold several ideas.

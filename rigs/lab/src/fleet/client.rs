@@ -127,10 +127,6 @@ impl Fleet {
     /// None if the peer is not awake, or does not hold the document.
     pub fn read(&mut self, peer: usize, doc: &str) -> Option<Reading> {
         self.poll_for_input(peer);
-        // Callers edit what they have read, so the read's own poll must bring nothing new.
-        while self.is_awake(peer) && self.machines[peer].host.has_finished_job(self.now) {
-            self.poll(peer);
-        }
         match self.call(peer, [&Request::Read { doc: doc.into() }])? {
             [Ok(Reply::Text { text, revision, markers, confirmed, .. })] => {
                 Some(Reading { doc: doc.into(), text, revision, markers, confirmed })

@@ -21,7 +21,7 @@ use driftline_protocol::api::{Observation, Output, Request, RequestId};
 use driftline_protocol::config::Config;
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use driftline_protocol::time::{Time, Wall};
-use driftline_protocol::{Inspector, Job, Peer};
+use driftline_protocol::{Inspector, Peer};
 use driftline_text::Version;
 use operator::PendingOrder;
 use rand::Rng;
@@ -41,17 +41,6 @@ const USUAL_OUTPUTS: usize = 1024;
 
 /// A peer that asks to be polled again at once this often in a row, with nothing to say, is burning a core.
 const SPINNING_POLLS: u32 = 2000;
-
-/// What a job takes for each marker, as measured on a busy document after three days.
-const JOB_NANOS_PER_MARKER: u64 = 300;
-
-/// Only a fuzzer has small jobs. They take long enough for anything to happen meanwhile.
-fn time_for(job: &Job, rng: &mut SmallRng) -> Duration {
-    match job.markers {
-        ..10_000 => Duration::from_millis(1 << rng.random_range(0..12)),
-        markers => Duration::from_nanos(markers * JOB_NANOS_PER_MARKER),
-    }
-}
 
 /// Whoever hears what a peer says.
 pub trait Listener {
@@ -93,8 +82,6 @@ pub struct Host {
     outputs: Vec<Output>,
     requests: u64,
     pending_orders: Vec<PendingOrder>,
-    /// Belongs to the peer's heap. It is done all at once, when a second core would have finished it.
-    job: Option<(Time, Job)>,
     /// What it did in a commit that failed.
     doubts: Vec<(Time, Observation)>,
     epoch: Option<u64>,
@@ -133,7 +120,6 @@ impl Host {
             outputs: Vec::new(),
             requests: 0,
             pending_orders: Vec::new(),
-            job: None,
             doubts: Vec::new(),
             epoch: None,
             assured: reach::Assured::default(),
@@ -163,10 +149,6 @@ impl Host {
         self.has_unpolled_input
     }
 
-    pub fn has_finished_job(&self, now: Time) -> bool {
-        self.job.as_ref().is_some_and(|(done, _)| *done <= self.local(now))
-    }
-
     /// When the outputs of a poll at `now` come out.
     pub fn released(&self, now: Time) -> Time {
         self.disk_busy_until.max(now)
@@ -191,7 +173,7 @@ impl Host {
     pub fn kill(&mut self) {
         self.earlier_counts = self.counts();
         self.disk.crash_after(None);
-        (self.peer, self.outputs, self.job, self.deadline) = (None, Vec::new(), None, Time::NEVER);
+        (self.peer, self.outputs, self.deadline) = (None, Vec::new(), Time::NEVER);
         (self.earlier_peak_heap_bytes, self.heap) = (self.peak_heap_bytes(), Account::default());
         self.pending_orders.iter_mut().for_each(|pending| pending.request = None);
     }
@@ -247,14 +229,8 @@ impl Host {
     pub fn poll_peer(&mut self, now: Time, listener: &mut impl Listener) {
         let (local, wall) = (self.local(now), self.wall(now));
         let Some(peer) = &mut self.peer else { return };
-        if let Some((_, job)) = self.job.take_if(|(done, _)| *done <= local) {
-            self.heap.charge(|| job.run());
-        }
         let polled = self.heap.charge(|| peer.poll(local, wall, &mut self.outputs));
-        if self.job.is_none() {
-            self.job = peer.take_job().map(|job| (local + time_for(&job, &mut self.rng), job));
-        }
-        let deadline = self.job.iter().fold(peer.deadline(), |deadline, (done, _)| deadline.min(*done));
+        let deadline = peer.deadline();
         let timer = Time { micros: deadline.micros.saturating_sub(self.zero_micros) };
         if let Err(error) = polled {
             self.doubt(now, listener);

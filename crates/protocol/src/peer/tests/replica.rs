@@ -11,7 +11,7 @@ use crate::documents::{Arrival, Fetch, Progress, journal, stranded};
 use crate::env::Env;
 use crate::identity::PeerId;
 use crate::ledger::tests::{found, profile};
-use crate::ledger::{Checkpoint, Claim, Ledger};
+use crate::ledger::{Claim, Ledger};
 use crate::peer::replica::Replica;
 use crate::recovery::ParentLocation;
 use crate::replication::Intake;

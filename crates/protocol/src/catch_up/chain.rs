@@ -4,8 +4,7 @@
 //! that neighbour's base at once. Any other needs the root and all the segments. Parts that only count together are a
 //! **chain**: the receiver stages them on its disk until the last has come, and a chain outlasts the link that it began on.
 
-use super::net_change::{Form, NetChange, Recipient};
-use super::resume::Fingerprint;
+use super::net_change::{Fingerprint, Form, Joint, NetChange, Recipient};
 use crate::change::{DocId, Index, highest_clock};
 use crate::documents::{Documents, Segments, StagedSegment, StoredSegment};
 use crate::env::Env;
@@ -20,15 +19,6 @@ use std::time::Duration;
 const MAX_STAGED_CHAINS: usize = 16;
 /// A long weekend.
 const SENDER_AWAITED_FOR: Duration = Duration::from_secs(4 * 86_400);
-
-/// Where a part stands in its chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Joint {
-    /// Names the parts before it, if there are any.
-    pub follows: Option<Fingerprint>,
-    /// Names those and itself. None if it is the last.
-    pub through: Option<Fingerprint>,
-}
 
 #[derive(Serialize, Deserialize)]
 enum Part {

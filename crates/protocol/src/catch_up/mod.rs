@@ -19,8 +19,7 @@ mod thin;
 
 pub use encoder::missing;
 pub use install::{Installed, Unfit, install, install_base};
-pub use net_change::{Form, NetChange, Priority, Recipient};
-pub use resume::Fingerprint;
+pub use net_change::{Fingerprint, Form, NetChange, Priority, Recipient};
 
 use crate::documents::Documents;
 use crate::env::Env;

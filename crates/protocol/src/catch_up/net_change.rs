@@ -1,7 +1,5 @@
 //! What passes between two peers in place of many changes.
 
-use super::chain::Joint;
-use super::resume::Fingerprint;
 use crate::change::Index;
 use crate::config::Limits;
 use crate::documents::Documents;
@@ -43,6 +41,26 @@ impl NetChange {
             Form::Missing => self.bytes.is_empty(),
         }
     }
+}
+
+/// A hash of all the bytes of a net change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    /// It takes a pass through them.
+    pub fn of(bytes: &[u8]) -> Fingerprint {
+        Fingerprint(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// Where a part stands in its [chain](super::chain).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joint {
+    /// Names the parts before it, if there are any.
+    pub follows: Option<Fingerprint>,
+    /// Names those and itself. None if it is the last.
+    pub through: Option<Fingerprint>,
 }
 
 /// How a [`NetChange`] is written.

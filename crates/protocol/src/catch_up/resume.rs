@@ -3,13 +3,12 @@
 //! The receiver keeps what has come on its disk, and names it by the fingerprint of the whole. The sender keeps the very
 //! base that it was sending, since the document may have moved on by the next day. Either may forget, which only costs time.
 
-use super::net_change::NetChange;
+use super::net_change::{Fingerprint, NetChange};
 use crate::change::{DocId, Index};
 use crate::documents::Progress;
 use crate::env::Env;
 use crate::store::{Kind, Store};
 use crate::time::Time;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,17 +21,6 @@ const WRITES_IN_THE_SMALLEST: usize = 16;
 const MAX_INTERRUPTED: usize = 8;
 /// A long weekend.
 const RECEIVER_AWAITED_FOR: Duration = Duration::from_secs(4 * 86_400);
-
-/// A hash of all the bytes of a net change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 16]);
-
-impl Fingerprint {
-    /// It takes a pass through them.
-    pub fn of(bytes: &[u8]) -> Fingerprint {
-        Fingerprint(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer"))
-    }
-}
 
 /// The first `len` bytes of a base at checkpoint `at`. Its slot has the fingerprint, `at`, and then those bytes.
 struct Partial {

@@ -1,6 +1,7 @@
 //! Noticing that the newest checkpoint is held, and making the row that tells the council.
 
 use crate::change::Index;
+use crate::documents::leading;
 use crate::documents::preview::Preview;
 use crate::documents::{Documents, Visible};
 use crate::identity::PeerId;
@@ -95,7 +96,7 @@ fn previews_will_do(documents: &Documents) -> bool {
 
 /// A lead counts for nothing towards a checkpoint. But new changes will have that for their basis, so it must show it too.
 fn leads_keep_up(documents: &Documents) -> bool {
-    documents.leads.iter().all(|(doc, lead)| lead.hidden.is_empty() && !documents.is_lead_overtaken(doc))
+    documents.leads.iter().all(|(doc, lead)| lead.hidden.is_empty() && !leading::is_overtaken(documents, doc))
 }
 
 /// None unless this peer is a member that holds a checkpoint.

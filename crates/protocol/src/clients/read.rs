@@ -2,6 +2,7 @@
 
 use crate::api::{Listing, Rejection};
 use crate::change::{DocId, is_valid_name};
+use crate::documents::leading;
 use crate::documents::{Documents, Measurement, ViewState, Visible};
 use crate::env::Env;
 use crate::identity::PeerId;
@@ -61,7 +62,7 @@ pub fn shows(documents: &Documents, doc: DocId, ids: Span) -> bool {
         return documents.stranded[doc].shows(ids);
     }
     if let Some(lead) = documents.leads.get(doc) {
-        return lead.shows(ids) || documents.lead_level(lead).cut.touches(ids);
+        return lead.shows(ids) || leading::level(documents, lead).cut.touches(ids);
     }
     documents.holds(doc, ids) && !documents.previews.hides(doc, ids) && !documents.catalog[doc].is_damaged()
 }

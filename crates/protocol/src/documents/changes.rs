@@ -3,6 +3,7 @@
 //! No dead change is ever journalled: a neighbour's is turned away, and one made here is handed back to be stranded.
 
 use super::journal::{self, Block};
+use super::leading;
 use super::manifest::{Keep, Query};
 use super::state::{Documents, Visible};
 use super::streams::Fate;
@@ -55,7 +56,7 @@ impl Documents {
         } else {
             self.append(env, doc, change);
             match self.visible(doc) {
-                Visible::Lead => self.follow_journal(env, doc, change),
+                Visible::Lead => leading::follow_journal(env, self, doc, change),
                 _ => self.show(env, doc, change),
             }
             self.previews.tell_if_hiding(&mut env.effects, doc);
@@ -65,7 +66,7 @@ impl Documents {
 
     /// The checkpoint that a change made now would have for its basis.
     fn basis(&self, doc: DocId) -> Index {
-        self.leads.get(doc).map_or(self.shown(doc), |lead| self.lead_level(lead)).index
+        self.leads.get(doc).map_or(self.shown(doc), |lead| leading::level(self, lead)).index
     }
 
     /// Makes one change of `splices`, which fit the visible text. `edit_id` is the client's name for it.
@@ -95,8 +96,8 @@ impl Documents {
             return Ok(Authored { revision, ids, dead: Some(change) });
         }
         if self.leads.get(doc).is_some() {
-            self.put_on_lead(env, doc, &change);
-            self.journal_if_backed(env, doc, &change);
+            leading::put_on(env, self, doc, &change);
+            leading::journal_if_backed(env, self, doc, &change);
         } else {
             self.append(env, doc, &change);
             env.effects.raise(DocEvent::Change(doc, change));

@@ -1,5 +1,6 @@
 //! What must be true of the documents between any two polls.
 
+use super::leading;
 use super::state::Documents;
 
 impl Documents {
@@ -26,7 +27,7 @@ impl Documents {
         for (doc, lead) in self.leads.iter() {
             assert!(self.catalog[doc].exists(), "an absent document has a lead");
             assert!(!self.stranded.contains(doc), "a lead and an old copy share their slots");
-            assert!(self.lead_level(lead).index >= stable, "changes made on a lead would be dead");
+            assert!(leading::level(self, lead).index >= stable, "changes made on a lead would be dead");
             assert!(!lead.is_backed() || lead.waiting.have().is_empty(), "changes wait on a lead that is backed");
         }
         for (doc, stranded) in self.stranded.docs().zip(self.stranded.iter()) {

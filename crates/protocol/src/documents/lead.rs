@@ -9,7 +9,7 @@
 //! [`recovery`](crate::recovery) strands the changes, with the lead as their old copy. So it lies in an old copy's slots.
 
 use super::inventory::Inventory;
-use super::preview;
+use super::{preview, stranded};
 use crate::change::{Change, DocId, Index};
 use crate::ledger::Checkpoint;
 use crate::store::{Kind, Store};
@@ -141,6 +141,15 @@ impl Leads {
     /// Like [`Leads::get`].
     pub fn get_mut(&mut self, doc: DocId) -> Option<&mut Lead> {
         self.docs.get_mut(&doc)
+    }
+
+    /// The lead of a document that has one, with the changes on it.
+    pub fn copy(&mut self, store: &mut Store, doc: DocId) -> Document {
+        let ((mut copy, _), changes) = (stranded::as_saved(store, doc), stranded::changes(store, doc));
+        let lead = self.get_mut(doc).expect("it has a lead");
+        lead.hidden = Version::default();
+        changes.iter().for_each(|change| lead.apply(&mut copy, change, &mut Vec::new()));
+        copy
     }
 
     /// In order of their documents' numbers.

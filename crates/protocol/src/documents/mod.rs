@@ -37,7 +37,7 @@ mod invariants;
 mod inventory;
 pub mod journal;
 pub mod lead;
-mod leading;
+pub mod leading;
 mod manifest;
 pub mod preview;
 mod progress;

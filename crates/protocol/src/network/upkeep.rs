@@ -56,7 +56,6 @@ pub struct Upkeep {
     pub gauge: Gauge,
     /// While this peer is the root of a tree of several sites.
     pub watch: Option<(LoadMeter, Surveyor)>,
-    pub catch_up: CatchUp,
     rng: SmallRng,
 }
 
@@ -70,7 +69,6 @@ impl Upkeep {
             crew: Crew::default(),
             gauge: Gauge::new(now),
             watch: None,
-            catch_up: CatchUp::Done,
             rng,
         }
     }
@@ -147,7 +145,7 @@ impl Upkeep {
                 neighbours.send_control(from, &Control::Marked { train, place, arrived_micros: now.micros });
             }
             Control::Marked { train, place, arrived_micros } => {
-                self.gauge.hear(now, neighbours, from, (train, place), arrived_micros);
+                self.gauge.hear(from, (train, place), arrived_micros);
             }
             Control::Mark { .. } | Control::Filler(_) => {}
             Control::Reset { session } => {
@@ -184,7 +182,8 @@ impl Upkeep {
             let offer = Offer {
                 lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
-                is_settled: neighbours.branch.is_settled(now, &neighbours.topology) && self.catch_up == CatchUp::Done,
+                is_settled: neighbours.branch.is_settled(now, &neighbours.topology),
+                is_behind: neighbours.is_behind,
                 lag: neighbours.own_lag(),
                 is_full: neighbours.is_full_for(&from),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
@@ -306,7 +305,8 @@ impl Upkeep {
             self.watch = None;
             return;
         }
-        let (meter, surveyor) = self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now)));
+        let (meter, surveyor) =
+            self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey())));
         if surveyor.is_due(now) {
             let bytes = meter.take_bytes(&neighbours.links);
             let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);

@@ -5,7 +5,7 @@ use super::replica::Replica;
 use crate::change::Index;
 use crate::identity::Key;
 use crate::ledger::{BadUpdate, Ledger, Member};
-use crate::network::{Event, LinkId};
+use crate::network::{Channel, Event, LinkId};
 use crate::replication::{ForPeer, Garbage, Link, LinkContext, NewLink};
 
 impl Peer {
@@ -22,8 +22,8 @@ impl Peer {
                 }
             }
             Event::Down { link } => self.close_link(link),
-            Event::Message { link, bytes } => {
-                if self.hear(link, &bytes).is_err() {
+            Event::Message { link, channel, bytes } => {
+                if self.hear(link, channel, &bytes).is_err() {
                     self.env.counts.bump("garbage on a link");
                     self.network.drop_link(self.env.now, link);
                     self.close_link(link);
@@ -41,10 +41,10 @@ impl Peer {
         }
     }
 
-    fn hear(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Garbage> {
+    fn hear(&mut self, id: LinkId, channel: Channel, bytes: &[u8]) -> Result<(), Garbage> {
         let Some(link) = self.links.get_mut(id) else { return Ok(()) };
         let key = link.key;
-        match link.hear(bytes, &mut self.replica.access(&mut self.env))? {
+        match link.hear(channel, bytes, &mut self.replica.access(&mut self.env))? {
             // Two ledgers that are equally long never meet in an update.
             Some(ForPeer::Compare(theirs)) => {
                 let ours = self.council.ledger().map(Ledger::position);

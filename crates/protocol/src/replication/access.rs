@@ -10,6 +10,7 @@ use crate::config::Thresholds;
 use crate::counts::Counts;
 use crate::documents::journal::Replay;
 use crate::documents::lead::{self, UncutNetChange};
+use crate::documents::leading;
 use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
@@ -91,18 +92,18 @@ impl DocAccess<'_> {
         let arrival = self.documents.receive(self.env, doc, &change);
         if arrival == Arrival::New {
             self.env.effects.raise(DocEvent::Change(doc, change));
-            self.documents.advance_lead(self.env, doc);
+            leading::advance(self.env, self.documents, doc);
         }
         arrival
     }
 
     pub(super) fn take_lead(&mut self, doc: DocId, net: UncutNetChange) {
-        let taken = self.documents.take_lead(self.env, doc, net);
+        let taken = leading::take(self.env, self.documents, doc, net);
         self.env.counts.bump(if taken.is_some() { "lead taken" } else { "lead refused" });
     }
 
     pub(super) fn receive_on_lead(&mut self, doc: DocId, serial: u32, change: &Change) -> Arrival {
-        self.documents.receive_on_lead(self.env, doc, serial, change)
+        leading::receive(self.env, self.documents, doc, serial, change)
     }
 }
 
@@ -128,7 +129,7 @@ impl DocAccess<'_> {
     pub(super) fn uncut_net_change(&mut self, doc: DocId, known: &Version) -> Option<UncutNetChange> {
         match self.documents.leads.get(doc) {
             Some(_) => lead::net_change(&mut self.env.store, doc),
-            None => self.documents.uncut_net_change(self.env, doc, known),
+            None => leading::uncut_net_change(self.env, self.documents, doc, known),
         }
     }
 

@@ -14,8 +14,10 @@ use crate::change::{Change, DocId, highest_clock};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
 use crate::documents::journal::Replay;
 use crate::documents::lead::{Footing, Lead, through, tips};
+use crate::documents::leading;
 use crate::documents::{Arrival, Documents};
 use crate::ledger::Checkpoint;
+use crate::network::Channel;
 use crate::store;
 use crate::time::Time;
 use driftline_text::{Id, Version};
@@ -139,7 +141,7 @@ impl LeadFeed {
     /// Takes the changes that a follower lacks out of the store, or tells it why it cannot have them.
     fn catch_up(&mut self, doc: DocId, turn: &mut FeedContext) {
         let (docs, follower) = (&mut turn.cx.docs, self.followers.get_mut(&doc).expect("it is behind"));
-        let of_journal = || Footing { level: docs.beneath_journal(doc), ids: Version::default() };
+        let of_journal = || Footing { level: leading::beneath_journal(docs, doc), ids: Version::default() };
         let footing = docs.leads.get(doc).map_or_else(of_journal, |lead| lead.floor.clone());
         if follower.level.index < footing.level || !tips(&footing.ids).all(|tip| follower.has(tip)) {
             follower.state = Following::Unfooted;
@@ -204,7 +206,7 @@ impl Feed {
                 net.ids.spans().all(|span| !known(span.start)),
                 net.footing.level <= level.index && tips(&net.footing.ids).all(known),
             ),
-            None => (docs.catalog[doc].journal.goes_beyond(known), docs.beneath_journal(doc) <= level.index),
+            None => (docs.catalog[doc].journal.goes_beyond(known), leading::beneath_journal(docs, doc) <= level.index),
         };
         let is_new = !self.leads.is_shown(doc) && !self.leads.considered.contains_key(&doc);
         let offers =
@@ -221,8 +223,8 @@ impl Feed {
         }
         if self.leads.is_long.1 <= now {
             let per_second = u64::from(turn.cx.network.rate_kbit(turn.batcher.link)) * 125;
-            let is_long =
-                docs.uncut_bytes_beyond(&self.theirs.have) > per_second * docs.thresholds().lead_backlog.as_secs();
+            let is_long = leading::uncut_bytes_beyond(docs, &self.theirs.have)
+                > per_second * docs.thresholds().lead_backlog.as_secs();
             self.leads.is_long = (is_long, now + BACKLOG_STANDS_FOR);
         }
         self.leads.is_long.0
@@ -251,7 +253,7 @@ impl Feed {
 
     /// Sends what is due, while the link has room.
     pub(super) fn send_leads(&mut self, turn: &mut FeedContext) {
-        while self.leads.due() <= turn.cx.now && turn.has_room() {
+        while self.leads.due() <= turn.cx.now && turn.batcher.has_room(Channel::Live, turn.cx.network) {
             if !self.leads.gathered.is_empty() && self.leads.not_before <= turn.cx.now {
                 self.leads.send_gathered(turn);
             } else if let Some(&doc) = self.leads.offers.front() {
@@ -322,7 +324,7 @@ impl LeadIntake {
     /// A document whose lead has begun or ended, or has come to have what it lacked, since the neighbour was last told.
     pub fn news(&mut self, documents: &Documents) -> Option<DocId> {
         let is_footed = |lead: &Lead, footing: &Footing| {
-            documents.lead_level(lead).index >= footing.level && tips(&footing.ids).all(|tip| lead.has(tip.into()))
+            leading::level(documents, lead).index >= footing.level && tips(&footing.ids).all(|tip| lead.has(tip.into()))
         };
         let is_news = |&(doc, lead): &(DocId, &Lead)| {
             self.told.get(&doc) != Some(&lead.serial) || self.lacks.get(&doc).is_some_and(|it| is_footed(lead, it))

@@ -31,7 +31,7 @@ impl Document {
     }
 
     #[inline]
-    pub(crate) fn check_target(&mut self, target: Span) -> Result<(), Error> {
+    fn check_target(&mut self, target: Span) -> Result<(), Error> {
         let mut found = 0;
         while found < target.len {
             let id = target.start.plus(found);

@@ -1,11 +1,11 @@
-//! A **thin** copy of a document lacks most of its markers. It crosses a link much sooner than the whole, and so can
-//! show the text while the rest is on its way.
+//! A **thin** copy of a document lacks most of its markers, and so takes little more than its text, however long it is
+//! since the last purge. Views, previews and the summaries of [segments](crate::Segment) are all thin in this one way.
 
 use crate::document::{FORGOTTEN, GAP};
 use crate::dropped::Dropped;
 use crate::outline::Outline;
-use crate::pieces::{Piece, Pieces};
-use crate::{Document, Edit, Id, Span, Version};
+use crate::pieces::Piece;
+use crate::{Document, Id, Span, Version};
 use smallvec::{SmallVec, smallvec};
 
 impl Outline {
@@ -40,16 +40,38 @@ impl Outline {
         lowest.into_iter().for_each(|gap| drop(gap.span));
         Outline { dropped: self.dropped.and(dropped), ..self }
     }
+
+    fn into_thin_document(mut self) -> Document {
+        self.frontier.pop_if(|last| last.stream == GAP.stream);
+        self.frontier.push(GAP.plus(1));
+        Outline { thin: true, ..self }.into_document().expect("a document's own outline is sound")
+    }
 }
 
 impl Document {
-    /// A thin copy, without the markers that the deletes in `past` have made.
-    pub fn without_markers(self, past: &Version) -> Document {
-        let is_recent = |piece: &Piece| !piece.deletes.iter().any(|&delete| past.contains(delete));
-        let mut outline = self.into_outline().thinned(&Version::default(), is_recent);
-        outline.frontier.pop_if(|last| last.stream == GAP.stream);
-        outline.frontier.push(GAP.plus(1));
-        outline.into_document().expect("a document's own outline is sound")
+    /// Drops the markers that the deletes in `past` have made, except those in `keep`.
+    ///
+    /// An insert whose anchor it still has lands exactly where it would in the whole document. Any other insert is an
+    /// [`UnknownAnchor`](crate::Error::UnknownAnchor), and a delete skips the targets that are missing. It can be read,
+    /// edited and saved, and stays thin.
+    pub fn thinned(self, keep: &Version, past: &Version) -> Document {
+        let is_past = |delete: &Id| delete.stream == FORGOTTEN.stream || past.contains(*delete);
+        let outline = self.into_outline().thinned(keep, |piece| !piece.deletes.iter().any(is_past));
+        outline.into_thin_document()
+    }
+
+    /// Forgets which edits made its markers, but for those that are `known`, so that its delta is shorter. It is thin
+    /// afterwards, and never purges those markers.
+    pub fn forgetting_deletes(self, known: &Version) -> Document {
+        let mut outline = self.into_outline();
+        for mut piece in std::mem::take(&mut outline.pieces).drain() {
+            if !piece.is_live() && !piece.is_gap() {
+                piece.deletes.retain(|delete| known.contains(*delete));
+                piece.deletes.extend(piece.deletes.is_empty().then_some(FORGOTTEN));
+            }
+            outline.pieces.push(piece);
+        }
+        outline.into_thin_document()
     }
 
     /// For a document whose edits are all stable: drops its markers for good, except those in `keep`.
@@ -65,85 +87,25 @@ impl Document {
             *next = passed.binary_search_by_key(&next.stream, |it| it.stream).map_or(*next, |at| passed[at].max(*next));
         }
         let (floor, purged) = (outline.clock, outline.purged + outline.dropped.fingerprint);
-        let outline = Outline { floor, purged, dropped: Dropped::default(), thin: true, ..outline };
-        outline.into_document().expect("a document's own outline is sound")
+        Outline { floor, purged, dropped: Dropped::default(), ..outline }.into_thin_document()
     }
 
-    /// A thin copy, whose delta from `since` costs little more than the new visible text.
-    ///
-    /// It drops the markers that were inserted after `since` and deleted within `recent`. Of each gap it keeps just the
-    /// lowest key, and only if that could stop a scan which its right neighbour would not. So an
-    /// insert whose anchor it has lands exactly where it would in the whole document. Any other insert is an
-    /// [`UnknownAnchor`](crate::Error::UnknownAnchor), and a delete skips the targets that are missing.
-    ///
-    /// It can be read, edited and saved, and stays thin. It forgets which edits after `since` deleted its markers, so
-    /// it never purges those, and cannot stand in for a base.
-    pub fn thinned(&self, since: &Version, recent: &Version) -> Document {
-        let (streams, extra_targets) = (&self.sequence.streams, self.extra_targets());
-        let rank = |piece: &Piece| (piece.key, piece.span.start.stream);
-        let is_past = |delete: Id| delete.stream == FORGOTTEN.stream || recent.contains(delete);
-        let (mut pieces, mut lowest) = (Pieces::default(), None::<Piece>);
-        let mut place = |mut piece: Piece, dropped: bool| {
-            if !dropped {
-                let below = lowest.take().filter(|lowest| rank(lowest) < rank(&piece));
-                below.into_iter().chain([piece]).for_each(|piece| pieces.push(piece));
-            } else if lowest.as_ref().is_none_or(|lowest| rank(lowest) >= rank(&piece)) {
-                lowest = Some(Piece { deletes: smallvec![GAP], ..piece.take(1) });
-            }
-        };
+    /// How many of its markers are not of these `characters`.
+    pub fn markers_outside(&self, characters: &Version) -> u64 {
+        let mut count = 0;
         self.sequence.for_each_run(|run| {
-            let span = Span { start: streams.id(run.name), len: run.len };
-            // A short cut for the commonest case by far: a marker that is dropped whole.
-            if !run.is_live() && is_past(streams.id(run.deleted_by)) && !since.touches(span) {
-                return place(Piece { span, key: run.key, deletes: SmallVec::new() }, true);
-            }
-            self.for_each_piece_of(run, &extra_targets, |mut rest| {
-                while rest.span.len > 0 {
-                    let (mut piece, old) = rest.take_alike(since);
-                    let dropped = (!old && piece.deletes.iter().copied().any(is_past)) || piece.deletes.contains(&GAP);
-                    piece.deletes.retain(|delete| since.contains(*delete));
-                    if piece.is_live() && !rest.is_live() {
-                        piece.deletes = smallvec![FORGOTTEN];
-                    }
-                    place(piece, dropped);
-                }
-            });
-        });
-        let mut outline = Outline { thin: true, ..self.outline_of(pieces) };
-        outline.frontier.pop_if(|last| last.stream == GAP.stream);
-        outline.frontier.push(GAP.plus(1));
-        outline.into_document().expect("a document's own outline is sound")
-    }
-
-    /// Of the markers whose deletes lie beyond `since`: those that are in `seen`, and how many others there are.
-    pub fn markers_after(&self, since: &Version, seen: &Version) -> (Version, u64) {
-        let (streams, mut inside, mut others) = (&self.sequence.streams, Vec::new(), 0);
-        self.sequence.for_each_run(|run| {
-            if run.is_live() || since.contains(streams.id(run.deleted_by)) {
-                return;
-            }
-            let span = Span { start: streams.id(run.name), len: run.len };
+            let span = Span { start: self.sequence.streams.id(run.name), len: run.len - run.live() as u64 };
             let mut rest = Piece { span, key: run.key, deletes: SmallVec::new() };
             while rest.span.len > 0 {
-                match rest.take_alike(seen) {
-                    (piece, true) => inside.push(piece.span),
-                    (piece, false) => others += piece.span.len,
-                }
+                let (piece, is_inside) = rest.take_alike(characters);
+                count += if is_inside { 0 } else { piece.span.len };
             }
         });
-        (inside.into(), others)
+        count
     }
 
-    /// Whether it has all that `edit` names. If so, a thin document does with it just what the whole one would.
-    pub fn has_names_of(&mut self, edit: &Edit) -> bool {
-        match edit {
-            Edit::Insert { anchor, .. } => anchor.is_none_or(|anchor| self.position_of(anchor).is_some()),
-            Edit::Delete { targets, .. } => targets.iter().all(|&target| self.check_target(target).is_ok()),
-        }
-    }
-
-    /// A thin copy as an ordinary document, for when the whole one is lost. The markers whose deletes it forgot go, as
-    /// in a purge, so no later edit may name them.
+    /// A thin copy as an ordinary document. What is left of the markers that it lacks goes, as in a purge, and so do those
+    /// whose deletes it forgot. No later edit may name them, or be older than they are.
     pub fn into_whole(mut self) -> Document {
         self.purge(&Version::from_iter([FORGOTTEN.into(), GAP.into()]));
         let (purged, dropped) = (self.purged + self.dropped.fingerprint, Dropped::default());

@@ -22,12 +22,13 @@ pub(super) fn of_document(
     // The neighbour's user may have typed next to anything that it saw.
     let mut kept = recipient.have.clone();
     kept.merge(&since.cut);
-    let unseen = copy.markers_after(&since.cut, &kept).1 + dropped;
+    let unseen = copy.markers_outside(&kept) + dropped;
     if !is_worth_trying(env, recipient, unseen) {
         return None;
     }
     kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
-    let bytes = copy.thinned(&kept, &at.cut).into_delta(&since.cut, &at.cut, &purged.cut).into();
+    let thin = copy.clone().thinned(&kept, &at.cut).forgetting_deletes(&kept);
+    let bytes = thin.into_delta(&since.cut, &at.cut, &purged.cut).into();
     let preview =
         NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes };
     is_worth_sending(env, recipient, &preview, unseen).then_some(preview)

@@ -8,7 +8,7 @@ use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
 use crate::config::Thresholds;
 use crate::env::Env;
-use driftline_text::{Document, Error, Span, Splice};
+use driftline_text::{Document, Error, Span, Splice, Version};
 
 /// Why a view is made again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,7 +104,7 @@ impl Documents {
         let few = Thresholds::for_text(env.thresholds.view_markers, view.document.live_bytes() as u64);
         if view.document.markers() > view.markers_left + few {
             env.counts.bump("view thinned");
-            view.document = std::mem::take(&mut view.document).without_markers(&past);
+            view.document = std::mem::take(&mut view.document).thinned(&Version::default(), &past);
             view.markers_left = view.document.markers();
         }
     }

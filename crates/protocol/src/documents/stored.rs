@@ -66,6 +66,9 @@ impl Stored<'_> {
     /// of the root: what was live before the next segment or part, and all of that. It decides only what things cost.
     pub fn seen_at(&mut self, at: Index) -> Version {
         let in_base = |store: &mut Store, segments: &mut Segments| {
+            if at < segments.root_at {
+                return Ok((Version::default(), Some(Version::default())));
+            }
             let (held, nothing) = (segments.count_within(at), Version::default());
             let before =
                 segments.manifest.net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?;

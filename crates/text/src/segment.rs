@@ -45,7 +45,9 @@ impl Segment {
         let placeholders = Outline { pieces, thin: true, ..Outline::default() };
         let mut document = placeholders.with_least_frontier().into_document().expect("placeholders are sound");
         edits.for_each(|edit| drop(document.apply(edit)));
-        Segment { outline: Outline { thin: false, ..document.into_outline() }, ids: own }.without(&Version::default())
+        let all = Segment { outline: Outline { thin: false, ..document.into_outline() }, ids: Version::default() };
+        // An edit that was skipped still counts among its ids, or a reader could take it to have nothing new.
+        Segment { ids: own, ..all.without(&Version::default()) }
     }
 
     /// For each stream, the ids from its first edit here to its last. Those between may belong to other documents.

@@ -7,7 +7,7 @@ use crate::outline::Outline;
 use crate::sequence::Sequence;
 use crate::thin::Dropped;
 use crate::wire::{put_id, read_id};
-use crate::{Document, Error, Span, Version};
+use crate::{Document, Error, Id, Span, Version};
 use std::borrow::Cow;
 
 /// The layout in memory, copied out.
@@ -52,7 +52,7 @@ impl Document {
         if reader.byte()? != COMPACT {
             return Ok(0);
         }
-        (0..reader.count(usize::MAX)?).try_for_each(|_| read_id(&mut reader).map(drop))?;
+        read_compact_header(&mut reader)?;
         Ok(Document::unpacked_bytes(reader.0))
     }
 
@@ -130,9 +130,13 @@ fn read_head(reader: &mut Reader) -> Result<Document, Error> {
     Ok(Document { extra_deletes, clock, floor, purged, thinned_at: thin.then_some(clock), dropped, ..Document::new() })
 }
 
+/// What it has dropped, and each stream's next id.
+fn read_compact_header(reader: &mut Reader) -> Result<(Dropped, Vec<Id>), Error> {
+    Ok((Dropped::read(reader)?, (0..reader.varint()?).map(|_| read_id(reader)).collect::<Result<_, Error>>()?))
+}
+
 fn read_compact(mut reader: Reader) -> Result<Document, Error> {
-    let dropped = Dropped::read(&mut reader)?;
-    let frontier = (0..reader.varint()?).map(|_| read_id(&mut reader)).collect::<Result<Vec<_>, Error>>()?;
+    let (dropped, frontier) = read_compact_header(&mut reader)?;
     let written =
         Version::from(frontier.iter().map(|next| Span::new(next.stream, 0..next.counter)).collect::<Vec<_>>());
     let empty = Outline { frontier, ..Default::default() };

@@ -125,3 +125,17 @@ fn a_summary_says_which_markers_it_lacks() {
     assert_eq!([0, 1, 2].map(|counter| summary.has_all(&only(counter))), [true, false, true]);
     assert_eq!(summary.markers(), only(2));
 }
+
+#[test]
+fn a_segment_says_what_it_takes_to_unpack() {
+    let insert = Edit::Insert { id: id(1, 0), anchor: None, clock: 1, text: "ice ".repeat(500).into() };
+    let bytes = Segment::of([insert].iter()).to_bytes();
+    assert!((2_000..3_000).contains(&Segment::unpacked_bytes(&bytes).unwrap()));
+}
+
+#[test]
+fn a_segment_names_the_edits_that_it_could_not_place() {
+    let first = Edit::Insert { id: id(1, 0), anchor: None, clock: 1, text: "a".into() };
+    let after_a_gap = Edit::Insert { id: id(2, 0), anchor: Some(id(1, 8)), clock: 10, text: "z".into() };
+    assert!(Segment::of([first, after_a_gap].iter()).ids().contains(id(2, 0)));
+}

@@ -165,7 +165,7 @@ fn a_newcomer_that_does_without_a_document_lets_go_of_its_older_preview() {
     fleet.delete(station, " floe and berg");
     fleet.settle();
     fleet.start(ship);
-    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("preview"));
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
     fleet.isolate(&[ship]);
     fleet.append(station, &" shelf".repeat(50));
     fleet.settle();

@@ -14,6 +14,7 @@ mod limits;
 mod lost_council;
 mod lost_cut;
 mod mending;
+mod net_changes;
 mod priority;
 mod promises;
 mod reach;

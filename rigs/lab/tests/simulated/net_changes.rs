@@ -1,0 +1,222 @@
+//! Text that comes ahead of its markers or its originals: previews, leads, and bases that come in parts.
+
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::State;
+use driftline_protocol::config::Thresholds;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::time::Duration;
+
+const STATION: usize = 0;
+const CAMP: usize = 1;
+const SHIP: usize = 3;
+const MATE: usize = 4;
+const CREW: [usize; 2] = [SHIP, MATE];
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Three voters ashore, and a ship of two whose packets cross its link one at a time.
+fn fleet(text: &str) -> Fleet {
+    let mut fleet = Fleet::new(Plan { trace: std::env::var("T").is_ok(), thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], text) });
+    fleet.agree(STATION, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet
+}
+
+/// Types kilobytes that do not compress, and deletes them again.
+fn churn(fleet: &mut Fleet, peer: usize) {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..60 {
+        let noise = String::from_iter((0..70).map(|_| rng.random_range('一'..='鿿')));
+        fleet.append(peer, &noise);
+        fleet.delete(peer, &noise);
+        fleet.run_for(Duration::from_secs(2));
+    }
+}
+
+fn is_preview(fleet: &mut Fleet, peer: usize) -> bool {
+    fleet.inspect(peer, |it| it.is_preview(Fleet::LOG)) == Some(true)
+}
+
+fn count(fleet: &mut Fleet, name: &str) -> u64 {
+    fleet.counts().get(name).copied().unwrap_or(0)
+}
+
+/// The ship has written much on its own, and was back just long enough for all ashore to see " floe" on their leads.
+fn after_a_short_contact() -> Fleet {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    fleet.run_for(MINUTE);
+    fleet.append(SHIP, " floe");
+    churn(&mut fleet, SHIP);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| (0..3).any(|peer| fleet.text(peer).contains("floe")));
+    fleet.isolate(&CREW);
+    fleet.run_for(Duration::from_secs(10));
+    assert!((0..3).all(|peer| is_preview(&mut fleet, peer) && fleet.text(peer).starts_with("ice floe")));
+    fleet
+}
+
+fn assert_all_read(mut fleet: Fleet, text: &str, reanchored: u64) {
+    fleet.heal();
+    fleet.calm_weather();
+    fleet.settle();
+    fleet.settle();
+    assert_eq!(Vec::from_iter(fleet.peers().map(|peer| fleet.text(peer))), [text; 5]);
+    let report = fleet.judge();
+    assert!(report.passed && report.figures.reanchored == reanchored, "{report}");
+}
+
+#[test]
+fn a_ship_acknowledges_what_it_shows_before_it_has_the_markers() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    let newest = fleet.inspect(STATION, |it| it.held());
+
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.inspect(SHIP, |it| it.held()) >= newest);
+    assert!(is_preview(&mut fleet, SHIP));
+    assert_all_read(fleet, "ice", 0);
+}
+
+#[test]
+fn shipmates_see_each_others_edits_though_the_link_drops_during_a_preview() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&[CAMP]);
+    fleet.append(STATION, " floe");
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    // The mate types inside a word that is long gone for the gateway by the time that the preview comes.
+    fleet.isolate(&[MATE]);
+    fleet.insert_after(MATE, "flo", "!");
+    fleet.delete(STATION, " floe");
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.isolate(&[SHIP]);
+    fleet.append(STATION, " shelf");
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.connect(&[STATION, 2, SHIP]);
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("shelf"));
+    fleet.isolate(&[SHIP]);
+
+    fleet.connect(&CREW);
+    fleet.append(SHIP, ".");
+    fleet.run_for(MINUTE);
+    assert!(is_preview(&mut fleet, SHIP));
+    assert_eq!(CREW.map(|peer| fleet.text(peer)), ["ice shelf.!"; 2]);
+    assert_all_read(fleet, "ice shelf.!", 0);
+}
+
+#[test]
+fn a_long_journal_on_a_preview_shows_edits_that_follow_a_gap_in_it() {
+    let mut fleet = fleet("ice");
+    fleet.append(STATION, " floe");
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP) == "ice floe");
+    fleet.isolate(&CREW);
+    fleet.append(STATION, " shelf");
+    churn(&mut fleet, STATION);
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&CREW);
+
+    for letter in 'A'..='Z' {
+        fleet.insert_after(SHIP, "shelf", &letter.to_string());
+        fleet.run_for(Duration::from_secs(1));
+    }
+    let text = fleet.text(SHIP);
+    fleet.stop(SHIP);
+    fleet.start(SHIP);
+    assert_eq!(fleet.text(SHIP), text);
+    assert_all_read(fleet, &text, 0);
+}
+
+#[test]
+fn edits_on_a_lead_spread_and_keep_their_places_once_its_originals_come() {
+    let mut fleet = after_a_short_contact();
+    fleet.insert_after(STATION, "flo", "!");
+    fleet.crash(STATION, Crash::PowerLoss);
+    fleet.start(STATION);
+    fleet.run_for(MINUTE);
+    fleet.insert_after(CAMP, "!", "?");
+    fleet.run_for(3 * MINUTE);
+    assert!((0..3).all(|peer| is_preview(&mut fleet, peer) && fleet.text(peer).starts_with("ice flo!?e")));
+    assert_all_read(fleet, "ice flo!?e", 0);
+}
+
+#[test]
+fn no_cut_takes_an_edit_that_rests_on_a_lead() {
+    let mut fleet = after_a_short_contact();
+    let before = fleet.inspect(STATION, |it| it.have().clone());
+    fleet.insert_after(STATION, "flo", "!");
+    fleet.run_for(3 * MINUTE);
+    let is_cut = fleet.inspect(CAMP, |it| !before.as_ref().unwrap().includes(&it.ledger().unwrap().newest().cut));
+    assert_eq!(is_cut, Some(false));
+}
+
+#[test]
+fn a_delete_on_a_lead_takes_effect_though_the_lead_dies_and_its_text_comes_back_later() {
+    let mut fleet = after_a_short_contact();
+    fleet.delete(STATION, "loe");
+    fleet.agree(STATION, Order::Remove(CREW.to_vec()));
+    fleet.settle();
+    fleet.settle();
+    assert!(!fleet.text(CAMP).contains(" f") && count(&mut fleet, "lead given up") > 0);
+
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.peers().all(|peer| fleet.text(peer) == "ice f")));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_lead_whose_originals_are_destroyed_is_given_up_and_what_was_typed_on_it_is_reported() {
+    let mut fleet = after_a_short_contact();
+    fleet.insert_after(STATION, "i", "c");
+    for peer in CREW {
+        fleet.restore(peer, &Backup::default());
+        fleet.start(peer);
+    }
+    fleet.heal();
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert!(fleet.text(SHIP).starts_with("icce"));
+    assert_eq!(fleet.reports(STATION).len(), 1);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_chain_of_parts_goes_on_where_its_link_dropped() {
+    let mut fleet = fleet("ice");
+    // Cleanup goes as far as the camp's second absence, so the station's root is no base by itself.
+    fleet.isolate(&[CAMP]);
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.isolate(&CREW);
+    churn(&mut fleet, STATION);
+    fleet.connect(&[STATION, CAMP, 2]);
+    fleet.settle();
+    fleet.stop(MATE);
+    fleet.restore(SHIP, &Backup::default());
+    fleet.start(SHIP);
+
+    let before = count(&mut fleet, "part of a chain staged");
+    for _ in 0..200 {
+        fleet.heal();
+        let staged = count(&mut fleet, "part of a chain staged");
+        let has_joined = |fleet: &mut Fleet| fleet.state(SHIP) == Some(State::Member);
+        fleet.run_to_the_moment(|fleet| has_joined(fleet) || count(fleet, "part of a chain staged") > staged + 8);
+        if has_joined(&mut fleet) {
+            break;
+        }
+        fleet.isolate(&CREW);
+        (0..3).for_each(|peer| fleet.hint_reset(SHIP, peer));
+        fleet.run_for(MINUTE);
+    }
+    assert_eq!(fleet.state(SHIP), Some(State::Member));
+    assert!(count(&mut fleet, "part of a chain staged") > before + 20);
+    fleet.start(MATE);
+    assert_all_read(fleet, "ice", 0);
+}

@@ -115,7 +115,7 @@ pub fn take(env: &mut Env, documents: &mut Documents, doc: DocId, net: UncutNetC
     Segment::unpacked_bytes(&net.bytes).ok().filter(|&it| it <= env.thresholds.limits.unpacked_delta_bytes)?;
     let segment = Segment::from_bytes(&net.bytes).ok()?;
     // Its authors may go on typing at anything that they saw before the fleet split.
-    let (anchors, mut keep) = (segment.anchors(), documents.seen_at(env, doc, net.basis));
+    let (anchors, mut keep) = (segment.anchors(), documents.stored(env, doc).seen_at(net.basis));
     keep.merge(&anchors);
     let copy = documents.copy(env, doc, Keep::Also(&keep)).filter(|copy| copy.has_all(&anchors))?;
     documents.previews.get(doc).is_none_or(|preview| preview.hidden.is_empty()).then_some(())?;

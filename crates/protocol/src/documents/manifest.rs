@@ -42,7 +42,7 @@ impl Query<'_> {
     }
 
     /// Whether it takes all the changes that lie in these ranges, one for each stream.
-    fn takes_all(&self, ids: &Version) -> bool {
+    pub fn takes_all(&self, ids: &Version) -> bool {
         self.known.is_none_or(|known| !known.overlaps(ids)) && self.within.is_none_or(|within| has_tips(within, ids))
     }
 
@@ -122,6 +122,12 @@ impl<T: PartInfo> Manifest<T> {
     pub fn push(&mut self, slot: Slot, info: T) {
         self.parts.push(Part { number: self.next_number, slot: slot.number, info });
         self.next_number += 1;
+    }
+
+    /// Spares reading back the part that was just pushed, which is `whole`.
+    pub fn summarise_newest(&mut self, store: &mut Store, whole: Segment) {
+        let (newest, summary) = (self.next_number - 1, whole.thinned(&Version::default()));
+        self.keep_summary(store, (newest, newest), summary, Query::everything(Keep::Named));
     }
 
     /// The part at this place has been written again.

@@ -24,13 +24,6 @@ pub struct StoredSegment {
 }
 
 impl StoredSegment {
-    /// Of changes that checkpoint `at` covers.
-    pub fn of(changes: &[Change], at: Index) -> StoredSegment {
-        let bytes = Segment::of(changes.iter().flat_map(|change| &change.edits)).to_bytes();
-        let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
-        StoredSegment { info: SegmentInfo { at, basis, bytes: bytes.len() as u64 }, completes: None, bytes }
-    }
-
     /// Writes it to a slot of its own. Unless a base lists that by the next start, it is deleted then.
     pub fn stage(&self, store: &mut Store) -> StagedSegment {
         let slot = store.unused_slot(Kind::Segment);
@@ -40,6 +33,28 @@ impl StoredSegment {
 
     fn load(store: &mut Store, slot: Slot) -> Result<StoredSegment, Damaged> {
         store.try_load(slot)?.ok_or(Damaged)
+    }
+}
+
+/// A segment that has just been made of a journal's changes.
+pub struct Compacted {
+    segment: Segment,
+    at: Index,
+    basis: Index,
+}
+
+impl Compacted {
+    /// Checkpoint `at` covers them.
+    pub fn of(changes: &[Change], at: Index) -> Compacted {
+        let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
+        Compacted { segment: Segment::of(changes.iter().flat_map(|change| &change.edits)), at, basis }
+    }
+
+    /// See [`StoredSegment::stage`].
+    pub fn stage(&self, store: &mut Store, completes: Option<Checkpoint>) -> StagedSegment {
+        let bytes = self.segment.to_bytes();
+        let info = SegmentInfo { at: self.at, basis: self.basis, bytes: bytes.len() as u64 };
+        StoredSegment { info, completes, bytes }.stage(store)
     }
 }
 
@@ -123,6 +138,11 @@ impl Segments {
         store.delete(Kind::Segments.slot(doc.0));
     }
 
+    /// Of the segments and their summaries.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + '_ {
+        self.manifest.slots()
+    }
+
     /// How many there are. A root has none at first.
     pub fn count(&self) -> usize {
         self.manifest.parts().len()
@@ -141,6 +161,12 @@ impl Segments {
     /// Adds the newest.
     pub fn push(&mut self, StagedSegment { slot, info }: StagedSegment) {
         self.manifest.push(slot, info);
+    }
+
+    /// Writes the newest, and its summary.
+    pub(super) fn push_new(&mut self, store: &mut Store, new: Compacted, completes: Option<Checkpoint>) {
+        self.push(new.stage(store, completes));
+        self.manifest.summarise_newest(store, new.segment);
     }
 
     /// How many lie within checkpoint `at`, as far as their indexes show.

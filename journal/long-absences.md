@@ -4,6 +4,8 @@
 255 MiB of heap on one peer. Nothing can be purged while a member is away. After 72 hours the busiest document has had eight
 million edits, and takes about 85 MiB in memory and 16 MB on a link.
 
+[Markers in segments](markers-in-segments.md) has since replaced shed views and jobs.
+
 All figures are simulated, one run each. Times of turns are wall time on a machine with three times as much work as cores.
 
 ## Where the minutes went

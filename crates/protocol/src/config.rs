@@ -52,7 +52,7 @@ pub struct Thresholds {
     pub lead_journal_bytes: u64,
     /// How many of the newest changes a lead's net change leaves out.
     pub lead_margin: usize,
-    /// How long a lead outlasts the last of its originals: if it is in the way or their authors are in contact, and if not.
+    /// How long a lead stays with no reason to expect its originals, and how long with one while none of them comes.
     pub lead_patience: [Duration; 2],
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
@@ -118,7 +118,7 @@ impl Thresholds {
         lead_backlog: Duration::from_secs(20),
         lead_journal_bytes: 32 << 10,
         lead_margin: 300,
-        lead_patience: [Duration::from_secs(300), Duration::from_secs(7 * 86_400)],
+        lead_patience: [Duration::from_secs(600), Duration::from_secs(7 * 86_400)],
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,

@@ -80,6 +80,8 @@ pub struct Lead {
     pub missing: Vec<Id>,
     /// When the last of its originals came.
     pub progress_at: Time,
+    /// When there was last reason to think that the rest would.
+    pub justified_at: Time,
 }
 
 impl Lead {
@@ -124,6 +126,7 @@ impl Leads {
             changes: 0,
             waiting: Inventory::default(),
             progress_at: now,
+            justified_at: now,
         };
         self.docs.insert(doc, lead);
     }

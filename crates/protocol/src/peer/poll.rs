@@ -16,7 +16,7 @@ use crate::documents::{Documents, Progress};
 use crate::env::{Env, USUAL_OUTPUTS};
 use crate::ledger::{Ledger, Member, Motion};
 use crate::network::Network;
-use crate::recovery::{ParentLocation, give_up_stalled_leads};
+use crate::recovery::{Outlook, ParentLocation, give_up_stalled_leads};
 use crate::replication::{LinkContext, Replication};
 use crate::store::{Disk, DiskError, Store};
 use crate::time::{Time, Wall};
@@ -177,11 +177,17 @@ impl Peer {
     }
 
     fn review_leads(&mut self) {
+        if self.env.now < self.leads_deadline && self.leads_deadline < Time::NEVER {
+            return;
+        }
         let (network, links, roster) = (&self.network, &self.links, self.council.ledger().map(Ledger::roster));
         let is_away = |peer| roster.is_some_and(|it| it.is_member(peer)) && !network.contact().contains(peer);
         let is_in_the_way =
             |documents: &Documents, doc| links.iter().any(|it| it.is_kept_waiting(doc, documents, network));
-        self.leads_deadline = give_up_stalled_leads(&mut self.env, &mut self.replica.documents, is_away, is_in_the_way);
+        let mut heard = links.iter().filter_map(|link| link.freshness(network));
+        let outlook =
+            Outlook { is_catching_up: heard.any(|it| it.behind() > 0 && !it.is_stuck()), is_away, is_in_the_way };
+        self.leads_deadline = give_up_stalled_leads(&mut self.env, &mut self.replica.documents, outlook);
     }
 
     /// It lacks part of the newest cut, and no link has anything left to carry.

@@ -17,6 +17,7 @@ use driftline_text::{Span, Version};
 
 /// More changes than this take too long to put on a lead whenever its view is made.
 const MOST_WAITING: usize = 200_000;
+const LOOKS_IN_A_WAIT: u32 = 8;
 
 /// Comes first in a reading of the ledger. A lead also goes if a change dies in the journal beneath it.
 pub fn give_up_doomed_leads(env: &mut Env, documents: &mut Documents, ledger: &Ledger) {
@@ -47,36 +48,43 @@ fn is_doomed(documents: &Documents, ledger: &Ledger, doc: DocId, lead: &Lead) ->
         || lead.waiting.uncut().any(|(basis, ids)| ids.spans().any(|ids| dies(basis, ids)))
 }
 
-/// Gives up the leads whose originals have stopped coming. Returns when to look again.
+/// What a peer can see of the fleet that says whether the originals of a lead may yet come.
+pub struct Outlook<A, W> {
+    /// Some neighbour is still sending a backlog.
+    pub is_catching_up: bool,
+    /// Whether a peer is a member that is out of contact.
+    pub is_away: A,
+    /// Whether changes wait on a document's lead that some neighbour cannot take.
+    pub is_in_the_way: W,
+}
+
+/// Gives up the leads that have long had no reason to stay. Returns when to look again.
 ///
-/// One waits long for a member that `is_away`, as on a ship whose link has dropped, unless it keeps edits from showing
-/// here or `is_in_the_way` of a neighbour.
+/// One reason is that originals are coming, of any lead. The other is that their authors are away, as on a ship whose link
+/// has dropped. That holds only while the lead keeps no edit from showing, here or on a neighbour.
 pub fn give_up_stalled_leads(
     env: &mut Env,
     documents: &mut Documents,
-    is_away: impl Fn(PeerId) -> bool,
-    is_in_the_way: impl Fn(&Documents, DocId) -> bool,
+    outlook: Outlook<impl Fn(PeerId) -> bool, impl Fn(&Documents, DocId) -> bool>,
 ) -> Time {
-    let ([short, long], mut next) = (env.thresholds.lead_patience, Time::NEVER);
+    let [short, long] = env.thresholds.lead_patience;
+    let Some(progress_at) = documents.leads.iter().map(|(_, lead)| lead.progress_at).max() else { return Time::NEVER };
     for doc in documents.leads.docs() {
         let lead = documents.leads.get(doc).expect("it was listed");
-        let (quiet, does_no_harm) = (env.now - lead.progress_at, || {
-            lead.hidden.is_empty()
-                && lead.changes <= MOST_WAITING
-                && !leading::is_overtaken(documents, doc)
-                && !is_in_the_way(documents, doc)
-        });
-        let is_awaited = || lead.is_backed() || lead.missing.iter().any(|tip| is_away(PeerId::author_of(tip.stream)));
-        if quiet < short {
-            next = next.min(lead.progress_at + short);
-        } else if quiet < long && is_awaited() && does_no_harm() {
-            next = next.min(env.now + short);
-        } else {
+        let does_no_harm = lead.hidden.is_empty()
+            && lead.changes <= MOST_WAITING
+            && !leading::is_overtaken(documents, doc)
+            && !(outlook.is_in_the_way)(documents, doc);
+        let is_awaited = lead.missing.iter().any(|tip| (outlook.is_away)(PeerId::author_of(tip.stream)));
+        let has_reason = outlook.is_catching_up || (does_no_harm && (is_awaited || lead.is_backed()));
+        let lead = documents.leads.get_mut(doc).expect("it was listed");
+        lead.justified_at = if has_reason { env.now } else { lead.justified_at.max(progress_at) };
+        if env.now - lead.justified_at >= short || env.now - progress_at >= long {
             env.counts.bump("lead stalled");
             give_up_lead(env, documents, doc);
         }
     }
-    next
+    env.now + short / LOOKS_IN_A_WAIT
 }
 
 /// Does nothing unless the document has one.

@@ -32,6 +32,6 @@ mod withdraw;
 pub use claim_timer::ParentLocation;
 pub use driver::Recovery;
 pub use erase::{erase, erase_if_unwritten};
-pub use leads::{give_up_doomed_leads, give_up_stalled_leads};
+pub use leads::{Outlook, give_up_doomed_leads, give_up_stalled_leads};
 pub use order::in_causal_order;
 pub use reconstruct::strand_loose;

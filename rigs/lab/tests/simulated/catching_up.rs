@@ -1,7 +1,6 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::Backup;
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use rand::seq::IndexedRandom;
@@ -152,31 +151,6 @@ fn a_joiner_that_loses_contact_still_answers_the_retry_of_an_edit_that_it_saved(
     fleet.run_for(MINUTE);
     assert_eq!(fleet.state(joiner), Some(State::Joining));
     fleet.retry(joiner);
-    fleet.assert_promises_kept();
-}
-
-#[test]
-fn a_newcomer_that_does_without_a_document_lets_go_of_its_older_preview() {
-    let (station, ship) = (0, 3);
-    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3], "ice") });
-    fleet.settle();
-    fleet.restore(ship, &Backup::default());
-    fleet.append(station, " floe and berg");
-    fleet.delete(station, " floe and berg");
-    fleet.settle();
-    fleet.start(ship);
-    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
-    fleet.isolate(&[ship]);
-    fleet.append(station, &" shelf".repeat(50));
-    fleet.settle();
-
-    fleet.isolate(&[station]);
-    fleet.stop(station);
-    fleet.damage_base(station, 0);
-    fleet.start(station);
-    fleet.connect(&[station, ship]);
-    fleet.run_to_the_moment(|fleet| fleet.counts().contains_key("joined without a document"));
-    assert_eq!(fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)), Some(false));
     fleet.assert_promises_kept();
 }
 

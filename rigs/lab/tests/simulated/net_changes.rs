@@ -16,7 +16,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 /// Three voters ashore, and a ship of two whose packets cross its link one at a time.
 fn fleet(text: &str) -> Fleet {
-    let mut fleet = Fleet::new(Plan { trace: std::env::var("T").is_ok(), thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], text) });
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], text) });
     fleet.agree(STATION, Order::SetVoters(vec![0, 1, 2]));
     fleet.settle();
     fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
@@ -95,6 +95,7 @@ fn shipmates_see_each_others_edits_though_the_link_drops_during_a_preview() {
     churn(&mut fleet, STATION);
     fleet.settle();
     fleet.isolate(&[SHIP]);
+    fleet.run_for(MINUTE);
     fleet.append(STATION, " shelf");
     churn(&mut fleet, STATION);
     fleet.settle();
@@ -219,4 +220,31 @@ fn a_chain_of_parts_goes_on_where_its_link_dropped() {
     assert!(count(&mut fleet, "part of a chain staged") > before + 20);
     fleet.start(MATE);
     assert_all_read(fleet, "ice", 0);
+}
+
+#[test]
+fn a_newcomer_that_does_without_a_document_lets_go_of_its_older_preview() {
+    let mut fleet = fleet("ice");
+    fleet.stop(MATE);
+    fleet.restore(SHIP, &Backup::default());
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.start(SHIP);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&[SHIP]);
+    // It forgets the root that has come, which is the part of the station's base that is damaged.
+    fleet.stop(SHIP);
+    fleet.start(SHIP);
+    fleet.append(STATION, &" shelf".repeat(50));
+    fleet.settle();
+
+    fleet.isolate(&[STATION]);
+    fleet.stop(STATION);
+    fleet.damage_base(STATION, 0);
+    fleet.start(STATION);
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| count(fleet, "joined without a document") > 0);
+    assert!(!is_preview(&mut fleet, SHIP));
+    fleet.start(MATE);
+    fleet.assert_promises_kept();
 }

@@ -161,9 +161,11 @@ impl Fleet {
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
+                Observation::Unbacked { unanchored, .. } => {
+                    self.unanchored.merge(&self.machines[peer].host.record.renames.first_ids(unanchored));
+                }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Observation::Renamed(_)
-                | Observation::Postponed { .. }
                 | Observation::WrittenOff { .. }
                 | Observation::MayDiscard { .. } => {}
             }
@@ -193,8 +195,10 @@ impl Fleet {
                 let unseen =
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);
+                // A lead that was given up is an old copy, even if no change was stranded with it.
+                let was_lead = |doc| inspector.leads().contains(doc) && !inspector.is_preview(doc);
                 unseen
-                    .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc))
+                    .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc) && !was_lead(*doc))
                     .map(|(_, ids)| ids)
             };
             if let Some(Some(ids)) = host.inspect(unseen) {

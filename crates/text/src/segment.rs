@@ -28,11 +28,12 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Compacts edits that are in causal order. Of each stream they must leave out none between the first and the last.
+    /// Compacts edits that are in causal order. Of each stream they must leave out none between the first and the last,
+    /// or else only its [`ids`](Segment::ids) are to be believed.
     ///
     /// Those that a document would refuse are skipped, except that a delete takes whichever of its targets exist.
     pub fn of<'a>(edits: impl Iterator<Item = &'a Edit> + Clone) -> Segment {
-        let own = hull(edits.clone().map(Edit::span));
+        let own = hull(edits.clone().map(Edit::span).filter(|span| span.end().counter < COUNTER_LIMIT));
         let is_outside = |named: Span| {
             let first = own.ranges(named.start.stream).first().map_or(COUNTER_LIMIT - 1, |range| range.start);
             let counters = named.start.counter..named.end().counter.min(first);
@@ -135,12 +136,13 @@ impl Segment {
 
     /// In as few bytes as it can manage: about two for each keystroke of a whole one.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.encode(Document::snapshot)
+        // A whole one shows its ids, but for those of edits that did nothing.
+        self.encode(self.ids.spans().filter(|_| self.is_thin()).collect(), Document::snapshot)
     }
 
     /// In several times as many bytes, and a tenth of the time.
     pub fn to_bytes_fast(&self) -> Vec<u8> {
-        self.encode(Document::snapshot_fast)
+        self.encode(self.ids.spans().collect(), Document::snapshot_fast)
     }
 
     /// Reads either form, and checks all of it. Whether it fits a document shows only when it is applied.
@@ -149,7 +151,7 @@ impl Segment {
         let ids = read_ids(&mut reader)?;
         let outline = Document::from_snapshot(reader.0)?.into_outline();
         let segment = Segment { outline, ids: hull(ids.into_iter()) };
-        Ok(if segment.is_thin() { segment } else { segment.without(&Version::default()) })
+        Ok(if segment.ids.is_empty() { segment.without(&Version::default()) } else { segment })
     }
 
     /// See [`Document::unpacked_snapshot_bytes`].
@@ -159,10 +161,8 @@ impl Segment {
         Document::unpacked_snapshot_bytes(reader.0)
     }
 
-    fn encode(&self, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
+    fn encode(&self, ids: Vec<Span>, snapshot: impl FnOnce(&Document) -> Vec<u8>) -> Vec<u8> {
         let mut bytes = Vec::new();
-        // A whole one shows its ids.
-        let ids = Vec::from_iter(self.ids.spans().filter(|_| self.is_thin()));
         put_varint(&mut bytes, ids.len() as u64);
         for span in ids {
             put_id(&mut bytes, span.start);

@@ -101,10 +101,10 @@ fn read_segments(input: &[u8]) -> bool {
 }
 
 fn segments() -> Vec<Vec<u8>> {
-    let unsealed = |mut bytes: Vec<u8>, is_thin: bool| {
-        // Only a thin one has ids before its snapshot, whose checksum covers just itself.
+    let unsealed = |mut bytes: Vec<u8>| {
+        // Its ids come before its snapshot, whose checksum covers just itself.
         let is_snapshot = |&at: &usize| Document::from_snapshot(&bytes[at..]).is_ok();
-        let head = if is_thin { (1..).find(is_snapshot).expect("it has one") } else { 1 };
+        let head = (1..).find(is_snapshot).expect("it has one");
         bytes.truncate(bytes.len() - size_of::<u32>());
         [bytes[..head].to_vec(), bytes[head..].to_vec()]
     };
@@ -112,7 +112,7 @@ fn segments() -> Vec<Vec<u8>> {
         let (older, newer) = HISTORY[IN_THE_ROOT..][..2 * count].split_at(count);
         let newer = Segment::of(newer.iter());
         let older = Segment::of(older.iter()).thinned(&newer.anchors());
-        parts::join([older, newer].iter().flat_map(|segment| unsealed(encode(segment), segment.is_thin())))
+        parts::join([older, newer].iter().flat_map(|segment| unsealed(encode(segment))))
     };
     [3, 20, 150]
         .into_iter()

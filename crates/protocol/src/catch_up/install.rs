@@ -218,7 +218,7 @@ fn install_preview(
 ) -> Result<(), Unfit> {
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
     if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
-        let hidden = preview::with_journal(&mut env.store, doc, text.clone(), at).1;
+        let hidden = preview::with_journal(&mut env.store, doc, text.clone(), at, Keep::Named).1;
         if !documents.previews.get(doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden)) {
             env.counts.bump("preview refused");
             return Err(ask_for_whole_base(documents, doc));

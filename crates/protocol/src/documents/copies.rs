@@ -44,13 +44,13 @@ impl Documents {
             None if self.catalog[doc].has_summaries() => return self.stored(env, doc).copy(None, keep),
             None => self.stored(env, doc).root()?,
         };
-        Some(self.with_journal(env, doc, base))
+        Some(self.with_journal(env, doc, base, keep))
     }
 
     /// Applies the journal to the document's preview, if it has one, and notes what that hides. Or else to all of its base.
-    pub(super) fn with_journal(&mut self, env: &mut Env, doc: DocId, mut document: Document) -> Document {
+    pub(super) fn with_journal(&mut self, env: &mut Env, doc: DocId, mut document: Document, keep: Keep) -> Document {
         if let Some(preview) = self.previews.get_mut(doc) {
-            (document, preview.hidden) = preview::with_journal(&mut env.store, doc, document, &preview.at);
+            (document, preview.hidden) = preview::with_journal(&mut env.store, doc, document, &preview.at, keep);
             return document;
         }
         journal::for_each(&mut env.store, doc, |_| true, |change| change.apply_to(&mut document));

@@ -151,7 +151,7 @@ impl Documents {
         self.catalog[doc].measured = None;
         if let Some(mut view) = self.views.take(doc) {
             let document = match newer_base {
-                Some(base) => Some(self.with_journal(env, doc, base)),
+                Some(base) => Some(self.with_journal(env, doc, base, Keep::Named)),
                 None => self.visible_copy(env, doc),
             };
             let Some(document) = document else {
@@ -169,7 +169,7 @@ impl Documents {
             }
         } else if let Some(preview) = newer_base.filter(|_| is_preview) {
             // Finds out which changes are hidden.
-            self.with_journal(env, doc, preview);
+            self.with_journal(env, doc, preview, Keep::Named);
         }
         self.announce(env, doc, splices, None, None);
         if let Some(view) = self.views.get_mut(doc).filter(|_| may_reorder || is_preview) {

@@ -110,10 +110,16 @@ pub fn load(store: &mut Store, doc: DocId) -> Document {
 /// A preview of checkpoint `at` with the journal, and the ids of the changes that stay hidden.
 ///
 /// A long journal goes on by its summaries, unless it names a marker that is missing.
-pub fn with_journal(store: &mut Store, doc: DocId, mut preview: Document, at: &Checkpoint) -> (Document, Version) {
+pub fn with_journal(
+    store: &mut Store,
+    doc: DocId,
+    mut preview: Document,
+    at: &Checkpoint,
+    keep: Keep,
+) -> (Document, Version) {
     let mut hidden = Version::default();
     if journal::parts(store, doc).is_ok_and(|parts| !parts.parts().is_empty()) {
-        let net = journal::net_change(store, doc, Query { keep: Keep::Named, known: Some(&at.cut), within: None });
+        let net = journal::net_change(store, doc, Query { keep, known: Some(&at.cut), within: None });
         if let Some(copy) = preview.has_all(&net.anchors()).then(|| preview.clone().with_segment(net).ok()).flatten() {
             return (copy, hidden);
         }

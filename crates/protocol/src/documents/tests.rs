@@ -12,7 +12,7 @@ use crate::repair::{self, readable_changes};
 use crate::reports::Reports;
 use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
 use crate::time::{Time, Wall};
-use driftline_text::{Document, Id, Span, Version};
+use driftline_text::{Document, Edit, Id, Span, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
 
@@ -306,4 +306,44 @@ fn a_crash_undoes_compactions_and_leaves_no_slot_on_no_list() {
     history.restart();
     history.check();
     assert_eq!(history.slots(Kind::Segment), segments);
+}
+
+impl History {
+    /// Misses some edits, and is given a preview of them.
+    fn take_preview(&mut self) {
+        let missed: Version = (0..20).map(|_| self.shore.edit(&mut self.rng).span()).collect();
+        let (level, mut cut) = (self.documents.level(LOG).clone(), self.documents.have().clone());
+        cut.merge(&missed);
+        let at = Checkpoint { index: Index(level.index.0 + 1), cut: Arc::new(cut) };
+        let text = self.shore.copy.clone().thinned(&Version::default(), &at.cut);
+        self.documents.previews.save(&mut self.env.store, LOG, &text, &at, level);
+        self.shore.basis = at.index;
+    }
+}
+
+/// The edits that a preview stands for leave a gap in the journal, which a summary across it knows nothing of.
+#[test]
+fn a_long_journal_shows_on_a_preview_that_came_in_the_middle_of_a_part() {
+    let mut history = History::new();
+    let nothing = history.shore.copy.delete(history.shore.next, 0, 0).unwrap();
+    history.shore.next = nothing.span().end();
+    history.receive(&Change { basis: Index(1), edits: [nothing].into() });
+    history.take_preview();
+    for _ in 0..200 {
+        history.type_on(1);
+        history.documents.views.evict(LOG);
+        history.check();
+    }
+}
+
+/// A withdrawal takes a change that has no place in its copy for garbage.
+#[test]
+fn a_copy_of_a_preview_has_the_markers_of_the_changes_that_it_is_for() {
+    let mut history = History::new();
+    history.take_preview();
+    history.type_on(300);
+    let changes = Vec::from_iter(readable_changes(&mut history.env.store).into_iter().map(|(_, change)| change));
+    let copy = history.documents.fleet_copy_for(&mut history.env, LOG, &changes).unwrap();
+    let mut inserts = changes.iter().flat_map(|change| &change.edits).filter(|it| matches!(it, Edit::Insert { .. }));
+    assert!(inserts.all(|insert| copy.position_of(insert.id()).is_some()));
 }

@@ -35,7 +35,8 @@ impl UnfinishedDeletes {
         let shown = documents.shown_ids(doc);
         let missing = targets.without(&shown);
         if !documents.stranded[doc].provenance.lead.is_empty() {
-            let lacks_anchor = |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(it), .. } if !shown.contains(*it));
+            let lacks_anchor =
+                |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(it), .. } if !shown.contains(*it));
             let unanchored = changes.iter().filter(|it| it.edits.iter().any(lacks_anchor)).map(Change::span).collect();
             env.effects.observe(|| Observation::Unbacked { targets: missing.clone(), unanchored });
         }

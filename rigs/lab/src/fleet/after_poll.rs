@@ -165,9 +165,7 @@ impl Fleet {
                     self.unanchored.merge(&self.machines[peer].host.record.renames.first_ids(unanchored));
                 }
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Observation::Renamed(_)
-                | Observation::WrittenOff { .. }
-                | Observation::MayDiscard { .. } => {}
+                Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();

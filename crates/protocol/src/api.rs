@@ -213,12 +213,10 @@ pub enum Observation {
         /// Of those edits.
         ids: Version,
     },
-    /// Changes that were made on a lead have been issued again before its originals had come.
-    Unbacked {
-        /// What they were to delete, and could not. Another delete will follow if that comes.
+    /// A delete that was made on a lead has been issued again before these targets had come. Another will follow if they do.
+    Postponed {
+        /// Under their current ids.
         targets: Version,
-        /// Those of them that lacked an anchor.
-        unanchored: Version,
     },
     /// It has read that these ids have moved to another stream.
     Renamed(Renaming),

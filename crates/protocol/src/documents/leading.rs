@@ -5,7 +5,7 @@ use super::journal::{self, Sealed};
 use super::lead::{Footing, Lead, StoredLead, UncutNetChange, through, tips};
 use super::manifest::{Keep, Query};
 use super::state::Documents;
-use super::stranded::{self, Fidelity, Provenance};
+use super::stranded::{self, Provenance};
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
@@ -264,14 +264,12 @@ pub fn advance(env: &mut Env, documents: &mut Documents, doc: DocId) {
     }
 }
 
-/// How the document's lead came to be, were it an old copy. Its changes are loose, since what they name may be
-/// missing and yet alive.
+/// How the document's lead came to be, were it an old copy.
 pub fn as_old_copy(documents: &Documents, doc: DocId) -> Provenance {
     let lead = documents.leads.get(doc).expect("it has a lead");
     let (level, mut others) = (level(documents, lead), lead.ids.clone());
     others.merge(&level.cut);
     Provenance {
-        fidelity: Fidelity::Reconstructed,
         left_out: lead.hidden.clone(),
         must_show: true,
         others,
@@ -279,4 +277,9 @@ pub fn as_old_copy(documents: &Documents, doc: DocId) -> Provenance {
         lead: lead.net.ids.clone(),
         ..Provenance::default()
     }
+}
+
+/// Whether the document's old copy was a lead, and some of the originals of that have not come.
+pub fn lacks_originals(documents: &Documents, doc: DocId) -> bool {
+    tips(&documents.stranded[doc].provenance.lead).any(|tip| !documents.holds(doc, tip.into()))
 }

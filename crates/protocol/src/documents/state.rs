@@ -8,7 +8,7 @@ use super::preview::Previews;
 use super::progress::Progress;
 use super::renames::Renames;
 use super::stability::Stability;
-use super::stranded::{Fidelity, Stranded};
+use super::stranded::Stranded;
 use super::streams::Streams;
 use super::view::Views;
 use crate::change::{Change, DocId, Index};
@@ -185,7 +185,7 @@ impl Documents {
 
     /// Whether its old copy, if it has one, can be merged with a shipmate's. Damage leaves too little to go by.
     pub fn can_merge_old_copy(&self, doc: DocId) -> bool {
-        let is_exact = self.stranded.get(doc).is_none_or(|it| it.provenance.fidelity == Fidelity::Exact);
+        let is_exact = self.stranded.get(doc).is_none_or(|it| !it.provenance.is_loose());
         self.is_whole(doc) && is_exact && self.leads.get(doc).is_none()
     }
 

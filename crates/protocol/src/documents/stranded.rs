@@ -72,6 +72,11 @@ pub struct Provenance {
 }
 
 impl Provenance {
+    /// Whether the stranded changes may name, or follow, changes that are missing here and alive elsewhere.
+    pub fn is_loose(&self) -> bool {
+        self.fidelity != Fidelity::Exact || !self.lead.is_empty()
+    }
+
     /// Gives every id in it its new name.
     pub fn rename(&mut self, renaming: &Renaming) {
         let Conflicts { moved, gone } = &mut self.conflicts;

@@ -212,11 +212,16 @@ impl Inspector<'_> {
         catalog.find(doc).is_some_and(|doc| previews.get(doc).is_some() || leads.get(doc).is_some())
     }
 
-    /// The documents that have a lead, or an old copy that was one.
-    pub fn leads(&self) -> Vec<Arc<str>> {
+    /// Whether any document has a lead.
+    pub fn has_leads(&self) -> bool {
+        self.0.replica.documents.leads.iter().next().is_some()
+    }
+
+    /// The documents whose old copies were leads. They may have no stranded change.
+    pub fn former_leads(&self) -> Vec<Arc<str>> {
         let documents = &self.0.replica.documents;
-        let given_up = documents.stranded.docs().filter(|&doc| !documents.stranded[doc].provenance.lead.is_empty());
-        documents.leads.docs().into_iter().chain(given_up).map(|doc| documents.name(doc).clone()).collect()
+        let former = documents.stranded.docs().filter(|&doc| !documents.stranded[doc].provenance.lead.is_empty());
+        former.map(|doc| documents.name(doc).clone()).collect()
     }
 
     /// Never more than this peer knows for sure.

@@ -110,6 +110,7 @@ impl Peer {
 
     /// Gives recovery, cleanup and the council their turn, and does so again as long as that changes the ledger.
     fn advance_fleet(&mut self) {
+        self.review_leads();
         while let Some(ledger) = self.council.ledger() {
             let (now, wall, read) = (self.env.now, self.env.wall, ledger.index());
             let (links, network, alone) = (&self.links, &self.network, self.is_alone());
@@ -167,7 +168,6 @@ impl Peer {
                 break;
             }
         }
-        self.review_leads();
         let standing = self.me().map(|me| me.standing);
         self.replica.maintain(&mut self.env, standing);
         self.spread_events();

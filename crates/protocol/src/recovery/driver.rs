@@ -11,7 +11,7 @@ use super::{merge, rename, strand};
 use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
-use crate::documents::lead::tips;
+use crate::documents::leading;
 use crate::documents::stranded::{Outstanding, ShipmatesCopy};
 use crate::env::Env;
 use crate::ledger::{Claim, Denial, Ledger, Standing};
@@ -145,8 +145,7 @@ impl Recovery {
             // A claim makes the feeds start over, but its documents were fresh a moment ago.
             let was_ready = is_current && self.claims.was_just_claimed(doc);
             // The text of a lead that was given up should not vanish if it is about to come back.
-            let awaits_lead = me.is_member()
-                && !tips(&documents.stranded[doc].provenance.lead).all(|tip| documents.holds(doc, tip.into()));
+            let awaits_lead = me.is_member() && leading::lacks_originals(documents, doc);
             if (ids.is_empty() && !awaits_lead) || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
                 if issued >= STEP_CHANGES {
                     self.resume_at = Some(env.now + PAUSE);

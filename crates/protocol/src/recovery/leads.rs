@@ -2,12 +2,13 @@
 //!
 //! It becomes the document's old copy, and the changes that waited on it are stranded. Usually a neighbour has the
 //! originals and those changes too, and they are let go. Otherwise they are issued again without the lead's text, which
-//! may yet come from a peer that is away. So they are loose, as after damage.
+//! may yet come from a peer that is away. So they are loose, as after damage, and every insert is reported as moved.
 
 use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::lead::{Lead, tips};
 use crate::documents::leading;
+use crate::documents::stranded::Provenance;
 use crate::documents::{Documents, stranded};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
@@ -94,9 +95,11 @@ pub(super) fn give_up_lead(env: &mut Env, documents: &mut Documents, doc: DocId)
     }
     env.counts.bump("lead given up");
     let (copy, provenance) = (documents.leads.copy(&mut env.store, doc), leading::as_old_copy(documents, doc));
+    // A hidden one was never shown, so nothing here rests on it, and its author still has it.
     let mut changes = stranded::changes(&mut env.store, doc);
-    changes.retain(|change| !documents.holds(doc, change.span()));
+    changes.retain(|change| !documents.holds(doc, change.span()) && !provenance.left_out.touches(change.span()));
     let ids: Version = changes.iter().map(Change::span).collect();
+    let provenance = Provenance { seen: ids.clone(), ..provenance };
     documents.leads.remove(&mut env.store, doc);
     documents.stranded.save(env, doc, &copy, &changes, provenance);
     documents.streams.abandon(&ids);

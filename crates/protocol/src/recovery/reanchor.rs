@@ -2,10 +2,10 @@
 
 use super::reconstruct::guess_old_copy;
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, StrandedDoc};
+use crate::documents::{Documents, leading};
 use crate::store::Store;
-use driftline_text::{Carrying, Document, Outcome, Version};
+use driftline_text::{Carrying, Document, Edit, Outcome, Version};
 
 /// Stranded changes, as they were applied to a newer copy.
 #[derive(Default)]
@@ -52,9 +52,12 @@ pub(super) fn reanchor(
         });
     let Some(applied) = applied else { return Reanchored::default() };
     let (reordered, mut applied) = (copy.reordered(&old), applied.into_iter());
+    // The text of a lead may yet come back, on either side of what was typed next to it.
+    let is_in_doubt = leading::lacks_originals(documents, doc);
     let regroup = |change: &Change| {
         let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();
         let has_moved = [&reordered, &provenance.moved].iter().any(|ids| ids.touches(change.span()));
+        let has_moved = has_moved || (is_in_doubt && change.edits.iter().any(|it| matches!(it, Edit::Insert { .. })));
         (Change { basis, edits }, if has_moved { Outcome::Moved } else { Outcome::of_all(&outcomes) })
     };
     Reanchored { changes: changes.into_iter().map(regroup).collect(), reordered }

@@ -59,7 +59,7 @@ pub(super) fn restore_old_copy(env: &mut Env, documents: &mut Documents, doc: Do
 /// The part of `ids` that comes after an id of its stream which this peer knows nothing of. Only damage can leave such a
 /// gap within one document, and the missing change may still be on another peer.
 pub(super) fn after_gaps(documents: &Documents, doc: DocId, ids: &Version) -> Version {
-    if documents.stranded[doc].provenance.fidelity == Fidelity::Exact {
+    if !documents.stranded[doc].provenance.is_loose() {
         return Version::default();
     }
     let mut known = documents.shown_ids(doc);

@@ -8,7 +8,7 @@ use super::unfinished::UnfinishedDeletes;
 use crate::api::{Lost, Observation};
 use crate::change::{Change, DocId, highest_clock};
 use crate::documents::Documents;
-use crate::documents::stranded::{self, Fidelity};
+use crate::documents::stranded;
 use crate::env::{DocEvent, Env};
 use crate::reports::{Losses, Reports, Restored};
 use driftline_text::{Document, Outcome, Version};
@@ -55,7 +55,7 @@ pub(super) fn reissue(
         documents.append(env, doc, &change);
         env.effects.raise(DocEvent::Change(doc, change));
     }
-    if documents.stranded[doc].provenance.fidelity != Fidelity::Exact {
+    if documents.stranded[doc].provenance.is_loose() {
         deletes.note(env, documents, doc, &originals);
     }
 

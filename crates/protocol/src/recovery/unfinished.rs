@@ -32,15 +32,12 @@ impl UnfinishedDeletes {
     pub(super) fn note(&mut self, env: &mut Env, documents: &Documents, doc: DocId, changes: &[Change]) {
         let edits = changes.iter().flat_map(|change| &change.edits);
         let targets: Version = edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
-        let shown = documents.shown_ids(doc);
-        let missing = targets.without(&shown);
-        if !documents.stranded[doc].provenance.lead.is_empty() {
-            let lacks_anchor = |edit: &Edit| matches!(edit, Edit::Insert { anchor: Some(it), .. } if !shown.contains(*it));
-            let unanchored = changes.iter().filter(|it| it.edits.iter().any(lacks_anchor)).map(Change::span).collect();
-            env.effects.observe(|| Observation::Unbacked { targets: missing.clone(), unanchored });
-        }
+        let missing = targets.without(&documents.shown_ids(doc));
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
+            if !documents.stranded[doc].provenance.lead.is_empty() {
+                env.effects.observe(|| Observation::Postponed { targets: missing.clone() });
+            }
             self.0.entry(documents.name(doc).to_string()).or_default().merge(&documents.renames.all_original(missing));
             env.store.save(SLOT, &self.0);
         }

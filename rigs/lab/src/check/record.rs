@@ -252,7 +252,7 @@ impl Record {
                     );
                 }
             }
-            Observation::Unbacked { targets, .. } => self.ever_spoilt.merge(&self.renames.first_ids(targets)),
+            Observation::Postponed { targets } => self.ever_spoilt.merge(&self.renames.first_ids(targets)),
             Observation::MayDiscard { .. } | Observation::Withdrawn { .. } | Observation::Grew { .. } => {}
         }
     }

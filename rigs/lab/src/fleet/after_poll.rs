@@ -96,6 +96,11 @@ impl Fleet {
         for output in outputs.iter().filter(|_| !*is_damaged) {
             let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let taken_back = host.inspect(|inspector| {
+                if inspector.former_leads().contains(doc) {
+                    // Its text goes with the old copy, unless its originals come first.
+                    client.shown.remove(doc);
+                    return None;
+                }
                 let changes = self.changes.get(doc)?.iter().copied();
                 let shown = Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids)));
                 let before = client.shown.insert(doc.clone(), shown.clone())?;
@@ -161,13 +166,9 @@ impl Fleet {
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
-                Observation::Unbacked { unanchored, .. } => {
-                    self.unanchored.merge(&self.machines[peer].host.record.renames.first_ids(unanchored));
-                }
+                Observation::Postponed { .. } => {}
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
-                Observation::Renamed(_)
-                | Observation::WrittenOff { .. }
-                | Observation::MayDiscard { .. } => {}
+                Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }
         }
         self.machines[peer].host.note_epoch();
@@ -196,7 +197,7 @@ impl Fleet {
                     all.find(|&(doc, ids)| cut.touches(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids));
                 let is_being_repaired = |doc| *is_damaged && inspector.health().damaged.contains(doc);
                 // A lead that was given up is an old copy, even if no change was stranded with it.
-                let was_lead = |doc| inspector.leads().contains(doc) && !inspector.is_preview(doc);
+                let was_lead = |doc| inspector.former_leads().contains(doc);
                 unseen
                     .filter(|(doc, _)| inspector.health().stranded == 0 && !is_being_repaired(*doc) && !was_lead(*doc))
                     .map(|(_, ids)| ids)

@@ -130,8 +130,6 @@ pub struct Fleet {
     epochs_read: usize,
     /// The changes that a peer has ceased to show.
     vanished: Version,
-    /// The changes that were made on a lead, and issued again without the anchors that were in it.
-    pub(crate) unanchored: Version,
     pub(crate) versions: versions::Versions,
     /// The ids of every change ever made to each document.
     changes: BTreeMap<Arc<str>, Vec<Span>>,
@@ -195,7 +193,6 @@ impl Fleet {
             polls: 0,
             epochs_read: 0,
             vanished: Version::default(),
-            unanchored: Version::default(),
             versions: versions::Versions::new(&setup.fleet_record),
             changes: setup.fleet_record.founding_edits().map(|(doc, edit)| (doc.clone(), vec![edit.span()])).collect(),
             texts: BTreeMap::new(),

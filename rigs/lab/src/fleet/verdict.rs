@@ -90,7 +90,8 @@ impl Fleet {
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
-                && inspector.leads().is_empty()
+                && !inspector.has_leads()
+                && inspector.former_leads().is_empty()
                 && health.damaged.is_empty()
                 && (health.confirmed || is_left_alone);
             let is_cut = *ledger.newest().cut == *inspector.have() && health.held == ledger.newest().index;

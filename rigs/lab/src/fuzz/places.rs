@@ -83,8 +83,9 @@ impl Places {
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
         moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
-        // Its anchor was in a lead's text, which had gone when it was issued again, even if that has come back since.
-        moved.retain(|report| !fleet.unanchored.touches(report.ids));
+        // An insert that outlives its lead is called moved, since the lead's text may come back on either side of it.
+        let has_lost_a_lead = fleet.counts().contains_key("lead given up");
+        moved.retain(|_| !has_lost_a_lead);
         // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         // Only damage is a reason for that, whatever the peers count.
         let has_patchwork = fleet.peers().any(|peer| fleet.was_damaged(peer))

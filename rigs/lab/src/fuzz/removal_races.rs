@@ -158,7 +158,7 @@ impl<'a> RemovalRaces<'a> {
         }
     }
 
-    /// It leaves out what `docs/limits.md` does: a crew of which only some are admitted, previews, and damage.
+    /// It leaves out what `docs/limits.md` does: a crew of which only some are admitted, previews, leads, and damage.
     fn check_that_they_sync(&mut self, crew: &[usize]) {
         let doc = self.documents.choose(self.rng).expect("not empty");
         let mut typed = Vec::new();
@@ -175,7 +175,9 @@ impl<'a> RemovalRaces<'a> {
         self.fleet.run_for(TIME_TO_SYNC);
         let standing = self.fleet.standing(crew[0], crew[0]);
         let is_due = |&peer: &usize| {
-            let is_whole = self.fleet.inspect(peer, |it| !it.is_preview(doc)) == Some(true);
+            let is_whole =
+                self.fleet.inspect(peer, |it| !it.is_preview(doc) && it.former_leads().iter().all(|it| **it != **doc))
+                    == Some(true);
             is_whole && !self.fleet.was_damaged(peer) && self.fleet.standing(peer, peer) == standing
         };
         if !crew.iter().all(is_due) {

@@ -28,7 +28,7 @@ impl Storm {
         self.fleet.connect(&Vec::from_iter(self.fleet.peers().filter(|peer| !self.adrift.contains(peer))));
         let has_lead = (0..3000).any(|_| {
             self.fleet.run_for(Duration::from_millis(10));
-            others.iter().any(|&peer| self.fleet.inspect(peer, |it| it.leads().is_empty()) == Some(false))
+            others.iter().any(|&peer| self.fleet.inspect(peer, |it| it.has_leads()) == Some(true))
         });
         if !has_lead {
             return false;

@@ -132,13 +132,31 @@ impl Fleet {
         host.ask_reach(self.now);
     }
 
+    fn note_old_copies(&mut self, peer: usize, outputs: &[Output]) {
+        let host = &mut self.machines[peer].host;
+        for output in outputs {
+            let Output::Observation(Observation::Grew { doc }) = output else { continue };
+            let stranded = host.inspect(|inspector| {
+                let fleets = (inspector.health().stranded > 0).then(|| inspector.shown(doc))??;
+                let changes = self.changes.get(doc)?.iter().copied();
+                Some(Version::from_iter(changes.filter(|&ids| inspector.shows(doc, ids) && !fleets.touches(ids))))
+            });
+            host.record.in_old_copies.merge(&stranded.flatten().unwrap_or_default());
+        }
+    }
+
     fn note_texts(&mut self, peer: usize, outputs: &[Output]) {
         use Observation::{Grew, Issued, Withdrawn};
-        for output in outputs {
-            if let Output::Observation(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) = output {
-                let text = self.machines[peer].host.inspect(|inspector| inspector.peek(doc).ok());
-                self.texts.entry(doc.clone()).or_default().extend(text.flatten());
-            }
+        let Machine { host, client, .. } = &mut self.machines[peer];
+        let changed = outputs.iter().filter_map(|output| match output {
+            Output::Observation(Issued { doc, .. } | Grew { doc } | Withdrawn { doc, .. }) => Some(doc),
+            _ => None,
+        });
+        // The last poll before a crash may have saved an old copy, and had no time to tell of it.
+        let is_untold = !client.has_seen_a_poll && host.inspect(|it| it.health().stranded) > Some(0);
+        for doc in changed.chain(self.changes.keys().filter(|_| is_untold)) {
+            let text = host.inspect(|inspector| inspector.peek(doc).ok());
+            self.texts.entry(doc.clone()).or_default().extend(text.flatten());
         }
     }
 
@@ -173,6 +191,7 @@ impl Fleet {
         }
         self.machines[peer].host.note_epoch();
         self.note_missing_documents(peer);
+        self.note_old_copies(peer, outputs);
         self.note_returns(peer);
         self.check_reach(peer, outputs);
         self.check_assurances(peer);

@@ -145,6 +145,15 @@ impl Feed {
         self.theirs.have.insert(span);
     }
 
+    /// The neighbour has sent this change. If that was from its lead, it may lack the earlier ones of the same stream.
+    /// Noting it would pass over those, so then it is sent back after them.
+    pub fn note_heard(&mut self, doc: DocId, span: Span, documents: &Documents) {
+        let is_unknown = |&tip: &Id| tip.stream == span.start.stream && !self.knows(doc, tip);
+        if !(self.owed.contains_key(&doc) && documents.catalog[doc].journal.tips.iter().any(is_unknown)) {
+            self.note_change(span);
+        }
+    }
+
     /// The neighbour has this base, or has been sent it.
     pub fn note_base(&mut self, doc: DocId, at: &Checkpoint, form: Form) {
         if form.is_staged() {

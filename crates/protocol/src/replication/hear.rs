@@ -229,7 +229,7 @@ impl Link {
         if change.clock() > highest_clock(docs.progress.read()) {
             return Err(Garbage);
         }
-        self.feed.iter_mut().for_each(|feed| feed.note_change(change.span()));
+        self.feed.iter_mut().for_each(|feed| feed.note_heard(doc, change.span(), docs));
         if Some(PeerId::author_of(change.span().start.stream)) == self.neighbour {
             self.custody.note_arrival();
         }

@@ -29,3 +29,22 @@ in 50,000. An exhaustive check settles small cases, but each ledger record multi
 
 No flaw in the rules turned up. Writing the model did bring out a duty that they leave unsaid: a claimant must claim
 again if more of its edits have died since its claim, or a delete whose target has just died would be taken for moot.
+
+## Previews and leads
+
+[Both](text-before-markers.md) went into the model before the code. The last bound says how many of them a history may have.
+
+| Peers | Edits | Records | Epochs among them | Previews or leads | States |
+|--:|--:|--:|--:|--:|--:|
+| 2 | 2 | 2 | any | 2 | 244,093 |
+| 2 | 3 | 1 | 0 | 1 | 240,813 |
+| 3 | 3 | 0 | 0 | 1 | 173,229 |
+| 2 | 2 | 3 | any | 1 | 1,668,105 |
+| 2 | 3 | 2 | 0 | 1 | 4,114,983 |
+
+This time it did find two flaws, which are now rules:
+
+- A delete on a lead that is given up was issued again without its target, and the target came later and stayed (`MissingIsNotGone`).
+- Two peers could each have a preview made from the other's, so that nobody could send the markers (`PreviewsFromWhole`).
+
+The model lets a peer acknowledge what it has only in a lead, and every promise holds. The code does not go that far.

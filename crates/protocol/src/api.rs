@@ -213,9 +213,11 @@ pub enum Observation {
         /// Of those edits.
         ids: Version,
     },
-    /// A delete that was made on a lead has been issued again before these targets had come. Another will follow if they do.
-    Postponed {
-        /// Under their current ids.
+    /// Changes that were made on a lead have been issued again without it.
+    Unbacked {
+        /// Of those changes.
+        ids: Version,
+        /// What they delete that had not come, under its current ids. Another delete will follow if it does.
         targets: Version,
     },
     /// It has read that these ids have moved to another stream.

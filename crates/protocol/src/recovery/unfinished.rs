@@ -32,11 +32,12 @@ impl UnfinishedDeletes {
         let edits = changes.iter().flat_map(|change| &change.edits);
         let targets: Version = edits.filter(|edit| matches!(edit, Edit::Delete { .. })).flat_map(Edit::names).collect();
         let missing = targets.without(&documents.shown_ids(doc));
+        if !documents.stranded[doc].provenance.lead.is_empty() {
+            let ids = || changes.iter().map(Change::span).collect();
+            env.effects.observe(|| Observation::Unbacked { ids: ids(), targets: missing.clone() });
+        }
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
-            if !documents.stranded[doc].provenance.lead.is_empty() {
-                env.effects.observe(|| Observation::Postponed { targets: missing.clone() });
-            }
             self.0.entry(documents.name(doc).to_string()).or_default().merge(&documents.renames.all_original(missing));
             env.store.save(SLOT, &self.0);
         }

@@ -98,8 +98,10 @@ pub struct Record {
     pub(super) returns: Vec<Return>,
     /// The edits that it is known to have shown and then withdrawn, on its present disk.
     pub withdrawn: Version,
+    /// The edits that it has issued again without the lead that they were made on.
+    pub unbacked: Version,
     pub(super) damage: Damage,
-    /// What damage has spoilt on any of its disks.
+    /// What damage has spoilt on any of its disks, and what it has deleted on a lead that was then given up.
     pub(super) ever_spoilt: Version,
     /// The part of that from before it lost a disk or a commit, and with it any note of deletes that it was to finish.
     pub(super) forgotten_targets: Version,
@@ -140,6 +142,7 @@ impl Record {
             returns: Vec::new(),
             withdrawn: Version::default(),
             damage: Damage::default(),
+            unbacked: Version::default(),
             ever_spoilt: Version::default(),
             forgotten_targets: Version::default(),
             renames: Renames::default(),
@@ -255,7 +258,11 @@ impl Record {
                     );
                 }
             }
-            Observation::Postponed { targets } => self.ever_spoilt.merge(&self.renames.first_ids(targets)),
+            Observation::Unbacked { ids, targets } => {
+                self.unbacked.merge(ids);
+                self.unbacked.merge(&self.renames.first_ids(ids));
+                self.ever_spoilt.merge(&self.renames.first_ids(targets));
+            }
             Observation::MayDiscard { .. } | Observation::Withdrawn { .. } | Observation::Grew { .. } => {}
         }
     }

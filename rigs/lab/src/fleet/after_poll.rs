@@ -184,7 +184,7 @@ impl Fleet {
                     let gone = self.machines[peer].host.inspect(gone).filter(|_| !is_excused);
                     self.vanished.merge(&gone.unwrap_or_default());
                 }
-                Observation::Postponed { .. } => {}
+                Observation::Unbacked { .. } => {}
                 Observation::Acknowledged { checkpoint, cut } => acknowledged = Some((checkpoint, cut)),
                 Observation::Renamed(_) | Observation::WrittenOff { .. } | Observation::MayDiscard { .. } => {}
             }

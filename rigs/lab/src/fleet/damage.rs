@@ -152,6 +152,11 @@ impl Fleet {
         self.machines[peer].host.disk.damage(Harm::FlipBit, Region::Slot(Kind::Base.slot(number)), &mut self.rng);
     }
 
+    /// Whether some peer has issued this change again without the lead that it was made on.
+    pub fn has_outlived_a_lead(&self, ids: Span) -> bool {
+        self.machines.iter().any(|machine| machine.host.record.unbacked.touches(ids))
+    }
+
     pub fn was_damaged(&self, peer: usize) -> bool {
         self.machines[peer].is_damaged
     }

@@ -84,8 +84,7 @@ impl Places {
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));
         moved.retain(|report| !fleet.versions.has_lost_an_anchor(&report.doc, report.ids));
         // An insert that outlives its lead is called moved, since the lead's text may come back on either side of it.
-        let has_lost_a_lead = fleet.counts().contains_key("lead given up");
-        moved.retain(|_| !has_lost_a_lead);
+        moved.retain(|report| !fleet.has_outlived_a_lead(report.ids));
         // Then an edit may have been placed by its anchor alone, and nothing is known of its right neighbour.
         // Only damage is a reason for that, whatever the peers count.
         let has_patchwork = fleet.peers().any(|peer| fleet.was_damaged(peer))

@@ -1,0 +1,45 @@
+# Text before markers
+
+## The problem
+
+Three waits had one cause: a peer could do nothing with a text until it had all that had ever been typed into it.
+
+- A part of the fleet that had no council came back with every keystroke, since a net change needed a checkpoint.
+- A returning ship saw the text in seconds, by previews, but acknowledged only after fetching days of markers, which were then purged.
+- If its link dropped in between, an edit that named a missing marker stayed hidden, so shipmates stopped seeing each other.
+
+## Edits that no cut has
+
+| Option | Why not |
+|---|---|
+| The net change is an entry of the journal, and counts as its edits | A vote needs exact ids: about 78,000 ranges in `heal.toml`, since streams cross documents. A cut can split the entry, and its rest may die. Each dead edit is owed a report, which takes its original. |
+| Each side makes checkpoints of its own | Two histories of cuts, to be merged. It gives up the one ledger that the invariant rests on. |
+| Only code the originals better | They take only a few bytes each already. Their number is the trouble. |
+| **Show the net change beside the journal, and count on none of it** | Chosen: [leads](../docs/protocol.md#leads). |
+
+No rule of safety changes, and a peer may refuse or drop a lead at any time. The price is that a lead saves time and no bytes, as the originals
+still follow, and that cleanup waits for them. Giving one up is the path that a damaged disk takes already: an old copy, and loose changes.
+
+## Acknowledging on a preview
+
+The plan was to remove previews, and let thin net changes be the base. They stayed, since a base that has every marker is what lets any late edit
+be placed without asking anyone. What changed is that a preview counts. An acknowledgement promises only that no new edit names a marker of that
+checkpoint, and a preview has none of them. Purging still waits for the base.
+
+Three exceptions: while a preview hides a change, which may be a delete; just after an admission, as reports are read from markers; and past a write-off.
+
+Sending a base one segment at a time made background jobs needless, and they are gone.
+
+## Wrong guesses
+
+- **"Whoever has a stream's last change to a document has its earlier ones."** Feeds skip by that. But a peer passes on what waits on its lead,
+  and has not got what came before. Its neighbour then never sent that, and said that the checkpoint was held (`Feed::note_heard`).
+- **One net change will do for a whole part.** Its sites come back at once, each with a slightly different end. So a net change leaves out its last 300 changes.
+- **Chance would cut a link between a lead and its originals.** It hardly ever did. The fuzzer has a move for that, and most faults came from it.
+- **A lead can go as soon as its originals stop.** That is when a ship's link has dropped, and the text would vanish before its readers' eyes.
+
+## What is left
+
+- A lead is not written to the base, so the originals cross every link once.
+- Shipmates do not merge old copies that were leads.
+- Staged chains outlast a link, but not a restart.

@@ -5,7 +5,7 @@
 use super::journal::{self, Block};
 use super::leading;
 use super::manifest::{Keep, Query};
-use super::state::{Documents, Visible};
+use super::state::{Arrival, Documents, Visible};
 use super::streams::Fate;
 use crate::api::{Observation, Rejection, Revision};
 use crate::change::{Change, DocId, Index, highest_clock};
@@ -22,17 +22,6 @@ const MAX_INSERTED_BYTES: usize = 8 << 20;
 const MAX_TEXT_BYTES: usize = 512 << 20;
 /// Larger buffers are not kept for the next change.
 const KEPT_BUFFER_BYTES: usize = 4096;
-
-/// What became of a neighbour's change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Arrival {
-    /// It is journalled and shown.
-    New,
-    /// It was held already.
-    Duplicate,
-    /// Its basis is older than stable and no cut has it, so it may name a purged marker. It is dropped.
-    Dead,
-}
 
 /// A change that was just made here, and is in the view.
 pub struct Authored {

@@ -1,10 +1,9 @@
 //! The life of a [lead](super::lead): making its net change, taking one, putting changes on it, and letting it go.
 
-use super::changes::Arrival;
 use super::journal::{self, Sealed};
 use super::lead::{Footing, Lead, StoredLead, UncutNetChange, through, tips};
 use super::manifest::{Keep, Query};
-use super::state::Documents;
+use super::state::{Arrival, Documents};
 use super::stranded::{self, Provenance};
 use crate::change::{Change, DocId, Index, highest_clock};
 use crate::env::{DocEvent, Env};

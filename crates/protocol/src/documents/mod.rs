@@ -54,11 +54,10 @@ mod view;
 
 pub use base::BaseWriter;
 pub use catalog::{BaseInfo, Condition, DOCUMENT_SLOTS, Fetch, Measurement, Metadata, StoredMetadata};
-pub use changes::Arrival;
 pub use copies::bearing_on;
 pub use history::Shift;
 pub use manifest::Keep;
 pub use progress::Progress;
 pub use segments::{Compacted, Segments, StagedSegment, StoredSegment, WholeRoot};
-pub use state::{Documents, Visible};
+pub use state::{Arrival, Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

@@ -65,6 +65,17 @@ pub struct Documents {
     pub(super) buffers: [Vec<u8>; 2],
 }
 
+/// What became of a neighbour's change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It is journalled and shown.
+    New,
+    /// It was held already.
+    Duplicate,
+    /// Its basis is older than stable and no cut has it, so it may name a purged marker. It is dropped.
+    Dead,
+}
+
 impl Documents {
     /// Knows its checkpoints, and no document yet: [`repair::load`](crate::repair::load) reads those.
     pub fn open(store: &mut Store, me: Option<PeerId>, view_budget_bytes: usize) -> Documents {

@@ -28,6 +28,18 @@ In seed 4128983593 (at `3cc427f`) a ship lost a passage from which it had delete
 finish all those deletes in one change, which was beyond the fuzzer's shrunken limit, and then forgot them all the same. Now each stretch is a change
 of its own, halved until it fits, and targets are forgotten only once they are deleted.
 
+## A subscription that overtook its own past
+
+A feed takes it that its neighbour holds whatever that has sent, and a new subscription corrects this after a withdrawal. Once links had a second
+channel, the subscription could overtake bulk. The withdrawn changes then arrived after it, and counted as held again. So one that lived on was never sent back, though
+what was typed after it was. A biased seed showed it first, and then five of 283,500 ordinary ones at `1021a3f`, as wrong texts and a lost edit.
+
+| Option | |
+|---|---|
+| The subscription waits for the bulk | It would hold up open documents, for minutes behind a large base. |
+| Bulk never counts as held | All of it would be sent back. |
+| **The subscription disowns it** | Chosen. The receiver ignores the old feed, as it does after a claim. That wastes what was in transit, and only at a withdrawal. |
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old
@@ -37,3 +49,8 @@ disks, removals, retirements and thin links.
 |---|---|---|
 | A retired peer reported an edit twice, once under ids that no client knows. | A lost commit had put its ledger back to before a renaming, and a later commit had the change under its new ids. | Reports get their first ids when they are read. |
 | A peer "lost" a revoked author's edit in silence. | The checker's fault. The store's head was damaged under a running peer, which wrote a new one and lost nothing. | A peer answers again for whatever it withdraws. |
+
+The bias gained less than we had hoped: four failures in about 137,000 seeds, which is near the ordinary rate.
+
+**Still open.** One of those four has no script. A peer had handed back the text of a nameless document, and later ran on with its head damaged, and was said to have lost an edit
+in silence. We suspect that `Record::lose_earlier_losses` demands a newer report although the first has survived, but have not shown it.

@@ -8,10 +8,9 @@ use super::event::LinkId;
 use super::gauge::Gauge;
 use super::handshake::{Handshake, LONGEST_ROUND_TRIP};
 use super::lag::LONGEST_LAG;
-use super::load::LoadMeter;
 use super::neighbours::{Neighbours, Role};
 use super::offer::{Lineage, Offer, Tree};
-use super::overlay::{Advice, Discovery, Listener, News, Offers, Surveyor};
+use super::overlay::{Advice, Discovery, Listener, News, Offers};
 use super::session::{Garbled, ReadAccess};
 use super::wire::{Control, EarlyJoin, Welcome};
 use crate::config::Config;
@@ -54,8 +53,6 @@ pub struct Upkeep {
     discovery: Discovery,
     crew: Crew,
     pub gauge: Gauge,
-    /// While this peer is the root of a tree of several sites.
-    pub watch: Option<(LoadMeter, Surveyor)>,
     rng: SmallRng,
 }
 
@@ -68,7 +65,6 @@ impl Upkeep {
             discovery: Discovery::new(now, &mut rng),
             crew: Crew::default(),
             gauge: Gauge::new(now),
-            watch: None,
             rng,
         }
     }
@@ -118,10 +114,11 @@ impl Upkeep {
                     if welcome.as_ref().is_some_and(is_early) && neighbours.place().is_orphaned() {
                         self.join(now, neighbours, Role::Parent, (from, offer.clone(), rtt));
                     }
-                    if let Some(gateway) = neighbours.topology.gateway_above(&offer.lineage.path).map(|it| it.key)
-                        && neighbours.links.by_key(&gateway).is_none()
+                    if let Some(key) = offer.referral.and_then(|id| Some(neighbours.topology.member_by_id(id)?.key))
+                        && neighbours.links.by_key(&key).is_none()
+                        && !self.offers.has_heard(now, &from)
                     {
-                        solicit(now, neighbours, gateway, None);
+                        solicit(now, neighbours, key, None);
                     }
                     if !self.crew.has(&from) || offer.epoch > neighbours.topology.epoch() {
                         self.offers.hear(now, from, offer, rtt, lag);
@@ -179,13 +176,17 @@ impl Upkeep {
         {
             let path = if caller.is_some() { place.lineage().path.clone() } else { Vec::new() };
             let tree = Tree { lacks_majority: ours.lacks_majority || !is_member, ..ours };
+            let is_full = neighbours.is_full_for(&from);
             let offer = Offer {
                 lineage: Lineage { tree, has_quorum: is_member && place.lineage().has_quorum, path },
                 epoch: neighbours.topology.epoch(),
                 is_settled: neighbours.branch.is_settled(now, &neighbours.topology),
                 is_behind: neighbours.is_behind,
                 lag: neighbours.own_lag(),
-                is_full: neighbours.is_full_for(&from),
+                is_full,
+                referral: caller
+                    .filter(|it| is_full && !neighbours.topology.is_mate(it))
+                    .and_then(|it| neighbours.referral(it.id)),
                 mates_served: place.is_gateway().then(|| place.mates_served()),
             };
             let your_last = self.handshake.twins.last_start_of(&from);
@@ -297,24 +298,6 @@ impl Upkeep {
         }
         neighbours.note_reshaped();
         Ok(())
-    }
-
-    /// Call it in every poll. It needs no timer, since a root that hears nothing has nobody to tell.
-    pub fn survey(&mut self, now: Time, neighbours: &mut Neighbours) {
-        if neighbours.branch.has_ancestors() || !neighbours.branch.spans_sites() || neighbours.topology.me().is_none() {
-            self.watch = None;
-            return;
-        }
-        let (meter, surveyor) =
-            self.watch.get_or_insert_with(|| (LoadMeter::default(), Surveyor::new(now, neighbours.topology.survey())));
-        if surveyor.is_due(now) {
-            let bytes = meter.take_bytes(&neighbours.links);
-            let survey = surveyor.sample(now, bytes, &neighbours.topology, &neighbours.branch);
-            if survey.away != neighbours.topology.survey().away {
-                neighbours.counts.bump("relays chosen again");
-            }
-            neighbours.follow_survey(&survey);
-        }
     }
 
     /// Call it at [`Neighbours::upkeep_at`].

@@ -3,6 +3,7 @@
 //! The ledger goes first: no change is sent until the neighbour has read as far as this peer, so both have withdrawn the
 //! same dead edits. A change that the link has no room for is not queued. Its document becomes owed instead.
 
+use super::access::DocAccess;
 use super::context::LinkContext;
 use super::feed::{Feed, FeedContext};
 use super::freshness::Freshness;
@@ -21,11 +22,15 @@ use crate::network::{Channel, Network};
 use crate::store;
 use crate::time::Time;
 use driftline_rules::Rule;
+use driftline_text::Version;
 use std::collections::BTreeMap;
 
 /// Unpacked, with room for a few sentences. Towards the root, nobody says what is open, and such a change is taken to be
 /// typing that someone is waiting for.
 const TYPED_BYTES: u64 = 1024;
+
+/// A run of no more ids than this is hardly worth naming.
+const SCRAP_IDS: u64 = 2;
 
 impl Link {
     /// Tells the neighbour what has happened to the documents, or notes that it is owed.
@@ -46,10 +51,13 @@ impl Link {
                 feed.owe(*doc, level, &self.wanted);
                 feed.unpark();
             }),
-            DocEvent::Wanted(doc) => self.tell_wanted(*doc, Wish::Wanted, cx),
-            DocEvent::Unwanted(doc) => self.tell_wanted(*doc, Wish::Unwanted, cx),
+            DocEvent::Wanted(doc) => self.note_wish(*doc, Wish::Wanted),
+            DocEvent::Unwanted(doc) => self.note_wish(*doc, Wish::Unwanted),
             DocEvent::Hiding(doc) => self.tell_hiding(*doc, cx),
-            DocEvent::Retracted => self.start_over(),
+            DocEvent::Retracted => {
+                self.has_retracted = true;
+                self.start_over();
+            }
         }
     }
 
@@ -68,7 +76,7 @@ impl Link {
             // Were it to follow its document's bulk, so would the next, for as long as anyone types.
             false
         } else {
-            batched < full || batched < self.batcher.capacity(cx.network) + if is_wanted { full } else { 0 }
+            batched < full || batched < self.batcher.live_capacity(cx.network) + if is_wanted { full } else { 0 }
         };
         let flows = has_room && self.may_feed(cx);
         let Some(feed) = &mut self.feed else { return };
@@ -147,17 +155,29 @@ impl Link {
         self.their_read = Some(ledger.index());
     }
 
+    /// After an outage these come first, and say only how things stand now.
+    fn tell_wishes(&mut self, cx: &mut LinkContext) {
+        while !self.untold_wishes.is_empty()
+            && cx.network.is_alive(self.id())
+            && let Some(doc) = self.untold_wishes.pop_first()
+        {
+            let wish = if self.wanted.contains(&doc) { Wish::Wanted } else { Wish::Unwanted };
+            self.send(&Message::Want { doc: &cx.docs.name(doc).clone(), wish }, cx);
+        }
+    }
+
     /// Says whatever is due. Returns when to call again, if nothing happens before.
     pub fn speak(&mut self, ledger: &Ledger, upstream: Option<&Freshness>, cx: &mut LinkContext) -> Time {
         self.batcher.follow_rate(cx.network);
         self.batcher.follow_delivery(cx.now, cx.network);
+        self.tell_wishes(cx);
         self.tell_ledger(ledger, cx);
         let mut ask_at = Time::NEVER;
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
         }
         self.tell_leads(cx);
-        if self.batcher.batch_due() <= cx.now && self.batcher.has_room(Channel::Live, cx.network) {
+        if self.batcher.batch_due(cx.network) <= cx.now && self.batcher.has_room(Channel::Live, cx.network) {
             self.batcher.send_batch(cx.now, cx.network);
         }
         let (mut deadline, mut lane) = (self.tell_custody(cx).min(ask_at), None);
@@ -193,7 +213,7 @@ impl Link {
 
     /// When there is more to send, and room for it. If room is all that is lacking, the network says when.
     fn next_sending(&self, lane: Option<TransferLane>, cx: &mut LinkContext) -> Time {
-        let batch_due = self.batcher.batch_due();
+        let batch_due = self.batcher.batch_due(cx.network);
         let channel = match lane {
             _ if batch_due <= cx.now => Channel::Live,
             Some(lane) => self.batcher.channel_of(lane),
@@ -227,7 +247,6 @@ impl Link {
     }
 
     fn subscribe(&mut self, cx: &mut LinkContext) {
-        self.custody.subscribed(self.neighbour, cx.docs.have());
         self.intake.serial += 1;
         self.intake.stage = Stage::Asked;
         let held = cx.docs.progress.held().clone();
@@ -244,14 +263,17 @@ impl Link {
     }
 
     fn send_subscription(&mut self, held: Held, cx: &mut LinkContext) {
+        let have = self.have_to_name(&mut cx.docs);
+        self.custody.subscribed(self.neighbour, &have);
         let docs = &cx.docs;
         let lost = docs.catalog.iter().filter(|(_, meta)| meta.is_damaged() || meta.fetch == Fetch::WholeBase);
         let subscription = Subscription {
             serial: self.intake.serial,
             read: docs.progress.read(),
             stable: docs.stability.stable(),
+            disowns_bulk: std::mem::take(&mut self.has_retracted) && self.batcher.has_any_in_transit(),
             held,
-            have: encode_version(docs.have(), &docs.progress.held().cut),
+            have: encode_version(&have, &docs.progress.held().cut),
             levels: self
                 .by_checkpoint(docs, |it, doc| Some(it.level(doc)).filter(|at| at.index != it.progress.held().index)),
             previews: self.by_checkpoint(docs, |documents, doc| documents.previews.at(doc)),
@@ -260,6 +282,18 @@ impl Link {
             staged: docs.staged_chains(),
         };
         self.send(&Message::Subscribe(subscription), cx);
+    }
+
+    /// What this peer holds, or less. One that has kept up only with its open documents holds thousands of single
+    /// keystrokes. To name each takes more of its thin uplink than to be sent it again takes of its downlink.
+    fn have_to_name(&self, docs: &mut DocAccess) -> Version {
+        if !self.upward || self.local || docs.have().holes() <= docs.thresholds().subscription_holes {
+            return docs.have().clone();
+        }
+        docs.counts().bump("scraps left out of a subscription");
+        let mut have = Version::from_iter(docs.have().spans().filter(|ids| ids.len > SCRAP_IDS));
+        have.merge(&docs.progress.held().cut);
+        have
     }
 
     fn by_checkpoint(

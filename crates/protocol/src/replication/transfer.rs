@@ -131,6 +131,9 @@ impl Feed {
                 }
             }
         }
+        if looked_at > 0 && self.next_lane(turn.batcher).is_none() {
+            turn.batcher.finish_bulk();
+        }
         if turn.batcher.batch_bytes() > batched {
             turn.batcher.send_batch(turn.cx.now, turn.cx.network);
         }
@@ -140,9 +143,10 @@ impl Feed {
     pub fn next_lane(&self, batcher: &Batcher) -> Option<TransferLane> {
         let [wanted, ordinary] = &self.transfers;
         // Markers can take minutes, so a document that falls behind meanwhile passes them in the other lane.
-        let only_markers = ordinary
-            .as_ref()
-            .is_some_and(|it| self.theirs.previews.contains_key(&it.doc) || self.leads.is_shown(it.doc));
+        let only_markers = ordinary.as_ref().is_some_and(|transfer| {
+            (matches!(transfer.payload, Payload::Base { .. }) && !self.owed.contains_key(&transfer.doc))
+                || self.leads.is_shown(transfer.doc)
+        });
         if wanted.is_some()
             || self.wanted_queue.iter().any(|&doc| !batcher.low_priority.is_in_transit(doc))
             || (only_markers && !self.queue.is_empty())

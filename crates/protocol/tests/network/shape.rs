@@ -102,6 +102,38 @@ fn the_loss_of_every_hub_or_of_most_relays_is_mended_in_seconds() {
 }
 
 #[test]
+fn the_loss_of_a_few_sites_that_carried_everyone_overloads_none_of_the_rest() {
+    let [town, station] = [690, 176].map(|kbit| Site::new(kbit, 700, 0.005).of(1));
+    let mut fleet = settled(&[vec![town; 2], vec![station; 24]].concat(), Load::Stream(60));
+    assert_eq!(depth(&fleet), 1);
+    fleet.kill(0..2);
+    fleet.run_until(secs(8), Fleet::is_one_tree);
+    assert!(most_children(&fleet) <= 15);
+}
+
+#[test]
+fn the_smaller_part_of_a_split_fleet_gathers_in_seconds() {
+    let mut fleet = settled(&[STATION.of(1); 60], LIGHT);
+    let part = Vec::from_iter((0..60).filter(|site| site % 3 == 2));
+    fleet.fabric.partition(&part, None, false);
+    fleet.run_until(secs(20), |fleet| part.iter().all(|&peer| fleet.root(peer) == fleet.root(part[0])));
+}
+
+#[test]
+fn a_branch_that_was_cut_off_goes_by_the_fleets_survey_again() {
+    let mut fleet = settled(&[STATION.of(1); 30], LIGHT);
+    let branch = Vec::from_iter((0..30).filter(|&site| site == 3 || fleet.parent(site) == Some(3)));
+    let rest = Vec::from_iter((0..30).filter(|site| !branch.contains(site)));
+    let partition = fleet.fabric.partition(&branch, Some(&rest), false);
+    // Long enough for the branch to make a survey of its own, and too short for the fleet to.
+    fleet.run(secs(40));
+    fleet.fabric.heal(partition);
+    fleet.run(secs(10));
+    assert_eq!(fleet.parent(3), Some(0));
+    fleet.node(3).network.check_invariants();
+}
+
+#[test]
 fn hubs_that_come_back_are_found_at_once_and_used_soon() {
     let mut fleet = settled(&[vec![BASE.of(1); 2], vec![STATION.of(1); 40]].concat(), PEAK);
     (0..2).for_each(|hub| fleet.fabric.cut(hub));

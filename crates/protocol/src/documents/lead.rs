@@ -110,6 +110,8 @@ impl Lead {
 pub struct Leads {
     docs: BTreeMap<DocId, Lead>,
     serial: u32,
+    /// The edits of the leads that have stalled since the start. Neighbours would otherwise hand those back and forth for ever.
+    pub stalled: BTreeMap<DocId, Version>,
 }
 
 impl Leads {

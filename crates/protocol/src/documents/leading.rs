@@ -110,7 +110,8 @@ pub fn take(env: &mut Env, documents: &mut Documents, doc: DocId, net: UncutNetC
     let fits = documents.shown(doc).index >= net.footing.level
         && tips(&net.footing.ids).all(|tip| documents.holds(doc, tip.into()))
         && net.ids.spans().all(|span| !documents.holds(doc, span.start.into()));
-    (is_alive && fits && !net.ids.is_empty() && may_lead(documents, doc)).then_some(())?;
+    let has_stalled = documents.leads.stalled.get(&doc).is_some_and(|ids| ids.overlaps(&net.ids));
+    (is_alive && fits && !has_stalled && !net.ids.is_empty() && may_lead(documents, doc)).then_some(())?;
     Segment::unpacked_bytes(&net.bytes).ok().filter(|&it| it <= env.thresholds.limits.unpacked_delta_bytes)?;
     let segment = Segment::from_bytes(&net.bytes).ok()?;
     // Its authors may go on typing at anything that they saw before the fleet split.

@@ -82,6 +82,8 @@ pub fn give_up_stalled_leads(
         lead.justified_at = if has_reason { env.now } else { lead.justified_at.max(progress_at) };
         if env.now - lead.justified_at >= short || env.now - progress_at >= long {
             env.counts.bump("lead stalled");
+            let ids = lead.net.ids.clone();
+            documents.leads.stalled.entry(doc).or_default().merge(&ids);
             give_up_lead(env, documents, doc);
         }
     }

@@ -189,6 +189,18 @@ fn a_lead_whose_originals_are_destroyed_is_given_up_and_what_was_typed_on_it_is_
 }
 
 #[test]
+fn a_lead_that_has_stalled_is_not_handed_back_and_forth() {
+    let mut fleet = after_a_short_contact();
+    // A start begins the wait afresh, so the others give up first.
+    fleet.run_for(5 * MINUTE);
+    fleet.crash(CAMP, Crash::Kill);
+    fleet.start(CAMP);
+    fleet.run_for(30 * MINUTE);
+    assert!((0..3).all(|peer| !is_preview(&mut fleet, peer) && fleet.text(peer) == "ice"));
+    assert_all_read(fleet, "ice floe", 0);
+}
+
+#[test]
 fn a_chain_of_parts_goes_on_where_its_link_dropped() {
     let mut fleet = fleet("ice");
     // Cleanup goes as far as the camp's second absence, so the station's root is no base by itself.

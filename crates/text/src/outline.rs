@@ -70,51 +70,18 @@ impl Outline {
 impl Document {
     /// Its pieces are as long as they can be, and their deletes are sorted.
     pub(crate) fn outline(&self) -> Outline {
-        let (extra_targets, mut pieces) = (self.extra_targets(), Pieces::default());
-        self.sequence.for_each_run(|run| self.for_each_piece_of(run, &extra_targets, |piece| pieces.push(piece)));
-        self.outline_of(pieces)
+        let (extra_targets, mut pieces) = (extra_targets(&self.extra_deletes), Pieces::default());
+        self.sequence.for_each_run(|run| for_each_piece_of(self, run, &extra_targets, |piece| pieces.push(piece)));
+        outline_of(self, pieces)
     }
 
     /// The same, without ever holding both in full.
     pub(crate) fn into_outline(mut self) -> Outline {
-        let (extra_targets, mut outline) = (self.extra_targets(), self.outline_of(Pieces::default()));
+        let (extra_targets, mut outline) = (extra_targets(&self.extra_deletes), outline_of(&self, Pieces::default()));
         for run in self.sequence.drain_runs() {
-            self.for_each_piece_of(&run, &extra_targets, |piece| outline.pieces.push(piece));
+            for_each_piece_of(&self, &run, &extra_targets, |piece| outline.pieces.push(piece));
         }
         outline
-    }
-
-    /// `pieces` must have the same live text.
-    pub(crate) fn outline_of(&self, pieces: Pieces) -> Outline {
-        let frontier = self.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
-        let Document { clock, floor, purged, dropped, .. } = *self;
-        let (text, frontier) = (self.text(), frontier.collect());
-        Outline { pieces, text, frontier, clock, floor, purged, thin: self.is_thin(), dropped }
-    }
-
-    /// Cuts a run where its deletes differ. Some pieces may be empty.
-    #[inline]
-    pub(crate) fn for_each_piece_of(&self, run: &Run, extra_targets: &ExtraTargets, mut visit: impl FnMut(Piece)) {
-        let streams = &self.sequence.streams;
-        let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
-        let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
-        if !run.is_live() {
-            let first = extra_targets.partition_point(|(span, _)| span.end() <= rest.span.start);
-            let end = rest.span.end();
-            for (span, more) in extra_targets[first..].iter().take_while(|(span, _)| span.start < end) {
-                visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
-                let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
-                piece.deletes.extend_from_slice(more);
-                piece.deletes.sort_unstable();
-                piece.deletes.dedup();
-                visit(piece);
-            }
-        }
-        visit(rest);
-    }
-
-    pub(crate) fn extra_targets(&self) -> ExtraTargets {
-        extra_targets(&self.extra_deletes)
     }
 
     /// The ids of the visible text, from left to right.
@@ -125,6 +92,35 @@ impl Document {
         });
         spans
     }
+}
+
+/// `pieces` must have the same live text.
+fn outline_of(document: &Document, pieces: Pieces) -> Outline {
+    let frontier = document.sequence.streams.iter().map(|stream| Id { stream: stream.id, counter: stream.next });
+    let Document { clock, floor, purged, dropped, .. } = *document;
+    let (text, frontier) = (document.text(), frontier.collect());
+    Outline { pieces, text, frontier, clock, floor, purged, thin: document.is_thin(), dropped }
+}
+
+/// Cuts a run where its deletes differ. Some pieces may be empty.
+#[inline]
+fn for_each_piece_of(document: &Document, run: &Run, extra_targets: &ExtraTargets, mut visit: impl FnMut(Piece)) {
+    let streams = &document.sequence.streams;
+    let deletes = (!run.is_live()).then(|| streams.id(run.deleted_by)).into_iter().collect();
+    let mut rest = Piece { span: Span { start: streams.id(run.name), len: run.len }, key: run.key, deletes };
+    if !run.is_live() {
+        let first = extra_targets.partition_point(|(span, _)| span.end() <= rest.span.start);
+        let end = rest.span.end();
+        for (span, more) in extra_targets[first..].iter().take_while(|(span, _)| span.start < end) {
+            visit(rest.take(span.start.counter.saturating_sub(rest.span.start.counter)));
+            let mut piece = rest.take(rest.span.len.min(span.end().counter - rest.span.start.counter));
+            piece.deletes.extend_from_slice(more);
+            piece.deletes.sort_unstable();
+            piece.deletes.dedup();
+            visit(piece);
+        }
+    }
+    visit(rest);
 }
 
 fn extra_targets(extra_deletes: &[ExtraDelete]) -> ExtraTargets {

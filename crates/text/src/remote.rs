@@ -30,22 +30,6 @@ impl Document {
         integrate(self, edit, true, splices)
     }
 
-    #[inline]
-    fn check_target(&mut self, target: Span) -> Result<(), Error> {
-        let mut found = 0;
-        while found < target.len {
-            let id = target.start.plus(found);
-            let place = self.find(id).ok_or(Error::UnknownTarget(id))?;
-            found += self.sequence.rest(place).len;
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn find(&mut self, id: Id) -> Option<Place> {
-        self.sequence.find(self.sequence.streams.name(id)?)
-    }
-
     /// Visits the parts of `span` that the document has, each within one run.
     #[inline]
     pub(crate) fn for_each_present(&mut self, span: Span, mut visit: impl FnMut(&mut Document, Place, Run)) {
@@ -98,7 +82,7 @@ fn integrate_insert(
     }
     let mut gap = Place::START;
     if let Some(anchor) = anchor {
-        let place = document.find(anchor).ok_or(Error::UnknownAnchor(anchor))?;
+        let place = find(document, anchor).ok_or(Error::UnknownAnchor(anchor))?;
         if document.is_thin() && document.position_of(anchor).is_none() {
             return Err(Error::UnknownAnchor(anchor));
         }
@@ -125,7 +109,7 @@ fn integrate_delete(
 ) -> Result<(), Error> {
     let slot = document.check_room(id, 1, 0)?;
     if !skips_missing {
-        targets.iter().try_for_each(|&target| document.check_target(target))?;
+        targets.iter().try_for_each(|&target| check_target(document, target))?;
     }
     let delete = run::name(document.sequence.streams.advance(slot, id.stream, id.counter + 1), id.counter);
     let first_splice = splices.as_ref().map_or(0, |splices| splices.len());
@@ -150,4 +134,20 @@ fn integrate_delete(
         });
     }
     Ok(())
+}
+
+#[inline]
+fn check_target(document: &mut Document, target: Span) -> Result<(), Error> {
+    let mut found = 0;
+    while found < target.len {
+        let id = target.start.plus(found);
+        let place = find(document, id).ok_or(Error::UnknownTarget(id))?;
+        found += document.sequence.rest(place).len;
+    }
+    Ok(())
+}
+
+#[inline]
+fn find(document: &mut Document, id: Id) -> Option<Place> {
+    document.sequence.find(document.sequence.streams.name(id)?)
 }

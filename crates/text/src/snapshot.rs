@@ -29,15 +29,8 @@ impl Document {
 
     /// A snapshot about the size of the document in memory, which costs little more than copying that.
     pub fn snapshot_fast(&self) -> Vec<u8> {
-        let mut bytes = image_head(self, self.heap_bytes());
+        let mut bytes = image_head(self);
         self.sequence.write_image(&mut bytes);
-        seal(bytes)
-    }
-
-    /// Like [`Document::snapshot_fast`], and never takes much more memory than the document did.
-    pub fn into_snapshot_fast(self) -> Vec<u8> {
-        let mut bytes = image_head(&self, 0);
-        self.sequence.drain_image(&mut bytes);
         seal(bytes)
     }
 
@@ -87,8 +80,8 @@ impl Document {
 }
 
 /// All of an image but its sequence.
-fn image_head(document: &Document, capacity: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(capacity);
+fn image_head(document: &Document) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(document.heap_bytes());
     bytes.extend([IMAGE, document.is_thin().into()]);
     document.dropped.write(&mut bytes);
     [document.clock, document.floor, document.purged.0.into(), document.extra_deletes.len() as u64]

@@ -26,7 +26,7 @@ impl EncodedCopy {
     fn of(SharedCopy { copy, changes, seen }: SharedCopy, read: Index) -> EncodedCopy {
         let mut bytes = Vec::new();
         changes.iter().for_each(|change| write_change(&mut bytes, change));
-        EncodedCopy { read, image: copy.into_snapshot_fast(), changes: bytes, seen }
+        EncodedCopy { read, image: copy.snapshot_fast(), changes: bytes, seen }
     }
 
     fn len(&self) -> usize {

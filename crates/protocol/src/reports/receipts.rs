@@ -15,7 +15,8 @@ use std::hash::BuildHasher;
 
 const KEEP_SECONDS: u64 = 24 * 3600;
 const BUNDLE_SECONDS: u64 = 2 * 3600;
-const BUNDLE_RECEIPTS: usize = 100_000;
+/// Two hints that are alike by chance have a whole bundle read. So many take 4 MB then, and just fill their table.
+const BUNDLE_RECEIPTS: usize = 28_000;
 /// How many are kept at hand on either side of one that was found.
 const NEARBY_RECEIPTS: usize = 1024;
 

@@ -7,27 +7,12 @@ use crate::Error;
 use crate::bytes::{Reader, Spool, put_varint};
 
 const DISORDERED: Error = Error::Corrupt("the leaves are out of order");
-/// More than any leaf takes.
-const LEAF_ROOM_BYTES: usize = 8 << 10;
 
 impl Sequence {
     /// Leaves keep their numbers, so that the indexes can be copied as they are.
     pub fn write_image(&self, out: &mut Vec<u8>) {
         self.write_head(out);
         self.leaves.iter().for_each(|leaf| leaf.write(out));
-    }
-
-    /// The same bytes, with each leaf freed as it is written, and `out` never much larger than what it holds.
-    pub fn drain_image(mut self, out: &mut Vec<u8>) {
-        self.write_head(out);
-        out.shrink_to_fit();
-        self.streams = Streams::default();
-        for leaf in self.leaves {
-            if out.capacity() - out.len() < LEAF_ROOM_BYTES {
-                out.reserve_exact(LEAF_ROOM_BYTES + out.len() / 8);
-            }
-            leaf.write(out);
-        }
     }
 
     fn write_head(&self, out: &mut Vec<u8>) {

@@ -206,7 +206,6 @@ impl Fleet {
 
     fn reload(&mut self, at: usize) {
         let document = &mut self.replicas[at].document;
-        assert_eq!(document.clone().into_snapshot_fast(), document.snapshot_fast());
         let bytes = if self.rng.random() { document.snapshot() } else { document.snapshot_fast() };
         let load = if self.rng.random() { Document::from_snapshot } else { Document::from_own_snapshot };
         let loaded = load(&bytes).unwrap();

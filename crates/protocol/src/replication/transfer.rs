@@ -16,6 +16,10 @@ use std::cmp::Reverse;
 const DOCS_PER_TURN: usize = 32;
 /// How many times longer a replay may be, if a base would show nobody anything sooner.
 const PATIENCE: usize = 30;
+/// Each burst of typing that is replayed leaves a hole in the neighbour's version, until the last document has come. Both
+/// ends keep several copies of that. So beyond this many holes, only a few changes are replayed, and a base leaves none.
+const MOST_HOLES: usize = 40_000;
+const FEW_CHANGES: usize = 30;
 
 impl FeedContext<'_, '_> {
     /// In the form that suits the link.
@@ -207,7 +211,8 @@ impl Feed {
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
             let is_awaited = turn.batcher.is_thin() && is_asked_for && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
-            let most = patience * docs.thresholds().replay_changes;
+            let is_ragged = !is_awaited && self.theirs.have.holes() > MOST_HOLES;
+            let most = if is_ragged { FEW_CHANGES } else { patience * docs.thresholds().replay_changes };
             if replay.settled <= most || !docs.is_whole(doc) {
                 let level = if replay.is_complete { docs.shown(doc) } else { level }.clone();
                 return Some(Transfer { doc, payload: Payload::Changes(replay), level });

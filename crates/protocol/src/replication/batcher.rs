@@ -28,6 +28,10 @@ const SHARED_MENTIONED: usize = 3;
 /// The least time between two batches. A packet's headers cost as much as thirty keystrokes, and a sync at each end.
 const THIN_LINK_PACE: Duration = Duration::from_millis(200);
 const FAST_LINK_PACE: Duration = Duration::from_millis(100);
+/// Beside bulk, each live batch takes a packet of its own. They are spaced so that their headers take a twentieth of the link
+/// at most, or else a second apart.
+const PACE_AT_ONE_KBIT: Duration = Duration::from_secs(16);
+const SLOWEST_PACE: Duration = Duration::from_secs(1);
 /// For what nobody at the other end has open. It is short enough for a gateway's silence to be noticed at once.
 const LOCAL_PACE: Duration = Duration::from_millis(250);
 /// Where bytes are cheap, someone who is waiting waits no longer than this.
@@ -73,6 +77,8 @@ pub struct Batcher {
     /// None while no bulk is on its way.
     bulk: Option<Box<ChannelWriter>>,
     pub low_priority: LowPriorityQueue,
+    /// A queue that has been long goes as bulk to its end. So under a light load a pause follows, in which that arrives.
+    bulk_through: Place,
     /// Of those that went as bulk.
     last_large: LastSent,
     /// Checkpoints that the neighbour holds once the low-priority queue has arrived so far: the next, and the newest.
@@ -95,6 +101,7 @@ impl Batcher {
             live: ChannelWriter::live(now, link, if medium == Medium::Local { Coding::Plain } else { Coding::Entropy }),
             bulk: None,
             low_priority: LowPriorityQueue::default(),
+            bulk_through: Place::default(),
             last_large: LastSent::default(),
             holds: VecDeque::new(),
             shared: VecDeque::new(),
@@ -142,6 +149,9 @@ impl Batcher {
             self.batch_began = self.low_priority.end();
         }
         self.live.push(doc, change, cx);
+        if self.is_thin() {
+            self.live.cut_at(self.thresholds.piece_bytes);
+        }
     }
 
     pub fn batch_bytes(&self) -> usize {
@@ -158,7 +168,16 @@ impl Batcher {
     /// A relay that was held up gets seconds of changes at once. To owe them to every child, and read them back from the
     /// journals for each, would hold it up for longer.
     pub fn capacity(&self, network: &Network) -> usize {
-        let batches = (network.rate_kbit(self.link) / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
+        self.capacity_at(network.rate_kbit(self.link))
+    }
+
+    /// The same for the live batch, which all that follows has to wait for. A relay's children share its uplink.
+    pub fn live_capacity(&self, network: &Network) -> usize {
+        self.capacity_at(network.share_kbit(self.link))
+    }
+
+    fn capacity_at(&self, rate_kbit: u32) -> usize {
+        let batches = (rate_kbit / KBIT_PER_BATCH).clamp(1, MOST_THIN_BATCHES);
         if self.is_thin() { self.thresholds.batch_bytes * batches as usize } else { self.full_batch() }
     }
 
@@ -166,11 +185,15 @@ impl Batcher {
         self.is_hurried = true;
     }
 
-    pub fn batch_due(&self) -> Time {
+    pub fn batch_due(&self, network: &Network) -> Time {
         let fills_a_packet = self.batch_bytes() >= MAX_PACKET_BYTES;
         match self.medium {
             _ if self.batch_bytes() == 0 => Time::NEVER,
             Medium::Thin if self.is_hurried && fills_a_packet => self.last_batch,
+            Medium::Thin if self.bulk.is_some() => {
+                let pace = PACE_AT_ONE_KBIT / network.rate_kbit(self.link).max(1);
+                self.last_batch + pace.clamp(THIN_LINK_PACE, SLOWEST_PACE)
+            }
             Medium::Thin => self.last_batch + THIN_LINK_PACE,
             _ if self.is_hurried => self.last_batch + HURRIED_PACE,
             Medium::Local => self.last_batch + LOCAL_PACE,
@@ -291,13 +314,21 @@ impl Batcher {
     }
 
     /// Whether the queue is too long to go live.
-    pub fn has_bulk(&self) -> bool {
+    fn is_long(&self) -> bool {
         self.deferred_bytes() > self.thresholds.batch_bytes
     }
 
-    /// Sends pieces of the queue as bulk, while it is long and the link has room.
+    /// Whether some of the queue is to go as bulk now.
+    pub fn has_bulk(&self) -> bool {
+        self.is_long() || self.low_priority.taken() < self.bulk_through
+    }
+
+    /// Sends pieces of the queue as bulk, while the link has room.
     pub fn send_bulk(&mut self, cx: &mut LinkContext) {
         self.warn_if_behind(cx.network);
+        if self.is_long() {
+            self.bulk_through = self.low_priority.end();
+        }
         while self.has_bulk() && self.has_room(Channel::Bulk, cx.network) {
             self.send_bulk_batch(cx);
         }
@@ -325,6 +356,13 @@ impl Batcher {
     pub fn make_way(&mut self, channel: Channel, cx: &mut LinkContext) {
         while channel == Channel::Bulk && self.low_priority.bytes() > 0 {
             self.send_bulk_batch(cx);
+        }
+    }
+
+    /// The debt is paid. Its end follows the rest at once, and does not wait for that to arrive so as to go live.
+    pub fn finish_bulk(&mut self) {
+        if self.bulk.is_some() {
+            self.bulk_through = self.low_priority.end();
         }
     }
 
@@ -397,7 +435,7 @@ impl Batcher {
 
     /// The neighbour has subscribed afresh, and ignores what was in transit.
     pub fn forget_feed(&mut self) {
-        (self.low_priority, self.holds, self.batch_began, self.warning.until) = Default::default();
+        (self.low_priority, self.holds, self.bulk_through, self.batch_began, self.warning.until) = Default::default();
     }
 
     /// What follows on either channel answers this subscription.

@@ -81,7 +81,7 @@ impl Link {
             Message::Want { doc, wish: Wish::Unwanted } => docs
                 .catalog
                 .find(doc)
-                .filter(|doc| self.wanted.remove(doc))
+                .filter(|&doc| self.heed(doc, Wish::Unwanted))
                 .into_iter()
                 .for_each(|doc| docs.unwant(doc)),
             Message::Hiding { doc } => self.feed.iter_mut().for_each(|feed| feed.hiding.extend(docs.catalog.find(doc))),
@@ -236,7 +236,7 @@ impl Link {
         match docs.receive(doc, change) {
             Arrival::New => {
                 docs.note_edited(doc, self.reader(channel)?.dates.edited(doc, docs));
-                if self.upward {
+                if self.upward || !self.local {
                     docs.warm(doc);
                 }
             }
@@ -262,7 +262,12 @@ impl Link {
     }
 
     fn hear_subscription(&mut self, subscription: Subscription, docs: &mut DocAccess) -> Result<(), Garbage> {
-        let Subscription { serial, read, held, have, levels, previews, lost, partial, staged, .. } = subscription;
+        let Subscription { serial, read, disowns_bulk, held, have, levels, previews, lost, partial, staged, .. } =
+            subscription;
+        if disowns_bulk {
+            docs.counts().bump("bulk disowned");
+            self.intake.reset();
+        }
         let held = match held {
             Held::Mentioned(mention) => Some(self.resolve(mention)?),
             Held::Presumed(fingerprint) => {
@@ -299,9 +304,8 @@ impl Link {
     fn hear_wanted(&mut self, name: &str, docs: &mut DocAccess) -> Result<(), Garbage> {
         if self.wanted.len() < MAX_WANTED {
             let doc = intern(docs, name)?;
-            if !self.wanted.contains(&doc) {
+            if self.heed(doc, Wish::Wanted) {
                 docs.want(doc);
-                self.want(doc);
             }
         }
         Ok(())

@@ -208,6 +208,11 @@ impl Session {
         self.liveness.patience(now, &self.rtt)
     }
 
+    /// How often it is probed while it is silent. That allows for how thin the link is, and whether anyone is waiting.
+    pub fn probe_interval(&self, now: Time) -> Duration {
+        self.liveness.probe_interval(now)
+    }
+
     /// There is reason to think that the link has failed. Probes it, unless it has just been heard.
     pub fn doubt(&mut self, now: Time) {
         if now - self.liveness.heard_at() > self.rtt.longest() + self.lag() {
@@ -227,6 +232,11 @@ impl Session {
 
     pub fn is_backlogged(&self) -> bool {
         self.ready_channel().is_some()
+    }
+
+    /// Call it before each packet. Returns whether bulk has been passed over for too long.
+    pub fn age_bulk(&mut self, now: Time) -> bool {
+        self.outbox.age_bulk(now)
     }
 
     /// That of the next packet of data, if only the pace holds it back.

@@ -52,6 +52,7 @@ pub fn edit_id(number: u64) -> String {
 pub struct Backup {
     entrusted: Version,
     remembered: Version,
+    in_old_copies: Version,
     lacked: Version,
     damage: Damage,
 }
@@ -76,10 +77,10 @@ pub struct Record {
     pub(super) saved: Version,
     /// The ids that its present disk is known to have had at some time, so that it answers for them.
     pub(super) entrusted: Version,
-    /// What only its old copies have shown. Some of that came from shipmates, and never was in a journal here.
-    pub in_old_copies: Version,
     /// Those of them that it saved itself on that disk, so that it knows what its clients called them.
     pub(super) remembered: Version,
+    /// What only the old copies on that disk have shown. Some of that came from shipmates, and never was in a journal here.
+    pub in_old_copies: Version,
     pub(super) lost_a_disk: bool,
     on_lost_disks: Version,
     /// Removals that it was asked for and confirmed, and the names in all that it was asked for.
@@ -89,6 +90,8 @@ pub struct Record {
     /// Both rise.
     pub(super) acknowledged: Vec<(Time, Index)>,
     may_discard: Index,
+    /// How far it had read the ledger after its last poll.
+    read: Index,
     pub(super) audits: Vec<Audit>,
     /// Its own edits that the fleet lacked when it was removed, each of which is owed a report.
     pub(super) lacked: Version,
@@ -135,6 +138,7 @@ impl Record {
             was_asked_to_restore: false,
             acknowledged: Vec::new(),
             may_discard: Index(0),
+            read: Index(0),
             audits: Vec::new(),
             lacked: Version::default(),
             arrivals: Arrivals::default(),
@@ -291,10 +295,15 @@ impl Record {
         }
     }
 
-    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone.
+    /// It has read these changes from a journal, and stranded them. So whatever damage had done to them is undone,
+    /// and it owes reports of its own among them again.
     pub fn withdrew(&mut self, ids: &Version) {
         self.entrust(ids);
-        self.damage.spoilt = self.damage.spoilt.without(&self.renames.first_ids(ids));
+        let undone = self.damage.spoilt.intersection(&self.renames.first_ids(ids));
+        self.damage.spoilt = self.damage.spoilt.without(&undone);
+        if !self.lost_a_disk {
+            self.remembered.merge(&undone.intersection(&self.saved));
+        }
     }
 
     /// Its disk can no longer give these changes back, or only without the name of their document. Its next
@@ -394,18 +403,20 @@ impl Record {
         Backup {
             entrusted: self.entrusted.clone(),
             remembered: self.remembered.clone(),
+            in_old_copies: self.in_old_copies.clone(),
             lacked: self.lacked.clone(),
             damage: self.damage.clone(),
         }
     }
 
     /// Its disk has been swapped for that backup. The default is an empty disk.
-    pub fn lose_disk(&mut self, Backup { entrusted, remembered, lacked, damage }: Backup) {
+    pub fn lose_disk(&mut self, Backup { entrusted, remembered, in_old_copies, lacked, damage }: Backup) {
         (self.damage, self.forgotten_targets) = (damage, self.ever_spoilt.clone());
         self.on_lost_disks.merge(&self.entrusted);
         self.arrivals.look_again();
         (self.returns, self.withdrawn) = Default::default();
         (self.entrusted, self.remembered, self.lacked, self.lost_a_disk) = (entrusted, remembered, lacked, true);
+        self.in_old_copies = in_old_copies;
     }
 
     /// It is admitted again after a removal, with the newest `cut`. The other peers have never had more than `elsewhere`.
@@ -427,6 +438,8 @@ impl Record {
         let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
         let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
         passed.for_each(|back| back.cut = Version::default());
+        // What came in the poll in which it read of its return may have come first.
+        let read = std::mem::replace(&mut self.read, read).min(read);
         if self.returns.last().is_some_and(|back| back.at > read) {
             let aboard = self.had_aboard();
             self.returns.iter_mut().filter(|back| back.at > read).for_each(|back| back.held.merge(&aboard));

@@ -96,6 +96,11 @@ impl Inspector<'_> {
         }
     }
 
+    fn why_no_originals(&self, ledger: &Ledger) -> Reason {
+        let absent = Some(Cause::OutOfContact.about_peers(ledger.roster(), self.absent(ledger)));
+        self.catching_up().or(absent.filter(|it| !it.whom.is_empty())).unwrap_or_else(|| self.why_behind(ledger))
+    }
+
     fn why_undelivered(&self, ledger: &Ledger) -> Vec<Reason> {
         let peer = &*self.0;
         let mut reasons: Vec<Reason> = Vec::new();
@@ -122,8 +127,12 @@ impl Inspector<'_> {
         let (documents, roster) = (&self.0.replica.documents, ledger.roster());
         let purged = documents.progress.purged();
         if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
-            // An old copy keeps its markers.
-            return Vec::from_iter((documents.stranded.count() > 0).then(|| self.why_stranded(ledger)));
+            // An old copy keeps its markers, and so does a lead. One that was given up may have no stranded change.
+            let has_lead = documents.leads.iter().next().is_some() || !documents.stranded.is_empty();
+            return match documents.stranded.count() {
+                0 => Vec::from_iter(has_lead.then(|| self.why_no_originals(ledger))),
+                _ => vec![self.why_stranded(ledger)],
+            };
         }
         let mut reasons = Vec::from_iter(self.0.council.obstacle());
         let blockers = ledger.silence().blockers().into_iter().map(|blocker| blocker.peer);

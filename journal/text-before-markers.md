@@ -37,6 +37,9 @@ Sending a base one segment at a time made background jobs needless, and they are
 - **One net change will do for a whole part.** Its sites come back at once, each with a slightly different end. So a net change leaves out its last 300 changes.
 - **Chance would cut a link between a lead and its originals.** It hardly ever did. The fuzzer has a move for that, and most faults came from it.
 - **A lead can go as soon as its originals stop.** That is when a ship's link has dropped, and the text would vanish before its readers' eyes.
+- **Whoever owes the markers knows it.** A shipmate can bring a preview while the parent is replaying the same changes, which are then dropped as
+  duplicates. The parent owed nothing more, and the peer never finished joining. Refusing its word that the checkpoint is held used to mend that, and went
+  with acknowledging on a preview. Now the other links subscribe again, but only once they are ahead, so that a gateway's thousand previews do not cost a thousand rounds.
 
 ## What is left
 

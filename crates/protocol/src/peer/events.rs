@@ -67,8 +67,13 @@ impl Peer {
                 }
             }
             Some(ForPeer::Install(doc, change)) => {
+                let had_preview = self.replica.documents.previews.get(doc).is_some();
                 let result = self.replica.install(&mut self.env, doc, *change);
                 link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
+                if !had_preview && self.replica.documents.previews.get(doc).is_some() {
+                    let (level, others) = (self.replica.documents.level(doc).index, self.links.iter_mut());
+                    others.filter(|link| link.id() != id).for_each(|link| link.intake.note_preview(level));
+                }
             }
             Some(ForPeer::Admit(motion)) => self.hear_applicant(id, key, motion),
             Some(ForPeer::Stable(stable)) => self.hear_stable(stable),

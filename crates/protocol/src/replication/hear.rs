@@ -258,6 +258,11 @@ impl Link {
             return Err(Garbage);
         }
         self.feed.iter_mut().for_each(|feed| feed.note_base(doc, &change.at, change.form));
+        if docs.previews.get(doc).is_some() && self.intake.is_overrated(change.since.index) {
+            docs.counts().bump("subscribed again to name a preview");
+            self.intake.reset();
+            return Ok(None);
+        }
         Ok(Some(ForPeer::Install(doc, Box::new(change))))
     }
 

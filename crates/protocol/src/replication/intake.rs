@@ -8,7 +8,7 @@ use super::leads::LeadIntake;
 use super::message::{Garbage, Resumable, TransferLane};
 use super::repeat::LastIgnored;
 use crate::catch_up::{Fingerprint, NetChange, Unfit};
-use crate::change::DocId;
+use crate::change::{DocId, Index};
 use crate::time::Time;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +50,9 @@ pub struct Intake {
     /// How many bases in a row did not fit.
     refusals: u32,
     pub last_large: LastIgnored,
+    /// A preview has come by another link since this one subscribed. It may have hidden from the journal what this neighbour
+    /// has sent, so the markers are known to be here only as far as this checkpoint.
+    pub(super) whole_up_to: Option<Index>,
     pub(super) leads: LeadIntake,
     arriving: [Option<Arriving>; 2],
 }
@@ -76,6 +79,16 @@ impl Intake {
             Ok(()) => self.refusals = 0,
             Err(Unfit) => self.refuse_base(docs),
         }
+    }
+
+    /// Another neighbour has brought the first preview of a document that is at this `level`.
+    pub fn note_preview(&mut self, level: Index) {
+        self.whole_up_to = Some(self.whole_up_to.map_or(level, |earlier| earlier.min(level)));
+    }
+
+    /// Whether the neighbour, which takes this peer to hold `checkpoint`, may be counting on markers that never came.
+    pub(super) fn is_overrated(&self, checkpoint: Index) -> bool {
+        self.whole_up_to.is_some_and(|whole| whole < checkpoint)
     }
 
     pub fn keeps_refusing(&self) -> bool {

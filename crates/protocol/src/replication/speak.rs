@@ -172,6 +172,7 @@ impl Link {
         self.batcher.follow_delivery(cx.now, cx.network);
         self.tell_wishes(cx);
         self.tell_ledger(ledger, cx);
+        self.ask_for_markers(&mut cx.docs);
         let mut ask_at = Time::NEVER;
         if self.intake.stage == Stage::Unsubscribed && self.may_subscribe(cx.network) {
             if self.intake.ask_at <= cx.now { self.subscribe(cx) } else { ask_at = self.intake.ask_at }
@@ -211,6 +212,18 @@ impl Link {
         deadline.min(self.next_sending(lane, cx))
     }
 
+    /// A neighbour that has not heard of a preview here would never send its markers. A new subscription names it.
+    fn ask_for_markers(&mut self, docs: &mut DocAccess) {
+        let is_ahead = self.feed.as_ref().is_some_and(|feed| self.intake.is_overrated(feed.theirs.held.index));
+        if is_ahead && self.intake.is_fed() {
+            self.intake.whole_up_to = None;
+            if docs.previews.iter().next().is_some() {
+                docs.counts().bump("subscribed again to name a preview");
+                self.intake.reset();
+            }
+        }
+    }
+
     /// When there is more to send, and room for it. If room is all that is lacking, the network says when.
     fn next_sending(&self, lane: Option<TransferLane>, cx: &mut LinkContext) -> Time {
         let batch_due = self.batcher.batch_due(cx.network);
@@ -248,7 +261,7 @@ impl Link {
 
     fn subscribe(&mut self, cx: &mut LinkContext) {
         self.intake.serial += 1;
-        self.intake.stage = Stage::Asked;
+        (self.intake.stage, self.intake.whole_up_to) = (Stage::Asked, None);
         let held = cx.docs.progress.held().clone();
         if self.intake.serial == 1 && !self.upward && self.batcher.is_thin() {
             let fingerprint = self.presumption.make(&held);

@@ -4,6 +4,7 @@ use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
+use driftline_protocol::wait::{Cause, Work};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 
@@ -16,7 +17,11 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 /// Three voters ashore, and a ship of two whose packets cross its link one at a time.
 fn fleet(text: &str) -> Fleet {
-    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], text) });
+    fleet_with(text, Thresholds::TINY)
+}
+
+fn fleet_with(text: &str, thresholds: Thresholds) -> Fleet {
+    let mut fleet = Fleet::new(Plan { thresholds, ..Plan::new(&[0, 1, 2, 3, 3], text) });
     fleet.agree(STATION, Order::SetVoters(vec![0, 1, 2]));
     fleet.settle();
     fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
@@ -259,4 +264,44 @@ fn a_newcomer_that_does_without_a_document_lets_go_of_its_older_preview() {
     assert!(!is_preview(&mut fleet, SHIP));
     fleet.start(MATE);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn markers_come_from_a_parent_that_was_replaying_when_a_shipmate_brought_the_preview() {
+    let mut fleet = fleet_with("ice", Thresholds { preview_markers: 0, replay_changes: 20, ..Thresholds::USUAL });
+    fleet.stop(SHIP);
+    fleet.isolate(&[MATE]);
+    fleet.toggle_watch(MATE, Fleet::LOG, true);
+    churn(&mut fleet, STATION);
+    fleet.connect(&[STATION, MATE]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, MATE));
+    fleet.stop(MATE);
+    fleet.isolate(&[MATE]);
+
+    fleet.isolate(&[SHIP, CAMP]);
+    fleet.start(SHIP);
+    let before = fleet.inspect(SHIP, |it| it.have().clone());
+    fleet.run_to_the_moment(|fleet| fleet.inspect(SHIP, |it| it.have().clone()) != before);
+    fleet.connect(&CREW);
+    fleet.start(MATE);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.run_for(3 * MINUTE);
+    assert!(!is_preview(&mut fleet, SHIP));
+    assert_all_read(fleet, "ice", 0);
+}
+
+#[test]
+fn status_says_whom_the_markers_of_a_lead_wait_for() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    fleet.run_for(MINUTE);
+    churn(&mut fleet, SHIP);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, STATION));
+    fleet.isolate(&[STATION]);
+    for _lead_and_then_old_copy in 0..2 {
+        fleet.run_for(8 * MINUTE);
+        assert_eq!(fleet.waits(STATION, Work::Cleanup), [(Cause::OutOfContact, vec![CAMP, 2, SHIP, MATE])]);
+    }
+    assert_all_read(fleet, "ice", 0);
 }

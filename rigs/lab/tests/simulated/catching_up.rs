@@ -1,7 +1,7 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
 use driftline_lab::fleet::{Crash, Fleet, Plan};
-use driftline_lab::host::{Backup, Order};
+use driftline_lab::host::Order;
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use rand::seq::IndexedRandom;

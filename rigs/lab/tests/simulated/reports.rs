@@ -5,6 +5,7 @@ use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
 use driftline_protocol::api::State;
+use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{EpochKind, Standing};
 use driftline_protocol::store::{Harm, Kind, Region};
 use std::time::Duration;
@@ -645,5 +646,78 @@ fn a_delete_is_exact_if_cleanup_passes_its_author_again_before_that_has_caught_u
     fleet.connect(&[ship, mate]);
     fleet.settle();
     assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact)]);
+    fleet.assert_promises_kept();
+}
+
+/// The ship had "AWBM", and the mate has put "M" before "W". A thief had deleted it, which comes to nothing.
+#[test]
+fn an_insert_has_not_moved_by_passing_text_that_was_deleted_when_it_was_typed() {
+    let (mut fleet, [base, ship, mate, stolen]) = fleet_with_a_vessel("AB");
+    fleet.isolate(&[mate]);
+    fleet.append(mate, "M");
+    let before_they_met = fleet.backup(mate);
+    fleet.insert_after(ship, "A", "W");
+    fleet.settle();
+    fleet.isolate(&[ship, stolen]);
+    fleet.connect(&[ship, mate, stolen]);
+    fleet.settle();
+    fleet.splice(stolen, 3..4, "x");
+    fleet.settle();
+    // So that its next edit dies along with the thief's.
+    fleet.delete(ship, "x");
+    fleet.insert_after(ship, "W", "S");
+    fleet.isolate(&[stolen]);
+    fleet.isolate(&[mate]);
+    fleet.restore(mate, &before_they_met);
+    fleet.start(mate);
+
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    remove_and_delete(&mut fleet, &[ship, mate], "B");
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "AMW");
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "AMWS");
+    assert!(outcomes(&mut fleet, ship).contains(&("S".into(), Exact)));
+    fleet.assert_promises_kept();
+}
+
+/// The mate has carried the ship's delete. The ship learns of that from a preview, just as a thief's edit dies.
+#[test]
+fn a_carried_delete_is_not_judged_by_a_preview() {
+    let [base, camp, thief, mate, ship] = [0, 1, 2, 3, 4];
+    let mut fleet = Fleet::new(Plan { thresholds: Thresholds::TINY, ..Plan::new(&[0, 1, 2, 3, 3], "Day 1. Fog.") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.isolate(&[mate, ship]);
+    fleet.delete(ship, " Fog.");
+    remove_and_outrun(&mut fleet, &[mate, ship]);
+    fleet.isolate(&[mate]);
+    fleet.connect(&[base, camp, thief, ship]);
+    run_until_caught_up(&mut fleet, ship);
+    fleet.isolate(&[thief, ship]);
+    fleet.append(thief, " Mine.");
+    fleet.settle();
+    fleet.isolate(&[thief]);
+
+    fleet.connect(&[base, camp, mate]);
+    fleet.settle();
+    fleet.append(base, &" Snow.".repeat(10));
+    fleet.delete(base, &" Snow.".repeat(9));
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Day 1. Snow.");
+    fleet.isolate(&[camp]);
+    fleet.agree(base, Order::Revoke(vec![thief]));
+    fleet.connect(&[camp, ship]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
+    fleet.crash(ship, Crash::Kill);
+    fleet.isolate(&[camp]);
+    fleet.connect(&[base, mate, ship]);
+    fleet.start(ship);
+    fleet.settle();
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact), (" Mine.".into(), Outcome::Refused)]);
     fleet.assert_promises_kept();
 }

@@ -129,6 +129,8 @@ pub struct Report {
     pub id: Option<String>,
     pub doc: String,
     pub outcome: String,
+    #[serde(default)]
+    pub provisional: bool,
     /// Whose edit it was, if not that peer's own.
     #[serde(default)]
     pub author: Option<String>,

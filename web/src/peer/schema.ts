@@ -334,6 +334,7 @@ export interface Report {
   ids: Ids;
   outcome: "exact" | "moved" | "already-gone" | "refused";
   position: number | null;
+  provisional: boolean;
   stretches: [number, number][];
   text: string;
 }

@@ -13,6 +13,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     outcome: index === 0 ? first : rest,
     text,
     position: position + index,
+    provisional: false,
     stretches: [[position + index, position + index + 1]],
   }));
 }

@@ -47,6 +47,7 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
         let rows = all.chunk_by(is_same_passage).map(|edits| {
             let (first, text) = (&edits[0], edits.iter().map(|edit| edit.text.as_str()).collect());
             let outcome = match first.outcome {
+                Outcome::Exact if edits.iter().any(|edit| edit.provisional) => "kept its place so far",
                 Outcome::Exact => "kept its place",
                 Outcome::Moved => "moved",
                 Outcome::AlreadyGone => "already deleted",

@@ -175,6 +175,8 @@ pub struct Report {
     pub doc: String,
     #[schema(schema_with = schema::one_of::<Outcome>)]
     pub outcome: Outcome,
+    /// It is `exact` so far, and may yet be corrected. That usually ends with the next checkpoint.
+    pub provisional: bool,
     /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
     pub author: Option<String>,
     /// What it inserted.
@@ -198,8 +200,19 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
             let (position, stretches) =
                 (position.or(it.position), stretches.iter().map(|it| (it.start, it.end)).collect());
             let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
+            let provisional = node.peer.is_provisional(&it);
             let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
-            Report { id, ids, doc: it.doc, outcome: it.outcome, author, text: it.text, position, stretches }
+            Report {
+                id,
+                ids,
+                doc: it.doc,
+                outcome: it.outcome,
+                provisional,
+                author,
+                text: it.text,
+                position,
+                stretches,
+            }
         });
         Ok(reports.collect())
     });

@@ -6,7 +6,7 @@ use super::losses::Losses;
 use super::outcomes::Outcomes;
 use super::receipts::{Receipt, Receipts};
 use super::unreported::Unreported;
-use crate::api::Report;
+use crate::api::{Outcome, Report};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
@@ -56,6 +56,15 @@ impl Reports {
     /// One report for each edit, oldest first.
     pub fn all(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
         self.log.read(store, documents, &self.outcomes)
+    }
+
+    /// Whether this is an `exact` that may yet be corrected. Until a cut has the edit it can die again, since the peer
+    /// may have been removed once more without knowing. Or the peer has still to take its second look.
+    pub fn is_provisional(&self, documents: &Documents, report: &Report) -> bool {
+        let ids = documents.renames.current(report.ids);
+        let awaits_a_look = || self.unreported.docs().any(|doc| **documents.name(doc) == *report.doc);
+        report.outcome == Outcome::Exact
+            && (!documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids) || awaits_a_look())
     }
 
     /// It reads them only if there are new ones.

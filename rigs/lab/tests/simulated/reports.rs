@@ -721,3 +721,32 @@ fn a_carried_delete_is_not_judged_by_a_preview() {
     assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact), (" Mine.".into(), Outcome::Refused)]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn an_exact_is_provisional_while_its_edit_can_die_again() {
+    for is_removed_again in [false, true] {
+        let (mut fleet, [_, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+        let reports = |fleet: &mut Fleet| {
+            let all = fleet.reports(ship);
+            fleet
+                .inspect(ship, |it| Vec::from_iter(all.iter().map(|one| (one.outcome, it.is_provisional(one)))))
+                .unwrap()
+        };
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Ice.");
+        remove_and_outrun(&mut fleet, &[ship]);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+        fleet.isolate(&[ship]);
+        if is_removed_again {
+            remove_and_delete(&mut fleet, &[ship], " Fog.");
+        }
+        assert_eq!(reports(&mut fleet), [(Exact, true)]);
+
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| !reports(fleet)[0].1);
+        assert_eq!(reports(&mut fleet), [(if is_removed_again { Moved } else { Exact }, false)]);
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}

@@ -9,11 +9,12 @@ pub struct Watcher<'a> {
     peer: &'a Peer,
     record: &'a Record,
     last: Option<Status>,
+    has_provisional_reports: bool,
 }
 
 impl<'a> Watcher<'a> {
     pub fn new(peer: &'a Peer, record: &'a Record) -> Self {
-        Watcher { peer, record, last: None }
+        Watcher { peer, record, last: None, has_provisional_reports: false }
     }
 
     /// Returns None if the peer did not answer.
@@ -33,9 +34,11 @@ impl<'a> Watcher<'a> {
             if last.as_ref().is_none_or(|last| last.epoch != got.epoch) {
                 self.record.note(Event::History { peer, epochs: self.peer.history()? });
             }
-            if last.is_none_or(|last| last.reports != got.reports) {
+            let may_have_settled = |last: &Status| self.has_provisional_reports && last.checkpoint != got.checkpoint;
+            if last.is_none_or(|last| last.reports != got.reports || may_have_settled(&last)) {
                 let mut reports: Vec<Report> = api.get("/v1/reports").ok()?;
                 reports.iter_mut().filter(|report| report.doc == DOCS[HEAVY_DOC].0).for_each(unpad_report);
+                self.has_provisional_reports = reports.iter().any(|report| report.provisional);
                 self.record.note(Event::Reports { peer, reports });
             }
         }

@@ -22,7 +22,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
                 _ => continue,
             };
             verdict.tally("reports that could not be exact", 1);
-            if fate.was("exact") {
+            if fate.exact_since.is_some() {
                 verdict.breach("reports-true", format!("{fate} is exact, and {what} had gone ashore by @{cut}"));
             }
         }

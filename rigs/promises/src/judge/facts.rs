@@ -25,6 +25,8 @@ pub struct Fate<'r> {
     /// Every outcome that was ever reported.
     pub outcomes: Vec<&'r str>,
     pub first_reported: Option<Moment>,
+    /// When it was first called `exact`, and that not provisionally.
+    pub exact_since: Option<Moment>,
     /// Damage on its author's disk struck the commit that held it, and that peer reports a loss.
     pub was_hit: bool,
 }
@@ -166,6 +168,9 @@ impl<'r> Facts<'r> {
                 for report in reports {
                     let Some(&edit) = report.id.as_deref().and_then(|id| self.edit_by_id.get(id)) else { continue };
                     self.edits[edit].first_reported.get_or_insert(at);
+                    if report.outcome == "exact" && !report.provisional {
+                        self.edits[edit].exact_since.get_or_insert(at);
+                    }
                     if !self.edits[edit].was(&report.outcome) {
                         self.edits[edit].outcomes.push(&report.outcome);
                     }
@@ -210,7 +215,7 @@ impl<'r> Facts<'r> {
             self.characters.push(Character { glyph, edit: number, deleters: Vec::new() });
         }
         let (inserted, deleted) = ((first..self.characters.len()).collect(), self.numbers(&edit.deletes));
-        let (saved, ids, is_rejected, made, outcomes, first_reported) = Default::default();
+        let (saved, ids, is_rejected, made, outcomes, first_reported, exact_since) = Default::default();
         self.edit_by_id.insert(&edit.id, number);
         self.edits.push(Fate {
             edit,
@@ -223,6 +228,7 @@ impl<'r> Facts<'r> {
             made,
             outcomes,
             first_reported,
+            exact_since,
             was_hit: false,
         });
     }

@@ -37,6 +37,9 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
         for report in reports {
             let outcomes = ["exact", "moved", "already-gone", "refused"];
             verdict.tally(outcomes.into_iter().find(|known| *known == report.outcome).unwrap_or("unknown outcome"), 1);
+            if report.provisional {
+                verdict.breach("reports-true", format!("@{at}: {}'s report stays provisional: {report:?}", name(peer)));
+            }
             if !facts.revoked.contains(&peer) && !points_at_its_text(facts, peer, report) {
                 verdict.breach("reports-true", format!("@{at}: {}'s report points elsewhere: {report:?}", name(peer)));
             }
@@ -113,7 +116,9 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
     if !fate.inserted.is_empty() && sorted(facts.numbers(&report.text)) != fate.inserted {
         return Some("has another text");
     }
+    let was_final = fate.exact_since.is_some_and(|since| since < at && !facts.lost_a_disk_after(edit.peer, since));
     match report.outcome.as_str() {
+        "moved" | "already-gone" if was_final => Some("takes back an `exact` that was not provisional"),
         "exact" => None,
         "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate))
             .then_some("says moved, and it kept its neighbour and its order"),

@@ -1,6 +1,7 @@
 //! What is owed to and by peers that are cut off.
 
 use super::Story;
+use crate::layout::FOUNDERS;
 use serde_json::json;
 
 /// Peer 1 is cut off and makes that edit, while peer 0 deletes "b" and checkpoints go on.
@@ -29,6 +30,17 @@ fn an_edit_is_not_exact_if_its_neighbour_or_its_target_had_gone() {
     at_sea("", "b", (1, 1, "")).reports(1, "e1", "already-gone", "").breaks(&[]);
     at_sea("", "b", (1, 1, "")).reports(1, "e1", "exact", "").breaks(&["reports-true"]);
     at_sea("", "bc", (1, 2, "")).reports(1, "e1", "exact", "").breaks(&[]);
+}
+
+#[test]
+fn a_provisional_exact_must_be_corrected_by_the_end() {
+    let report =
+        json!({"id": "e1", "doc": "log.md", "outcome": "exact", "provisional": true, "text": "", "stretches": []});
+    let story = || at_sea("", "b", (1, 1, "")).then(json!({"is": "reports", "peer": 1, "reports": [report]}));
+    let ends = |story: Story| FOUNDERS.fold(story.settles(), |story, peer| story.shows(peer, "ac"));
+    ends(story().reports(1, "e1", "already-gone", "")).breaks(&[]);
+    ends(story().reports(1, "e1", "exact", "")).breaks(&["reports-true"]);
+    ends(story()).breaks(&["reports-true"]);
 }
 
 #[test]

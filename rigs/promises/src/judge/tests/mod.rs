@@ -294,7 +294,8 @@ fn a_lone_voter_on_a_copy_records_no_checkpoint() {
 #[test]
 fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() {
     let report = |outcome| {
-        let report = json!({"id": "e1", "doc": "log.md", "outcome": outcome, "text": "x", "stretches": []});
+        let mut report = json!({"id": "e1", "doc": "log.md", "outcome": outcome, "text": "x", "stretches": []});
+        report["provisional"] = (outcome == "exact").into();
         json!({"is": "reports", "peer": 1, "reports": [report]})
     };
     let got = json!({"text": "abc", "version": "v", "confirmed": true, "markers": 0});
@@ -307,6 +308,7 @@ fn an_edit_that_is_issued_twice_may_lose_the_neighbour_that_it_had_in_between() 
     story().then(report("exact")).saves(0, "e3", "", "y").then(report("moved")).breaks(&[]);
     story().then(report("exact")).then(report("moved")).breaks(&["reports-true"]);
     story().saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
+    story().reports(1, "e1", "exact", "x").saves(0, "e3", "", "y").then(report("moved")).breaks(&["reports-true"]);
 }
 
 #[test]

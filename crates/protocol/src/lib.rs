@@ -40,4 +40,4 @@ pub mod wait;
 
 pub use clients::Transcript;
 pub use peer::{Examination, Founding, Inspector, Peer, Salvaged, found};
-pub use repair::readable_changes;
+pub use repair::{readable_changes, readable_leads};

@@ -315,6 +315,11 @@ pub(super) fn as_saved(store: &mut Store, doc: DocId) -> (Document, usize) {
     old.unwrap_or_else(|| store.fail(store::damaged(slot)))
 }
 
+/// [`Provenance::lead`] as it was saved. None if there is no old copy to be read.
+pub fn saved_lead(store: &mut Store, doc: DocId) -> Option<Version> {
+    Some(store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0)).ok()??.provenance.lead)
+}
+
 /// The old copy as it was saved, without the changes that were made on it since. None if there is none to be read.
 pub fn saved_old_copy(store: &mut Store, doc: DocId) -> Option<Document> {
     let old = store.try_load::<OldCopy>(Kind::OldCopy.slot(doc.0)).ok()??;

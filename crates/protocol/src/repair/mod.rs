@@ -10,5 +10,5 @@ mod startup;
 pub mod write_off;
 
 pub use give_up::give_up;
-pub use salvage::{readable_changes, readable_text};
+pub use salvage::{readable_changes, readable_leads, readable_text};
 pub use startup::load;

@@ -2,10 +2,10 @@
 
 use crate::change::{Change, DocId};
 use crate::codec::JournalReader;
-use crate::documents::{Segments, journal};
+use crate::documents::{Segments, journal, stranded};
 use crate::recovery::in_causal_order;
 use crate::store::{Damaged, Kind, Orphan, Store, Write};
-use driftline_text::{Document, Segment};
+use driftline_text::{Document, Segment, Version};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 
@@ -112,6 +112,12 @@ pub fn readable_changes(store: &mut Store) -> Vec<(Option<String>, Change)> {
         all.extend(kept.flatten().chain(orphans.changes(doc)).map(|change| (name.clone(), change)));
     }
     all
+}
+
+/// The ids of the edits that such a store has as leads, or in old copies that were leads.
+pub fn readable_leads(store: &mut Store) -> Version {
+    let docs = store.numbers(Kind::OldCopy).into_iter().map(DocId);
+    Vec::from_iter(docs.filter_map(|doc| stranded::saved_lead(store, doc))).iter().flat_map(Version::spans).collect()
 }
 
 fn entries_of(reader: &mut JournalReader, mut bytes: &[u8]) -> Vec<Result<Change, Damaged>> {

@@ -320,6 +320,11 @@ impl Record {
         (self.remembered, self.withdrawn) = (self.remembered.without(&excused), self.withdrawn.without(&excused));
     }
 
+    /// Damage has taken leads that showed these edits. A delete that was made on them must wait for their originals.
+    pub fn lose_leads(&mut self, ids: &Version) {
+        self.ever_spoilt.merge(&self.renames.first_ids(ids));
+    }
+
     /// Follows [`Record::damaged`] if the peer has not stopped.
     pub fn runs_on_damaged(&mut self, in_old_logs: &Version) {
         let new = || Aftermath { had: self.entrusted.clone(), ..Aftermath::default() };

@@ -5,8 +5,8 @@ use super::{Crash, Fleet};
 use crate::check::Aftermath;
 use driftline_protocol::api::{Loss, Lost, Reply, Request};
 use driftline_protocol::change::Change;
-use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
+use driftline_protocol::{readable_changes, readable_leads};
 use driftline_text::{Span, Version};
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -27,6 +27,8 @@ struct Survey {
     changes: Vec<Span>,
     /// Those that are stranded. Their reports are made from these entries, even if a journal has a later version.
     stranded: Version,
+    /// The edits that it has only as the text of a lead.
+    leads: Version,
     /// The documents whose journals have a hole, and those whose stranded changes have one.
     holed: [Vec<String>; 2],
 }
@@ -52,13 +54,14 @@ impl Survey {
         for (doc, change) in readable_changes(&mut store) {
             if doc.is_some() { changes.push(change.span()) } else { nameless.insert(change.span()) }
         }
-        let named = changes.iter().copied().collect();
+        let named: Version = changes.iter().copied().collect();
         let losses = store.load_each(Kind::Losses.slot(0)).into_iter().flatten().collect();
         let entries = store.numbers(Kind::Metadata).into_iter().map(|number| Kind::Metadata.slot(number));
         let names = entries.filter(|&slot| store.try_read(slot).is_ok()).count();
         let slots = store.numbers(Kind::Stranded).into_iter().map(|number| Kind::Stranded.slot(number));
         let stranded = slots.flat_map(|slot| store.load_each::<Change>(slot)).flatten().map(|it| it.span()).collect();
-        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded, holed }
+        let leads = readable_leads(&mut store).without(&named);
+        Survey { logs, has_loss, damaged, names, named, nameless, losses, changes, stranded, leads, holed }
     }
 
     fn next_loss(&self) -> u64 {
@@ -130,6 +133,7 @@ impl Fleet {
             record.may_forget_deletes();
         }
         record.damaged(&spoilt, &after.nameless, next_loss);
+        record.lose_leads(&before.leads.without(&after.leads));
         if is_running {
             record.runs_on_damaged(&if after.has_loss { after.named } else { Version::default() });
         }

@@ -4,6 +4,7 @@ use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
+use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
@@ -172,6 +173,21 @@ fn a_delete_on_a_lead_takes_effect_though_the_lead_dies_and_its_text_comes_back_
     fleet.settle();
     fleet.settle();
     assert!(!fleet.text(CAMP).contains(" f") && count(&mut fleet, "lead given up") > 0);
+
+    fleet.heal();
+    assert!(fleet.run_until(|fleet| fleet.peers().all(|peer| fleet.text(peer) == "ice f")));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_delete_on_a_lead_takes_effect_though_damage_takes_the_lead() {
+    let mut fleet = after_a_short_contact();
+    fleet.delete(STATION, "loe");
+    fleet.stop(STATION);
+    assert!(fleet.damage(STATION, Harm::FlipBit, &[Region::Slot(Kind::OldCopy.slot(0))]));
+    fleet.start(STATION);
+    fleet.settle();
+    assert!(count(&mut fleet, "delete left unfinished") > 0);
 
     fleet.heal();
     assert!(fleet.run_until(|fleet| fleet.peers().all(|peer| fleet.text(peer) == "ice f")));

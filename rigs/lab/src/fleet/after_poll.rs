@@ -41,7 +41,7 @@ impl Fleet {
             let confirms = !client.was_confirmed && inspector.is_confirmed();
             client.was_confirmed |= confirms;
             let may_hide = inspector.state() != State::Member && !*is_damaged;
-            let mut docs = self.changes.iter().filter(|(doc, _)| may_hide && !inspector.is_preview(doc));
+            let mut docs = self.changes.iter().filter(|(doc, _)| may_hide && !inspector.rests_on_a_preview(doc));
             docs.find_map(|(doc, changes)| {
                 let word = if confirms { "confirmed" } else { inspector.is_fresh(doc).then_some("fresh")? };
                 let unseen = changes.iter().find(|&&ids| inspector.have().covers(ids) && !inspector.shows(doc, ids))?;
@@ -67,7 +67,7 @@ impl Fleet {
             }
             client.unheard = is_placed.then(|| (ledger.index(), self.now, inspector.have().clone()));
             let had = earlier.filter(|_| !*is_damaged)?.2;
-            let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.is_preview(doc));
+            let mut docs = self.changes.iter().filter(|(doc, _)| !inspector.rests_on_a_preview(doc));
             let is_void = |doc, ids| self.setup.fleet_record.is_void(doc, ids, ledger.index());
             let is_hidden = |doc, ids| had.covers(ids) && !inspector.shows(doc, ids) && !is_void(doc, ids);
             docs.find_map(|(doc, changes)| changes.iter().find(|&&ids| is_hidden(doc, ids)))
@@ -97,8 +97,8 @@ impl Fleet {
             let Output::Observation(Observation::Grew { doc }) = output else { continue };
             let taken_back = host.inspect(|inspector| {
                 if inspector.former_leads().contains(doc) {
-                    // Its text goes with the old copy, unless its originals come first.
-                    client.shown.remove(doc);
+                    // Its text goes with the old copy, unless its originals come first. What the peer holds must stay.
+                    client.shown.entry(doc.clone()).and_modify(|shown| *shown = shown.intersection(inspector.have()));
                     return None;
                 }
                 let changes = self.changes.get(doc)?.iter().copied();

@@ -88,6 +88,20 @@ impl Sweep {
     }
 }
 
+/// A moment, and how much a site had been sent by then, headers included.
+#[derive(Clone, Copy)]
+pub struct Meter {
+    pub at: Time,
+    pub received_bytes: u64,
+}
+
+/// A time for which a site's link was down.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    pub lasted: Duration,
+    pub end: Meter,
+}
+
 /// The oldest admission under which `peer` can be a member, by this host's roster.
 pub fn admission_due(host: &mut Host, peer: usize) -> Option<Index> {
     host.inspect(|inspector| {

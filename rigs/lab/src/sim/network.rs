@@ -2,6 +2,7 @@
 
 use super::World;
 use super::event_queue::{EventQueue, Stamp};
+use super::gauges::Meter;
 use super::probes::Probe;
 use crate::link;
 use driftline_links::{Fabric, Hop};
@@ -90,6 +91,10 @@ impl<'w> SiteNetwork<'w> {
         while let Some((at, stamp, event)) = old.pop() {
             self.event_queue.add(Time { micros: at.micros - micros }, stamp, event);
         }
+    }
+
+    pub fn meter(&self, at: Time) -> Meter {
+        Meter { at, received_bytes: self.fabric.site_traffic(self.site).received_bytes }
     }
 
     pub fn schedule(&mut self, at: Time, event: Event) {

@@ -1,7 +1,7 @@
 //! One site of a scenario: its machines, their users and its link. It knows other sites only by the events that they send.
 
 use super::World;
-use super::gauges::{self, ReturnGauge, Sample, Sweep};
+use super::gauges::{self, Absence, ReturnGauge, Sample, Sweep};
 pub use super::network::RemoteEvent;
 use super::network::{Event, Packet, SiteNetwork};
 use super::user::User;
@@ -47,6 +47,9 @@ pub struct Site<'w> {
     /// For each removal that was asked for here, by its cue: whether status named the peers as blockers.
     pub named_blockers: Vec<(usize, bool)>,
     pub returns: Vec<ReturnGauge>,
+    /// When its link last went down.
+    left_at: Time,
+    pub longest_absence: Option<Absence>,
     /// For each return, by its cue and peer: the oldest admission that will do, by the rosters here.
     pub admissions_due: Vec<((usize, usize), Index)>,
 }
@@ -78,6 +81,8 @@ impl<'w> Site<'w> {
             heaviest: None,
             named_blockers: Vec::new(),
             returns: Vec::new(),
+            left_at: START,
+            longest_absence: None,
             admissions_due: Vec::new(),
         }
     }
@@ -86,7 +91,10 @@ impl<'w> Site<'w> {
     pub fn begin(&mut self, now: Time) {
         let world = self.world;
         self.network.rewind(now.micros);
-        self.machines.iter_mut().for_each(|machine| machine.host.rewind(now.micros));
+        for Machine { host, user, .. } in &mut self.machines {
+            host.rewind(now.micros);
+            user.acknowledgements.clear();
+        }
         (0..self.machines.len()).for_each(|place| self.refresh(place));
         self.schedule_cue(0);
         self.schedule_run(0);
@@ -260,6 +268,11 @@ impl<'w> Site<'w> {
         self.conditions.apply(timeline, action);
         self.link_control.apply(timeline, action, &mut self.network.fabric);
         match *action {
+            Action::Link { site, up: false } if site == self.number => self.left_at = now,
+            Action::Link { site, up: true } if site == self.number => {
+                let absence = Absence { lasted: now - self.left_at, end: self.network.meter(now) };
+                self.longest_absence = self.longest_absence.into_iter().chain([absence]).max_by_key(|it| it.lasted);
+            }
             Action::Link { .. } | Action::SetLink { .. } | Action::Partition { .. } => {}
             Action::Stop { peer, how } => self.at(peer, |machine, network| machine.stop(now, how, network)),
             Action::Start { peer } => self.at(peer, |machine, _| machine.start(now)),

@@ -1,14 +1,14 @@
 //! Turns what the sites measured into the figures of a report.
 
 use super::World;
-use super::gauges::{ReturnGauge, Sample};
+use super::gauges::{Absence, ReturnGauge, Sample};
 use super::site::{Machine, Site};
 use crate::report::{Report, percentile};
 use crate::scenario::START;
 use crate::timeline::Action;
 use driftline_protocol::network::Traffic;
 use driftline_protocol::time::Time;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ pub fn measure(world: &World, sites: &mut [Site], report: &mut Report) {
     traffic(world, sites, report);
     removals(world, sites, report);
     returns(world, sites, report);
+    report.note("longest_absence", longest_absence(world, sites));
 }
 
 fn save_p99(sites: &[Site]) -> Option<f64> {
@@ -136,4 +137,21 @@ fn returns(world: &World, sites: &mut [Site], report: &mut Report) {
         }
     }
     report.note("returns", returns);
+}
+
+/// What it took until all at the site had acknowledged as much as anyone had when it came back.
+fn longest_absence(world: &World, sites: &[Site]) -> Option<Value> {
+    let absences = sites.iter().enumerate().filter_map(|(number, site)| Some((number, site.longest_absence?)));
+    let (site, Absence { lasted, end }) = absences.max_by_key(|(_, absence)| absence.lasted)?;
+    let all = machines(sites).flat_map(|machine| &machine.user.acknowledgements);
+    let due = all.filter(|(_, meter)| meter.at <= end.at).map(|&(checkpoint, _)| checkpoint).max()?;
+    let reached = |machine: &Machine| machine.user.acknowledgements.iter().find(|it| it.0 >= due).map(|it| it.1);
+    let each = sites[site].machines.iter().map(reached).collect::<Option<Vec<_>>>();
+    let last = each.and_then(|meters| meters.into_iter().chain([end]).max_by_key(|meter| meter.at));
+    Some(json!({
+        "site": world.timeline.layout.sites[site].name,
+        "lasted": lasted.as_secs_f64(),
+        "to_acknowledged": seconds(end.at, last.map(|meter| meter.at)),
+        "bytes_to_acknowledged": last.map(|meter| meter.received_bytes - end.received_bytes),
+    }))
 }

@@ -1,7 +1,7 @@
 //! The user at one machine of a scenario: opens documents, types, and notes when sampled edits appear.
 
 use super::World;
-use super::gauges::Sweep;
+use super::gauges::{Meter, Sweep};
 use super::network::{Event, Packet, SiteNetwork};
 use super::probes::{Probe, Probes};
 use crate::chance::generator;
@@ -11,6 +11,7 @@ use crate::heap::uncharged;
 use crate::host::{Host, Listener};
 use crate::load::{KEYSTROKE_GAP, Keystroke, Run, Typist};
 use driftline_protocol::api::{Observation, Output, Rejection, Reply, Request, RequestId, State};
+use driftline_protocol::change::Index;
 use driftline_protocol::time::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -52,6 +53,8 @@ pub struct User<'w> {
     /// How many saves took how many microseconds.
     pub save_times: BTreeMap<u64, u64>,
     pub sweeps: Vec<Sweep>,
+    /// Oldest first.
+    pub acknowledgements: Vec<(Index, Meter)>,
 }
 
 impl<'w> User<'w> {
@@ -68,6 +71,7 @@ impl<'w> User<'w> {
             shown: Vec::new(),
             save_times: BTreeMap::new(),
             sweeps: Vec::new(),
+            acknowledgements: Vec::new(),
         }
     }
 
@@ -211,6 +215,9 @@ impl Listener for UserListener<'_, '_, '_> {
             }
             Output::Observation(Observation::Discarded { doc, checkpoint }) => {
                 user.sweeps.iter_mut().for_each(|sweep| sweep.discarded(at, doc, *checkpoint));
+            }
+            Output::Observation(Observation::Acknowledged { checkpoint, .. }) => {
+                user.acknowledgements.push((*checkpoint, self.network.meter(at)));
             }
             Output::Reply { id, result } => {
                 if let Some(place) = user.awaited.iter().position(|(awaited, _)| awaited == id) {

@@ -27,6 +27,14 @@ fn a_peer_that_never_hears_of_its_removal_has_not_returned() {
 }
 
 #[test]
+fn a_ship_that_hears_nothing_after_its_absence_has_not_acknowledged() {
+    let events = "duration = '5m'\nevents = [{ at = '10s', do = 'outage', who = ['ship'], for = '3m' }]";
+    let bytes = |link| with_ship(events, link).notes["longest_absence"]["bytes_to_acknowledged"].as_u64();
+    assert_eq!(bytes("loss = 1"), None);
+    assert!(bytes("").is_some_and(|bytes| (1_000..100_000).contains(&bytes)), "{:?}", bytes(""));
+}
+
+#[test]
 fn cleanup_lag_counts_while_no_majority_is_in_contact() {
     // For an hour, two of five are in contact and the others are alone. Edits are made in its first minute.
     let report = run("duration = '1h'\nsettle = '5m'\n\

@@ -28,6 +28,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 /// What one sync takes: a laptop's SSD, flushing its cache.
@@ -60,6 +61,8 @@ pub struct Host {
     /// Why the peer last stopped by itself.
     pub disk_error: Option<DiskError>,
     pub peak_disk_bytes: u64,
+    /// How much of its disk the last start read. The simulator has no processor time, so this stands for it.
+    pub start_bytes: u64,
     setup: Arc<FleetSetup>,
     /// Everyone that its roster has ever had. Like the daemon's contacts, this outlives its disk.
     met: BTreeSet<usize>,
@@ -101,6 +104,7 @@ impl Host {
             clock_off_by_seconds: 0,
             disk_error: None,
             peak_disk_bytes: 0,
+            start_bytes: 0,
             setup: setup.clone(),
             met: (0..setup.founders).filter(|_| number < setup.founders).collect(),
             peer: None,
@@ -158,13 +162,15 @@ impl Host {
         (self.starts, self.zero_micros) = (self.starts + 1, self.rng.random_range(0..1 << 40));
         (self.syncs, self.disk_error) = (self.disk.syncs(), None);
         let (seed, local, wall) = (self.rng.random(), self.local(now), self.wall(now));
-        let disk = disk::UncountedDisk(self.disk.clone(), self.setup.blob_pool.clone());
+        let (pool, read_bytes) = (self.setup.blob_pool.clone(), Arc::new(AtomicU64::new(0)));
+        let disk = disk::UncountedDisk { disk: self.disk.clone(), pool, read_bytes: read_bytes.clone() };
         let mut config = self.config.clone();
         config.contacts.retain(|key| self.met.is_empty() || self.met.contains(&FleetSetup::peer_of(key)));
         match self.heap.charge(|| Peer::open(config.clone(), Box::new(disk), seed, local, wall)) {
             Ok(peer) => self.peer = Some(peer),
             Err(error) => self.fail(error),
         }
+        self.start_bytes = read_bytes.load(Ordering::Relaxed);
         self.settle_doubts();
         self.wake_by(now);
     }

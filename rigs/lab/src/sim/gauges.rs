@@ -4,6 +4,7 @@ use crate::host::{FleetSetup, Host, blockers};
 use crate::report::{document_multiple, peer_multiple};
 use driftline_protocol::api::State;
 use driftline_protocol::change::Index;
+use driftline_protocol::store::Disk;
 use driftline_protocol::time::Time;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -41,6 +42,30 @@ impl Sample {
         self.documents_behind = self.documents_behind.max(other.documents_behind);
         self.saved_edits += other.saved_edits;
         self.bytes_between_sites += other.bytes_between_sites;
+    }
+}
+
+/// The most that one peer took, at any sample in each of twelve equal parts of the load's duration.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Footprint {
+    memory_bytes: [u64; Footprint::PARTS],
+    disk_bytes: [u64; Footprint::PARTS],
+    start_bytes: [u64; Footprint::PARTS],
+}
+
+impl Footprint {
+    const PARTS: usize = 12;
+
+    /// `progress` is the share of the duration that has passed.
+    pub fn note(&mut self, progress: f64, host: &Host) {
+        let part = (progress * Footprint::PARTS as f64) as usize;
+        for (row, bytes) in [
+            (&mut self.memory_bytes, host.heap_bytes() as u64),
+            (&mut self.disk_bytes, host.disk.used_bytes()),
+            (&mut self.start_bytes, host.start_bytes),
+        ] {
+            row.get_mut(part).into_iter().for_each(|most| *most = bytes.max(*most));
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! One site of a scenario: its machines, their users and its link. It knows other sites only by the events that they send.
 
 use super::World;
-use super::gauges::{self, Absence, ReturnGauge, Sample, Sweep};
+use super::gauges::{self, Absence, Footprint, Meter, ReturnGauge, Sample, Sweep};
 pub use super::network::RemoteEvent;
 use super::network::{Event, Packet, SiteNetwork};
 use super::user::User;
@@ -23,6 +23,7 @@ const WEIGH_EVERY: Duration = Duration::from_secs(60);
 pub struct Machine<'w> {
     pub host: Host,
     pub user: User<'w>,
+    pub footprint: Footprint,
     /// While it is paused, the packets that wait for it.
     frozen: Option<Vec<Packet>>,
     backups: BTreeMap<usize, Backup>,
@@ -50,6 +51,8 @@ pub struct Site<'w> {
     /// When its link last went down.
     left_at: Time,
     pub longest_absence: Option<Absence>,
+    /// The newcomers here, each with the moment of its invitation.
+    pub joins: Vec<(usize, Meter)>,
     /// For each return, by its cue and peer: the oldest admission that will do, by the rosters here.
     pub admissions_due: Vec<((usize, usize), Index)>,
 }
@@ -64,7 +67,8 @@ impl<'w> Site<'w> {
                 host.start(START);
                 user.reopen(START, START, &mut host);
             }
-            Machine { host, user, frozen: None, backups: BTreeMap::new(), unseen_since: START }
+            let footprint = Footprint::default();
+            Machine { host, user, footprint, frozen: None, backups: BTreeMap::new(), unseen_since: START }
         };
         let machines: Vec<Machine> = layout.sites[number].peers.iter().map(boot).collect();
         Site {
@@ -83,6 +87,7 @@ impl<'w> Site<'w> {
             returns: Vec::new(),
             left_at: START,
             longest_absence: None,
+            joins: Vec::new(),
             admissions_due: Vec::new(),
         }
     }
@@ -306,6 +311,8 @@ impl<'w> Site<'w> {
             Action::Remove { ref peers, via } => self.remove(now, cue, peers, via),
             Action::Return { ref peers } => self.readmit(now, cue, peers),
             Action::Join { ref peers, via } => {
+                let here = peers.iter().filter(|&&peer| timeline.layout.peers[peer].site == self.number);
+                self.joins.extend(here.map(|&peer| (peer, self.network.meter(now))));
                 self.at(via, |machine, _| peers.iter().for_each(|&peer| machine.host.order(now, Order::Invite(peer))));
             }
         }
@@ -363,6 +370,8 @@ impl<'w> Site<'w> {
         let mut sample = Sample { seconds: (now - START).as_secs_f64(), bytes_between_sites, ..Sample::default() };
         self.machines.iter_mut().for_each(|machine| sample.join(&Sample::of(&mut machine.host)));
         self.series.push(sample);
+        let progress = (now - START).div_duration_f64(self.world.scenario.duration);
+        self.machines.iter_mut().for_each(|machine| machine.footprint.note(progress, &machine.host));
     }
 
     fn weigh(&mut self, now: Time) {

@@ -43,6 +43,9 @@ pub fn measure(world: &World, sites: &mut [Site], report: &mut Report) {
     removals(world, sites, report);
     returns(world, sites, report);
     report.note("longest_absence", longest_absence(world, sites));
+    report.note("joins", Vec::from_iter(sites.iter().flat_map(joins)));
+    let footprints = machines(sites).map(|machine| (&machine.host.config.profile.name, &machine.footprint));
+    report.note("footprints", BTreeMap::from_iter(footprints));
 }
 
 fn save_p99(sites: &[Site]) -> Option<f64> {
@@ -154,4 +157,22 @@ fn longest_absence(world: &World, sites: &[Site]) -> Option<Value> {
         "to_acknowledged": seconds(end.at, last.map(|meter| meter.at)),
         "bytes_to_acknowledged": last.map(|meter| meter.received_bytes - end.received_bytes),
     }))
+}
+
+/// What each newcomer's site was sent until that acknowledged a checkpoint, and in each of its first hours.
+fn joins<'a>(site: &'a Site) -> impl Iterator<Item = Value> + 'a {
+    site.joins.iter().filter_map(|&(peer, invited)| {
+        let Machine { host, user, .. } = site.machines.iter().find(|machine| machine.host.number == peer)?;
+        let acknowledged_after = |hours: u64| {
+            let mut meters = user.acknowledgements.iter().map(|&(_, meter)| meter);
+            meters.find(|meter| meter.at >= invited.at + Duration::from_secs(3600 * hours))
+        };
+        let bytes_after = |hours| acknowledged_after(hours).map(|meter| meter.received_bytes - invited.received_bytes);
+        Some(json!({
+            "peer": host.config.profile.name,
+            "to_acknowledged": seconds(invited.at, acknowledged_after(0).map(|meter| meter.at)),
+            "bytes_to_acknowledged": bytes_after(0),
+            "bytes_by_hour": Vec::from_iter((1..=4).map_while(bytes_after)),
+        }))
+    })
 }

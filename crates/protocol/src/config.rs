@@ -42,7 +42,7 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// A base with more markers than this keeps all further ones in segments.
     pub many_markers: u64,
-    /// A view drops its markers once it has this many more, unless its text is long.
+    /// A view drops its markers once it has this many, unless its text is long.
     pub view_markers: u64,
     /// About how much of a journal makes one segment.
     pub segment_bytes: u64,

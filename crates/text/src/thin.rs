@@ -60,6 +60,12 @@ impl Document {
         outline.into_thin_document()
     }
 
+    /// Like [`Document::thinned`], but drops all markers except those that these `deletes` have made.
+    pub fn thinned_except(self, deletes: &Version) -> Document {
+        let stays = |piece: &Piece| piece.deletes.iter().any(|&delete| deletes.contains(delete));
+        self.into_outline().thinned(&Version::default(), stays).into_thin_document()
+    }
+
     /// Forgets which edits made its markers, but for those that are `known`, so that its delta is shorter. It is thin
     /// afterwards, and never purges those markers.
     pub fn forgetting_deletes(self, known: &Version) -> Document {

@@ -5,7 +5,7 @@
 
 use crate::api::Observation;
 use crate::change::DocId;
-use crate::documents::{BaseWriter, Documents, Metadata, VIEW_IDLE_AFTER, Visible};
+use crate::documents::{BaseWriter, Documents, Metadata, VIEW_IDLE_AFTER};
 use crate::env::Env;
 use crate::ledger::Standing;
 use crate::reports::Reports;
@@ -95,16 +95,12 @@ impl Compactor {
     /// A view with few markers is purged once `patience` has passed since the last time.
     fn review_view(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, patience: Duration) {
         let (now, level) = (env.now, documents.purge_level(doc).index);
-        // One that is made from summaries is made again after each compaction.
-        let is_purged_here = documents.visible(doc) == Visible::Base && !documents.catalog[doc].has_summaries();
         let Some(view) = documents.views.get(doc) else { return };
         if view.is_idle(now) {
             return documents.views.evict(doc);
         }
-        let is_unpurged = view.purged.0 < level && is_purged_here;
-        if !is_unpurged {
-            documents.thin_view(env, doc);
-        }
+        let is_unpurged = documents.awaits_purge(doc);
+        documents.thin_view_soon(doc);
         let Some(view) = documents.views.get_mut(doc) else { return };
         if view.watchers == 0 {
             view.weight = view.heap_bytes();

@@ -6,9 +6,8 @@ use super::state::{Documents, Visible};
 use super::view::{View, ViewState};
 use crate::api::{Output, Rejection};
 use crate::change::{Change, DocId};
-use crate::config::Thresholds;
 use crate::env::Env;
-use driftline_text::{Document, Error, Span, Splice, Version};
+use driftline_text::{Document, Error, Span, Splice};
 
 /// Why a view is made again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +25,7 @@ impl Documents {
             self.views.make_room_for(view.weight);
             self.views.insert(doc, Box::new(view));
             self.views.review_later(env.now);
+            self.to_thin.insert(doc);
         }
         let view = self.views.get_mut(doc).expect("built above");
         view.used = env.now;
@@ -59,8 +59,8 @@ impl Documents {
             (Some(view), Some(preview)) => {
                 let hid_nothing = preview.hidden.is_empty();
                 preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices);
-                if hid_nothing && !preview.hidden.is_empty() && self.catalog[doc].journal.has_parts() {
-                    // The marker may be one of the journal's own, which its summaries had dropped.
+                if hid_nothing && !preview.hidden.is_empty() {
+                    // The marker may be one that the view or the journal's summaries had dropped.
                     splices = self.widen_view(env, doc, Keep::Named);
                 }
             }
@@ -90,23 +90,57 @@ impl Documents {
     /// Makes a view again, with the markers that its changes name. Returns what that does to its text.
     fn widen_view(&mut self, env: &mut Env, doc: DocId, keep: Keep) -> Vec<Splice> {
         let (copy, view) = (self.copy(env, doc, keep), self.views.get_mut(doc).expect("it has a view"));
-        if copy.is_none() {
+        let Some(copy) = copy else {
             view.state = ViewState::Frozen;
-        }
-        copy.map(|copy| view.replace(copy)).unwrap_or_default()
-    }
-
-    /// Drops a view's markers if it has many, but for those of the newest deletes, which changes on their way may name.
-    /// It must be purged as far as it can be.
-    pub fn thin_view(&mut self, env: &mut Env, doc: DocId) {
-        let (past, is_of_base) = (self.level(doc).cut.clone(), self.visible(doc) == Visible::Base);
-        let Some(view) = self.views.get_mut(doc).filter(|view| is_of_base && view.purging.is_none()) else { return };
-        let few = Thresholds::for_text(env.thresholds.view_markers, view.document.live_bytes() as u64);
-        if view.document.markers() > view.markers_left + few {
-            env.counts.bump("view thinned");
-            view.document = std::mem::take(&mut view.document).thinned(&Version::default(), &past);
+            return Vec::new();
+        };
+        let splices = view.replace(copy);
+        if matches!(keep, Keep::Also(seen) if !seen.is_empty()) {
+            // Those were dear to find, so they stay until cleanup next looks at the view.
             view.markers_left = view.document.markers();
         }
+        splices
+    }
+
+    /// Drops the markers of each view that has come to have many. Doing that once a poll lets many late edits share one
+    /// widening.
+    pub fn thin_views(&mut self, env: &mut Env) {
+        for doc in std::mem::take(&mut self.to_thin) {
+            let (may_thin, awaits_purge) = (self.may_thin(doc), self.awaits_purge(doc));
+            let Some(view) = self.views.get_mut(doc).filter(|it| it.is_due_for_thinning(&env.thresholds)) else {
+                continue;
+            };
+            if awaits_purge || view.purging.is_some() {
+                // It would go on counting the markers that it dropped, though they were gone from the disk.
+                self.to_thin.insert(doc);
+            } else if may_thin {
+                env.counts.bump("view thinned");
+                view.thin();
+            }
+        }
+    }
+
+    /// Has the next [`Documents::thin_views`] look at this view, whatever it had to keep before.
+    pub fn thin_view_soon(&mut self, doc: DocId) {
+        self.views.get_mut(doc).into_iter().for_each(|view| view.markers_left = 0);
+        self.to_thin.insert(doc);
+    }
+
+    /// Only a view that can be made again, and in which a missing anchor says that it must be.
+    fn may_thin(&self, doc: DocId) -> bool {
+        match self.visible(doc) {
+            Visible::Base => true,
+            Visible::Preview => self.previews.get(doc).is_some_and(|preview| preview.hidden.is_empty()),
+            Visible::Lead => self.leads.get(doc).is_some_and(|lead| lead.hidden.is_empty()),
+            Visible::OldCopy => false,
+        }
+    }
+
+    /// Whether the document's view is behind its purge level. One that is made from summaries is not purged in place, but
+    /// made again after each compaction.
+    pub fn awaits_purge(&self, doc: DocId) -> bool {
+        let is_purged_in_place = self.visible(doc) == Visible::Base && !self.catalog[doc].has_summaries();
+        is_purged_in_place && self.views.get(doc).is_some_and(|view| view.purged.0 < self.purge_level(doc).index)
     }
 
     /// Lets the view drop the markers that have just gone into a segment or a sealed part, or have been purged from one.
@@ -116,6 +150,7 @@ impl Documents {
             && let Some((copy, view)) = self.copy(env, doc, Keep::Named).zip(self.views.get_mut(doc))
         {
             let _same_text = view.replace(copy);
+            self.to_thin.insert(doc);
         }
     }
 
@@ -164,6 +199,7 @@ impl Documents {
             }
             splices = view.replace(document);
             self.views.insert(doc, view);
+            self.to_thin.insert(doc);
             if splices.is_empty() {
                 return;
             }
@@ -191,6 +227,12 @@ impl Documents {
         meta.revision.0 += 1;
         let Some(view) = self.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
+        if let Some(ids) = ids.filter(|_| splices.iter().any(|splice| splice.deleted > 0)) {
+            view.note_delete(ids, &env.thresholds);
+        }
+        if view.is_due_for_thinning(&env.thresholds) {
+            self.to_thin.insert(doc);
+        }
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
             let runs = view.document.runs_added_by(&splices);

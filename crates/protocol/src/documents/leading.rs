@@ -205,15 +205,20 @@ pub(super) fn follow_journal(env: &mut Env, documents: &mut Documents, doc: DocI
 fn show_change(env: &mut Env, documents: &mut Documents, doc: DocId, change: &Change) {
     // Only a view can tell whether it is hidden.
     let _never_damaged = documents.view(env, doc);
+    put_on(env, documents, doc, change);
     let mut splices = Vec::new();
     if let Some((view, lead)) = documents.views.get_mut(doc).zip(documents.leads.get_mut(doc)) {
+        let hid_nothing = lead.hidden.is_empty();
         lead.apply(&mut view.document, change, &mut splices);
+        if hid_nothing && !lead.hidden.is_empty() {
+            // The marker may be one that the view had dropped.
+            splices = view.replace(documents.leads.copy(&mut env.store, doc));
+        }
     }
     documents.announce(env, doc, splices, Some(change.span()), None);
-    put_on(env, documents, doc, change);
 }
 
-/// Saves a change that the lead's view has taken.
+/// Saves a change for the lead. The caller sees to the view.
 pub(super) fn put_on(env: &mut Env, documents: &mut Documents, doc: DocId, change: &Change) {
     env.store.push(Kind::Stranded.slot(doc.0), change);
     index(documents, doc, change);

@@ -67,6 +67,7 @@ impl History {
     fn receive(&mut self, change: &Change) {
         self.documents.receive(&mut self.env, LOG, change);
         self.documents.seal_journals(&mut self.env);
+        self.documents.thin_views(&mut self.env);
     }
 
     fn type_on(&mut self, edits: usize) {
@@ -88,7 +89,8 @@ impl History {
     fn compact(&mut self) {
         let root = self.documents.stored(&mut self.env, LOG).root().unwrap();
         BaseWriter::new(&mut self.env, &mut self.documents, LOG).compact(root);
-        self.documents.thin_view(&mut self.env, LOG);
+        self.documents.thin_view_soon(LOG);
+        self.documents.thin_views(&mut self.env);
     }
 
     /// Adds about so many segments. Returns the last checkpoint.
@@ -346,4 +348,22 @@ fn a_copy_of_a_preview_has_the_markers_of_the_changes_that_it_is_for() {
     let copy = history.documents.fleet_copy_for(&mut history.env, LOG, &changes).unwrap();
     let mut inserts = changes.iter().flat_map(|change| &change.edits).filter(|it| matches!(it, Edit::Insert { .. }));
     assert!(inserts.all(|insert| copy.position_of(insert.id()).is_some()));
+}
+
+#[test]
+fn a_view_stays_thin_with_no_checkpoint_at_all_and_still_places_late_edits() {
+    for has_preview in [false, true] {
+        let mut history = History::new();
+        history.env.thresholds.segment_bytes = 1 << 20;
+        history.type_on(50);
+        if has_preview {
+            history.take_preview();
+        }
+        history.check();
+        let ship = history.ship_leaves();
+        history.type_on(500);
+        assert!(history.check() <= 2 * TEXT_BYTES as u64);
+        history.ship_returns(ship);
+        assert!(history.check() <= 2 * TEXT_BYTES as u64);
+    }
 }

@@ -1,18 +1,22 @@
 //! The cache of documents that someone is reading or editing. A watched view is never evicted.
 //!
-//! While a member is away nothing can be purged, and a busy document gathers millions of markers. Those stay on disk: its
-//! view is a thin copy, which is made again if a change names a marker that it lacks.
+//! While a member is away or behind, nothing can be purged, and a busy document gathers millions of markers. Those stay on
+//! disk: its view is a thin copy, which is made again if a change names a marker that it lacks.
 
 use super::history::History;
 use crate::api::Revision;
 use crate::change::{DocId, Index};
+use crate::config::Thresholds;
 use crate::time::Time;
-use driftline_text::{Document, PurgeCursor, Splice};
-use std::collections::BTreeMap;
+use driftline_text::{Document, PurgeCursor, Span, Splice};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// How long after its last use an unwatched view is idle.
 pub const VIEW_IDLE_AFTER: Duration = Duration::from_secs(120);
+
+/// A view remembers one delete for this many of the markers that it may have. Usually those made a quarter of them.
+const MARKERS_PER_RECENT_DELETE: u64 = 32;
 
 /// Whether a view keeps up with the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +46,8 @@ pub struct View {
     pub purging: Option<PurgeCursor>,
     /// How many markers it had after it was last thinned.
     pub(super) markers_left: u64,
+    /// The newest changes that deleted anything. Others that are still on their way may name their markers.
+    recent_deletes: VecDeque<Span>,
 }
 
 impl View {
@@ -56,6 +62,7 @@ impl View {
             purged: (purged, now),
             purging: None,
             markers_left: 0,
+            recent_deletes: VecDeque::new(),
         }
     }
 
@@ -71,7 +78,27 @@ impl View {
 
     /// It takes a walk over the document.
     pub fn heap_bytes(&self) -> usize {
-        self.document.heap_bytes() + self.history.heap_bytes()
+        self.document.heap_bytes() + self.history.heap_bytes() + self.recent_deletes.capacity() * size_of::<Span>()
+    }
+
+    /// Whether it has many markers in memory, and twice as many as it had to keep the last time.
+    pub(super) fn is_due_for_thinning(&self, thresholds: &Thresholds) -> bool {
+        let few = Thresholds::for_text(thresholds.view_markers, self.document.live_bytes() as u64);
+        self.document.markers() > few.max(2 * self.markers_left)
+    }
+
+    pub(super) fn note_delete(&mut self, ids: Span, thresholds: &Thresholds) {
+        self.recent_deletes.push_back(ids);
+        if self.recent_deletes.len() as u64 > thresholds.view_markers / MARKERS_PER_RECENT_DELETE {
+            self.recent_deletes.pop_front();
+        }
+    }
+
+    /// Drops its markers, but for those of its recent deletes.
+    pub(super) fn thin(&mut self) {
+        let recent = Vec::from(self.recent_deletes.clone()).into();
+        self.document = std::mem::take(&mut self.document).thinned_except(&recent);
+        self.markers_left = self.document.markers();
     }
 
     /// Returns what that does to its text.

@@ -173,6 +173,7 @@ impl Replica {
         }
         cleanup.compactor.step(env, documents, reports);
         documents.seal_journals(env);
+        documents.thin_views(env);
     }
 
     /// Hands each slot in which the store's slow check has found damage to its owner.

@@ -18,7 +18,7 @@ const DOCS_PER_TURN: usize = 32;
 const PATIENCE: usize = 30;
 /// Each burst of typing that is replayed leaves a hole in the neighbour's version, until the last document has come. Both
 /// ends keep several copies of that. So beyond this many holes, only a few changes are replayed, and a base leaves none.
-const MOST_HOLES: usize = 40_000;
+const MOST_HOLES: usize = 70_000;
 const FEW_CHANGES: usize = 30;
 
 impl FeedContext<'_, '_> {
@@ -203,6 +203,7 @@ impl Feed {
             return self.begin_base(lane, doc, change, turn);
         }
         let level = self.level(doc);
+        let mut only_spares_holes = false;
         if unhides {
             docs.counts().bump("preview renewed");
         } else if !cost::needs_base(docs, doc, level.index) {
@@ -215,14 +216,15 @@ impl Feed {
             // It pays if someone is waiting and it can be a preview, but a second preview would come whole.
             let is_awaited = turn.batcher.is_thin() && is_asked_for && !self.theirs.previews.contains_key(&doc);
             let patience = if is_awaited { 1 } else { PATIENCE };
-            let is_ragged = !is_awaited && self.theirs.have.holes() > MOST_HOLES;
-            let most = if is_ragged { FEW_CHANGES } else { patience * docs.thresholds().replay_changes };
-            if replay.settled <= most || !docs.is_whole(doc) {
+            let is_short = replay.settled <= patience * docs.thresholds().replay_changes;
+            only_spares_holes =
+                is_short && !is_awaited && replay.settled > FEW_CHANGES && self.theirs.have.holes() > MOST_HOLES;
+            if (is_short && !only_spares_holes) || !docs.is_whole(doc) {
                 let level = if replay.is_complete { docs.shown(doc) } else { level }.clone();
                 return Some(Transfer { doc, payload: Payload::Changes(replay), level });
             }
         }
-        let priority = match (turn.batcher.is_thin(), is_asked_for) {
+        let priority = match (turn.batcher.is_thin() && !only_spares_holes, is_asked_for) {
             (false, _) => Priority::Low,
             (true, false) => Priority::Normal,
             (true, true) => Priority::High,

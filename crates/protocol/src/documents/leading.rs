@@ -68,12 +68,15 @@ pub fn uncut_net_change(
             survey.record_bytes += part.bytes;
         }
     }
+    // A part that is taken unread may rest on any change before it, so none of those is left out.
+    let unread = parts.parts().iter().rposition(|part| !must_read(&part.info) && !is_known(&part.info)).unwrap_or(0);
+    let beneath_unread = Version::from_iter(parts.parts()[..unread].iter().flat_map(|part| part.info.ids.spans()));
     let (margin, mut newest, mut lacked) = (env.thresholds.lead_margin, VecDeque::<Change>::new(), 0);
     let mut edits = Vec::new();
     let note = |change: Change| {
         lacked += usize::from(!known.covers(change.span()));
         newest.push_back(change);
-        while let Some(change) = newest.pop_front_if(|_| lacked > margin) {
+        while let Some(change) = newest.pop_front_if(|it| lacked > margin || beneath_unread.touches(it.span())) {
             if known.covers(change.span()) {
                 survey.known.insert(through(change.span()));
             } else {

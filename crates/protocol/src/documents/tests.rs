@@ -1,6 +1,6 @@
 //! One document with a long history, against a copy that never forgets.
 
-use super::{BaseWriter, Documents, Keep, Segments};
+use super::{BaseWriter, Documents, Keep, Segments, leading};
 use crate::change::{Change, DocId, Index};
 use crate::clients::read;
 use crate::config::{Config, Thresholds};
@@ -15,6 +15,7 @@ use crate::time::{Time, Wall};
 use driftline_text::{Document, Edit, Id, Span, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
+use std::time::Duration;
 
 const LOG: DocId = DocId(0);
 const ME: PeerId = PeerId(1);
@@ -366,4 +367,18 @@ fn a_view_stays_thin_with_no_checkpoint_at_all_and_still_places_late_edits() {
         history.ship_returns(ship);
         assert!(history.check() <= 2 * TEXT_BYTES as u64);
     }
+}
+
+/// The last part has fewer changes than a lead leaves out, and the parts before it are taken unread.
+#[test]
+fn a_lead_leaves_out_no_change_that_an_unread_part_rests_on() {
+    let mut history = History::new();
+    history.type_on(3);
+    let known = history.documents.have().clone();
+    history.type_on(200);
+    history.env.thresholds.lead_backlog = Duration::ZERO;
+    let mut net = leading::uncut_net_change(&mut history.env, &mut history.documents, LOG, &known).unwrap();
+    assert!(net.footing.ids == known && !net.ids.is_empty());
+    net.ids.merge(&known);
+    assert_eq!(net.ids.holes(), 0);
 }

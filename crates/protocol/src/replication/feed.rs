@@ -4,12 +4,10 @@
 //! one, its document becomes owed instead, so nothing queues however long the link is down. Owed documents are paid off
 //! from the store as the link has room, the wanted ones first, and are then live again.
 
-use super::batcher::Batcher;
-use super::context::LinkContext;
-use super::freshness::Freshness;
+use super::feed_context::FeedContext;
 use super::leads::LeadFeed;
 use super::low_priority::Place;
-use super::message::{Message, TransferLane};
+use super::message::TransferLane;
 use super::old_copies::OldCopiesSent;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
@@ -93,27 +91,6 @@ pub struct Feed {
     pub(super) told: ProgressSent,
     pub(super) leads: LeadFeed,
     pub(super) old_copies: OldCopiesSent,
-}
-
-/// What a feed is lent while it sends.
-pub struct FeedContext<'a, 'b> {
-    pub cx: &'a mut LinkContext<'b>,
-    pub batcher: &'a mut Batcher,
-    pub wanted: &'a BTreeSet<DocId>,
-    pub upward: bool,
-    /// How far this peer is itself behind its parent.
-    pub upstream: Option<&'a Freshness>,
-}
-
-impl FeedContext<'_, '_> {
-    /// Whether the neighbour has said that it wants this document. A parent never does.
-    pub fn is_asked_for(&self, doc: DocId) -> bool {
-        !self.upward && self.wanted.contains(&doc)
-    }
-
-    pub fn send(&mut self, message: &Message) {
-        self.batcher.send(self.cx.now, self.cx.network, message);
-    }
 }
 
 impl Feed {
@@ -266,6 +243,11 @@ impl Feed {
     /// Whether the neighbour's base or journal has this id of the document.
     pub(super) fn knows(&self, doc: DocId, id: Id) -> bool {
         self.theirs.have.contains(id) || self.level(doc).cut.contains(id)
+    }
+
+    /// Whether the neighbour's journal can take the changes that are on this peer's lead.
+    pub(super) fn can_journal(&self, doc: DocId, documents: &Documents) -> bool {
+        documents.leads.get(doc).is_some_and(|lead| tips(&lead.net.ids).all(|tip| self.knows(doc, tip)))
     }
 
     pub(super) fn lacks_any_of(&self, doc: DocId, documents: &Documents) -> bool {

@@ -8,7 +8,7 @@
 //! not got, it is told so, and speaks again once it has.
 
 use super::access::DocAccess;
-use super::feed::{Feed, FeedContext};
+use super::feed_context::FeedContext;
 use super::message::{Garbage, Message};
 use crate::change::{Change, DocId, highest_clock};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding};
@@ -17,20 +17,16 @@ use crate::documents::lead::{Footing, Lead, through, tips};
 use crate::documents::leading;
 use crate::documents::{Arrival, Documents};
 use crate::ledger::Checkpoint;
-use crate::network::Channel;
-use crate::store;
 use crate::time::Time;
 use driftline_text::{Id, Version};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A larger net change is not sent.
-const MAX_NET_BYTES: usize = 16 << 20;
+pub(super) const MAX_NET_BYTES: usize = 16 << 20;
 /// The least time between two rounds of changes, and how many may gather for one.
 const PACE: Duration = Duration::from_millis(200);
 const MAX_GATHERED: usize = 1_000;
-/// How long the size of the neighbour's backlog is taken to stay as it was.
-const BACKLOG_STANDS_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Following {
@@ -63,11 +59,11 @@ pub struct LeadFeed {
     /// Owed documents that wait for their net change to go first.
     pub(super) offers: VecDeque<DocId>,
     /// What is left of the first one's.
-    offer: VecDeque<u8>,
+    pub(super) offer: VecDeque<u8>,
     /// The documents that have had that turn, and whether a net change was sent.
-    considered: BTreeMap<DocId, bool>,
+    pub(super) considered: BTreeMap<DocId, bool>,
     /// Whether the neighbour's backlog is long enough for leads, and until when that stands.
-    is_long: (bool, Time),
+    pub(super) is_long: (bool, Time),
     followers: BTreeMap<DocId, Follower>,
     /// The documents whose changes on this peer's lead go by the feed, since the neighbour has that lead's originals.
     pub(super) journalled: BTreeSet<DocId>,
@@ -120,7 +116,22 @@ impl LeadFeed {
 
     /// Whether the neighbour shows this document's lead, so that nobody is waiting for the originals.
     pub fn is_shown(&self, doc: DocId) -> bool {
-        self.followers.contains_key(&doc) || self.considered.get(&doc) == Some(&true)
+        self.is_followed(doc) || self.considered.get(&doc) == Some(&true)
+    }
+
+    /// Whether the neighbour has said that it has a lead of this document.
+    pub(super) fn is_followed(&self, doc: DocId) -> bool {
+        self.followers.contains_key(&doc)
+    }
+
+    /// Whether it has, and that can take the changes that are here.
+    pub(super) fn is_footed(&self, doc: DocId) -> bool {
+        self.followers.get(&doc).is_some_and(|follower| follower.state != Following::Unfooted)
+    }
+
+    /// Whether a round of changes is due.
+    pub(super) fn has_gathered(&self, now: Time) -> bool {
+        !self.gathered.is_empty() && self.not_before <= now
     }
 
     /// When there is something to send, if the link has room.
@@ -136,6 +147,16 @@ impl LeadFeed {
 
     fn first_behind(&self) -> Option<DocId> {
         self.followers.iter().find(|(_, follower)| follower.state == Following::Behind).map(|(&doc, _)| doc)
+    }
+
+    /// Brings a follower that is behind one step further.
+    pub(super) fn send_from_store(&mut self, turn: &mut FeedContext) {
+        if let Some((doc, mut replay)) = self.catching_up.take() {
+            self.send_changes(doc, || replay.take(), turn);
+            self.catching_up = (!replay.is_done()).then_some((doc, replay));
+        } else if let Some(doc) = self.first_behind() {
+            self.catch_up(doc, turn);
+        }
     }
 
     /// Takes the changes that a follower lacks out of the store, or tells it why it cannot have them.
@@ -178,7 +199,7 @@ impl LeadFeed {
         follower.ids.extend(sent);
     }
 
-    fn send_gathered(&mut self, turn: &mut FeedContext) {
+    pub(super) fn send_gathered(&mut self, turn: &mut FeedContext) {
         self.not_before = turn.cx.now + PACE;
         let mut by_doc = BTreeMap::<DocId, VecDeque<Change>>::new();
         self.gathered.drain(..).for_each(|(doc, change)| by_doc.entry(doc).or_default().push_back(change));
@@ -192,100 +213,6 @@ impl LeadFeed {
             {
                 follower.level = shown.clone();
             }
-        }
-    }
-}
-
-impl Feed {
-    /// Takes an owed document aside if a net change may show it sooner than its originals would.
-    pub(super) fn offers_lead(&mut self, doc: DocId, turn: &mut FeedContext) -> bool {
-        let (docs, level) = (&turn.cx.docs, self.level(doc));
-        let known = |id| self.knows(doc, id);
-        let (lacks_net, is_footed) = match docs.leads.get(doc) {
-            Some(Lead { net, .. }) => (
-                net.ids.spans().all(|span| !known(span.start)),
-                net.footing.level <= level.index && tips(&net.footing.ids).all(known),
-            ),
-            None => (docs.catalog[doc].journal.goes_beyond(known), leading::beneath_journal(docs, doc) <= level.index),
-        };
-        let is_new = !self.leads.is_shown(doc) && !self.leads.considered.contains_key(&doc);
-        let offers =
-            is_new && lacks_net && is_footed && (docs.leads.get(doc).is_some() || self.is_backlog_long(doc, turn));
-        self.leads.offers.extend(offers.then_some(doc));
-        offers
-    }
-
-    /// Until the originals have come, the edits on a lead cannot be cut, and may lose their places. So it must save a good while.
-    fn is_backlog_long(&mut self, doc: DocId, turn: &FeedContext) -> bool {
-        let (docs, now) = (&turn.cx.docs, turn.cx.now);
-        if docs.catalog[doc].journal.bytes < docs.thresholds().lead_journal_bytes || docs.stability.is_deferred() {
-            return false;
-        }
-        if self.leads.is_long.1 <= now {
-            let per_second = u64::from(turn.cx.network.rate_kbit(turn.batcher.link)) * 125;
-            let is_long = leading::uncut_bytes_beyond(docs, &self.theirs.have)
-                > per_second * docs.thresholds().lead_backlog.as_secs();
-            self.leads.is_long = (is_long, now + BACKLOG_STANDS_FOR);
-        }
-        self.leads.is_long.0
-    }
-
-    /// Whether the neighbour's journal can take the changes that are on this peer's lead.
-    pub(super) fn can_journal(&self, doc: DocId, documents: &Documents) -> bool {
-        documents.leads.get(doc).is_some_and(|lead| tips(&lead.net.ids).all(|tip| self.knows(doc, tip)))
-    }
-
-    /// The feed owes nothing more of this document.
-    pub(super) fn note_paid(&mut self, doc: DocId, documents: &Documents) {
-        if self.can_journal(doc, documents) {
-            self.leads.journalled.insert(doc);
-        } else if documents.leads.get(doc).is_none() {
-            self.leads.considered.remove(&doc);
-        }
-    }
-
-    /// Whether some changes on this peer's lead can reach the neighbour in neither way.
-    pub fn is_kept_waiting(&self, doc: DocId, documents: &Documents) -> bool {
-        documents.leads.get(doc).is_some_and(|lead| !lead.waiting.have().is_empty())
-            && self.leads.followers.get(&doc).is_none_or(|follower| follower.state == Following::Unfooted)
-            && !self.can_journal(doc, documents)
-    }
-
-    /// Sends what is due, while the link has room.
-    pub(super) fn send_leads(&mut self, turn: &mut FeedContext) {
-        while self.leads.due() <= turn.cx.now && turn.batcher.has_room(Channel::Live, turn.cx.network) {
-            if !self.leads.gathered.is_empty() && self.leads.not_before <= turn.cx.now {
-                self.leads.send_gathered(turn);
-            } else if let Some(&doc) = self.leads.offers.front() {
-                self.send_offer(doc, turn);
-            } else if let Some((doc, mut replay)) = self.leads.catching_up.take() {
-                self.leads.send_changes(doc, || replay.take(), turn);
-                self.leads.catching_up = (!replay.is_done()).then_some((doc, replay));
-            } else if let Some(doc) = self.leads.first_behind() {
-                self.leads.catch_up(doc, turn);
-            }
-        }
-    }
-
-    /// Sends a piece of the document's net change. After the last, or if none is worth sending, the feed has it back.
-    fn send_offer(&mut self, doc: DocId, turn: &mut FeedContext) {
-        let is_first = self.leads.offer.is_empty();
-        if is_first && !self.leads.followers.contains_key(&doc) {
-            let mut known = self.theirs.have.clone();
-            known.merge(&self.level(doc).cut);
-            let net = turn.cx.docs.uncut_net_change(doc, &known).filter(|net| net.bytes.len() < MAX_NET_BYTES / 2);
-            self.leads.offer = net.map(|net| store::encode(&(turn.cx.docs.name(doc), net))).unwrap_or_default().into();
-        }
-        let len = self.leads.offer.len().min(turn.cx.docs.thresholds().piece_bytes);
-        let bytes = Vec::from_iter(self.leads.offer.drain(..len));
-        if len > 0 {
-            turn.send(&Message::LeadPiece { is_first, is_last: self.leads.offer.is_empty(), bytes: &bytes });
-        }
-        if self.leads.offer.is_empty() {
-            self.leads.offer = VecDeque::new();
-            self.leads.offers.pop_front();
-            self.leads.considered.insert(doc, len > 0);
-            if turn.wanted.contains(&doc) { self.wanted_queue.push(doc) } else { self.queue.push_front(doc) }
         }
     }
 }

@@ -5,7 +5,8 @@
 
 use super::access::DocAccess;
 use super::context::LinkContext;
-use super::feed::{Feed, FeedContext};
+use super::feed::Feed;
+use super::feed_context::FeedContext;
 use super::freshness::Freshness;
 use super::intake::Stage;
 use super::link::Link;

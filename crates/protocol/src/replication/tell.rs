@@ -1,6 +1,7 @@
 //! Telling a neighbour how far it has come: the checkpoint that it now holds, and what is still owed.
 
-use super::feed::{Feed, FeedContext};
+use super::feed::Feed;
+use super::feed_context::FeedContext;
 use super::freshness::Freshness;
 use super::message::Message;
 use crate::change::DocId;

@@ -2,7 +2,8 @@
 
 use super::access::DocAccess;
 use super::batcher::{Batcher, Medium};
-use super::feed::{Feed, FeedContext, Holdings, Payload, Transfer};
+use super::feed::{Feed, Holdings, Payload, Transfer};
+use super::feed_context::FeedContext;
 use super::message::{Message, Resumable, TransferLane};
 use crate::catch_up::{self, Fingerprint, Form, NetChange, Priority, Recipient, cost};
 use crate::change::{DocId, Index};

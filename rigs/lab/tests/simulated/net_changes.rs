@@ -30,7 +30,7 @@ fn fleet_with(text: &str, thresholds: Thresholds) -> Fleet {
 }
 
 /// Types kilobytes that do not compress, and deletes them again.
-fn churn(fleet: &mut Fleet, peer: usize) {
+pub fn churn(fleet: &mut Fleet, peer: usize) {
     let mut rng = SmallRng::seed_from_u64(1);
     for _ in 0..60 {
         let noise = String::from_iter((0..70).map(|_| rng.random_range('一'..='鿿')));

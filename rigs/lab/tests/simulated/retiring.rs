@@ -1,7 +1,8 @@
 //! A broken laptop is retired, and a stolen one is revoked. Neither returns, and only the thief's edits are dropped.
 
+use crate::net_changes::churn;
 use crate::reports::{fleet_with_a_vessel, outcomes};
-use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::Order;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::change::Index;
@@ -248,8 +249,11 @@ fn a_peer_that_is_retired_with_only_a_preview_blames_nobody_for_the_markers_that
     fleet.isolate(&[camp]);
     fleet.append(base, &" Snow.".repeat(10));
     fleet.delete(base, &" Snow.".repeat(9));
+    churn(&mut fleet, base);
     fleet.settle();
 
+    // On a slow link, so many markers come well after their preview.
+    fleet.crowd(ship, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
     fleet.connect(&[base, mate, ship]);
     fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
     fleet.crash(ship, Crash::Kill);

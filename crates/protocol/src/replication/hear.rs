@@ -112,6 +112,7 @@ impl Link {
                 if let Some(bytes) = self.intake.leads.add_piece(is_first, is_last, bytes)? {
                     let (name, net) = postcard::from_bytes(&bytes).map_err(|_| Garbage)?;
                     let doc = intern(docs, name)?;
+                    self.feed.iter_mut().for_each(|feed| _ = feed.leads.heard.insert(doc));
                     docs.take_lead(doc, net);
                 }
             }

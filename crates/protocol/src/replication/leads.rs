@@ -62,6 +62,8 @@ pub struct LeadFeed {
     pub(super) offer: VecDeque<u8>,
     /// The documents that have had that turn, and whether a net change was sent.
     pub(super) considered: BTreeMap<DocId, bool>,
+    /// The documents whose net change the neighbour has sent. Until its originals come, the feed takes it to lack them.
+    pub(super) heard: BTreeSet<DocId>,
     /// Whether the neighbour's backlog is long enough for leads, and until when that stands.
     pub(super) is_long: (bool, Time),
     followers: BTreeMap<DocId, Follower>,

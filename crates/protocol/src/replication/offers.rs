@@ -21,9 +21,10 @@ impl Feed {
         let (docs, level) = (&turn.cx.docs, self.level(doc));
         let known = |id| self.knows(doc, id);
         let (lacks_net, is_footed) = match docs.leads.get(doc) {
-            Some(Lead { net, .. }) => (
-                net.ids.spans().all(|span| !known(span.start)),
-                net.footing.level <= level.index && tips(&net.footing.ids).all(known),
+            // A base that the neighbour lacks must go first, or it would wait with the originals.
+            Some(Lead { net, floor, .. }) => (
+                !self.leads.heard.contains(&doc) && net.ids.spans().all(|span| !known(span.start)),
+                net.footing.level.max(floor.level) <= level.index && tips(&net.footing.ids).all(known),
             ),
             None => (docs.catalog[doc].journal.goes_beyond(known), leading::beneath_journal(docs, doc) <= level.index),
         };
@@ -55,6 +56,7 @@ impl Feed {
             self.leads.journalled.insert(doc);
         } else if documents.leads.get(doc).is_none() {
             self.leads.considered.remove(&doc);
+            self.leads.heard.remove(&doc);
         }
     }
 

@@ -154,6 +154,7 @@ pub struct Sealed {
 
 impl PartInfo for Sealed {
     const KIND: Kind = Kind::JournalPart;
+    const IS_SLOW_TO_READ: bool = true;
 
     fn read(store: &mut Store, slot: Slot, query: Query) -> Result<Segment, Damaged> {
         let mut edits = Vec::new();

@@ -65,6 +65,8 @@ fn has_tips(version: &Version, ids: &Version) -> bool {
 pub(super) trait PartInfo {
     /// The kind of slot that the part lies in.
     const KIND: Kind;
+    /// Whether a part is so slow to read that its own summary is worth the room, even once a larger one has it.
+    const IS_SLOW_TO_READ: bool;
 
     /// The whole net change of what `query` takes of the part in `slot`.
     fn read(store: &mut Store, slot: Slot, query: Query) -> Result<Segment, Damaged>;
@@ -187,6 +189,10 @@ impl<T: PartInfo> Manifest<T> {
             rest.end = start;
         }
         let is_complete = numbers.1 >> shift >> FAN_OUT_BITS < self.next_number >> shift >> FAN_OUT_BITS;
+        if is_complete && shift == 0 && query.is_usual() && !T::IS_SLOW_TO_READ {
+            let singles = self.summaries.extract_if((numbers.0, 0)..=(numbers.1, numbers.1), |it, _| it.0 == it.1);
+            singles.for_each(|(_, slot)| store.forget(Kind::Summary.slot(slot)));
+        }
         Ok(if is_complete { self.keep_summary(store, numbers, net, query) } else { net })
     }
 

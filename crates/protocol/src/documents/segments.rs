@@ -84,6 +84,7 @@ pub struct SegmentInfo {
 
 impl PartInfo for SegmentInfo {
     const KIND: Kind = Kind::Segment;
+    const IS_SLOW_TO_READ: bool = false;
 
     fn read(store: &mut Store, slot: Slot, query: Query) -> Result<Segment, Damaged> {
         let segment = Segment::from_bytes(&StoredSegment::load(store, slot)?.bytes).map_err(|_| Damaged)?;

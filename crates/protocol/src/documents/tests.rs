@@ -200,6 +200,13 @@ fn only_the_first_copy_after_a_late_edit_reads_an_old_segment() {
 }
 
 #[test]
+fn a_long_row_of_segments_keeps_far_fewer_summaries() {
+    let mut history = History::new();
+    history.grow(100);
+    assert!(history.slots(Kind::Summary) < history.slots(Kind::Segment) / 2);
+}
+
+#[test]
 fn stable_segments_go_but_leave_the_markers_that_later_ones_name() {
     let mut history = History::new();
     history.grow(10);

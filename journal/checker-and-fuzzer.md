@@ -109,3 +109,42 @@ wrote none of this, went through the diffs from 75517be on. Where reading left d
 | Damage to the reports of losses no longer demands a newer report (8f9810c) | Yes: a report that had survived did not count. | A destroyed report that is not made again, if another that may be about that document has survived, and is no older than the blow to the edit. | Kept. It is laxer than 79ff482 in that spot, and as strict as the rule before that. It has no scripted test. |
 
 The rest is stricter, or draws more, or only saves time. No other test had a limit, a workload or a seed eased.
+
+## A fourth reader
+
+Someone who wrote none of the product read every change to the checks and the tests from 970f692 on. Figures are simulated. To weigh an excuse, each true
+report was also judged as though it had the other outcome, in 1,500 seeds from 771300000.
+
+| Change | Was the old rule wrong? | What could still slip through | Now |
+|---|---|---|---|
+| What a damaged peer goes on to withdraw is no longer spoilt (c73b5e9) | Yes: it had read those edits after all. | Their reports, which the damage had excused and nothing asked for again. | Narrowed: they are due (3d94c28). |
+| A delete may have come aboard in a shipmate's old copy, or in the poll that read of the return. Cleanup may pass a peer in one poll (51d6d65, 7e46bc4, ac28556) | Yes: the checker looks only between polls. | A false `exact`. Of 22,320 it refutes 7,880, and 7,899 without all three. An old copy's word also outlived its disk. | It goes with the disk (3d94c28). The rest is kept. |
+| An insert has moved if it passed text that its carrier deleted in the same batch (d15adc8) | Yes: the carrier had shown the two together. | A false `moved`. It refutes 3,043, and 3,095 without this. | Kept. |
+| The first look after a start counts as a text that was shown (35c4763) | Yes: the crash had swallowed the news of it. | Nothing: it is a real text. | Kept. |
+| No loss of a disk is drawn that revives the majority of a former council (381f155) | Yes: that fork is [a stated limit](../docs/council.md#the-limits). | A majority of known copies, which is promised to wait, is left out with it. That is 65 of 5,150 losses. The check from outside tries a whole council of copies. | Kept. |
+| The operator connects everyone if the member that is waited for has not read of the peer, or has left (1e96efb, 0419884) | Yes: contact with that member alone cannot help. | Advice that is not enough. For the first case only the manual says so, and `status` does not. It came to 2 of 564 such waits. | Kept. |
+| A crew is those who know their site (0355d52), and its sync is judged only if all are alike, whole and undamaged (e0c9242) | There was none. | A quarter of the voyages, all within stated limits. | Kept. |
+| A stranded edit is spoilt though an old log had it for a while (f426293) | Yes: the flipped bit was in that entry. | Another edit of that document that only the old logs still had. The loss must be reported. | Kept. |
+| Handed-back text is spoilt only if its own report is (bab87d1) | It was too lax. | Nothing new. | Kept. |
+| A test of a thin uplink became one of a catch-up, with ten minutes for one (ff47ca1) | No: the first case passes. | An edit that takes minutes beside stalled links. | It is back, beside the new one (3d94c28). |
+| The test of a tree of low degree went (6e32130) | In part: a tree of two layers needs 12 children, where it allowed 9. | Sites of two peers, which no other test of that shape had. | It is back, with 12. This did move a limit, with the design. |
+| Six sites that share an uplink have no addresses (6e32130) | Yes: they would now relay for each other, and share nothing. | Nothing: the bounds are as they were. | Kept. |
+| A copy need not be noticed from 40 joins alone (00eaa7d) | Yes: queued joins passed for a copy. | Nothing: the new test asks it of four turns with no other packet. | Kept. |
+| A motion behind a transfer says so only if the document is open (f2f9559) | Yes: otherwise it now passes, which a new test demands. | Nothing. | Kept. |
+| `churn` may lag by 14 days, and no longer 10 (2195ced) | The goal was changed, and no code with it: members in good standing come first. | Four days of lag. | Kept. |
+
+### With segments and leads
+
+Figures are from 4,000 seeds from 771400000, at 077db56.
+
+| Change | Was the old rule wrong? | What could still slip through | Now |
+|---|---|---|---|
+| A lead counts as a preview | Only for markers, of which it has few. | **A peer that hides what it holds**, for any time, and calls that fresh. | Narrowed: only a real preview excuses that (39a03f7). |
+| A lead that was given up may take back what it showed | Yes: its text goes. | Anything else that had been shown, and the report of a revoked peer's text that was dropped then. | Narrowed: what the peer holds must stay (39a03f7). |
+| An edit that outlives its lead may be called `moved` | Yes, by [a new limit](../docs/limits.md). | It goes by the peer's own word that it had a lead. It excused 59 of the 133 reports of `moved` that got that far. Asked only while the lead's last originals were missing, 3 seeds failed; with a delete's missing targets as a second reason, none of 1,500 biased ones had a false `moved`. | Kept. |
+| A delete that outlives its lead may leave out its targets for a while, also if damage took the lead (c3f60c2) | Yes: they are not there to delete. | The last texts must have the delete, unless its carrier has since lost its disk or left. Then it is lost in silence. | Kept, and now stated as a limit. |
+| A peer that shows a former lead may acknowledge what that does not show | Yes: it is an old copy, and what is typed on it is stranded. | Nothing that another old copy does not allow. This goes by document, and that by peer. | Kept. |
+| A crew need not sync on a lead, or a former one | There were none. | It was said to be in the limits, and was not. None of 1,372 voyages had one, so nothing tries it. | Now stated as a limit. |
+| A start need not mend segments or summaries | Yes: it does not read them, as it does not read a base. | Nothing: the texts are judged, and the fleet must come to rest. | Kept. |
+| Jobs are gone, with their delays and the test of a view that sheds | Yes: so is what they tested. | Nothing. | Kept. |
+| `many-markers` need not have a preview | No: its first lines say that both ships get one. | A catch-up without one. | It is back. |

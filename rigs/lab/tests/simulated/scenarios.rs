@@ -46,7 +46,7 @@ fn edits_that_a_preview_hides_do_not_wait_for_its_markers() {
 fn ships_catch_up_on_more_markers_than_a_view_keeps() {
     let report = run(include_str!("../../../../scenarios/many-markers.toml"), 2);
     assert!(report.passed, "{report}");
-    for count in ["view widened for a late edit", "base extended by segments"] {
+    for count in ["view widened for a late edit", "base extended by segments", "preview"] {
         assert!(report.notes["counts"][count].as_u64() > Some(0), "{count}");
     }
 }

@@ -96,7 +96,7 @@ fn previews_will_do(documents: &Documents) -> bool {
 
 /// A lead counts for nothing towards a checkpoint. But new changes will have that for their basis, so it must show it too.
 fn leads_keep_up(documents: &Documents) -> bool {
-    documents.leads.iter().all(|(doc, lead)| lead.hidden.is_empty() && !leading::is_overtaken(documents, doc))
+    documents.leads.iter().all(|(doc, _)| leading::keeps_up(documents, doc))
 }
 
 /// None unless this peer is a member that holds a checkpoint.

@@ -178,8 +178,13 @@ pub fn level<'a>(documents: &'a Documents, lead: &'a Lead) -> &'a Checkpoint {
 
 /// Whether the document's lead may lack changes that have come since inside a base or a preview. From then on, it can
 /// take only those that a neighbour sends for it.
-pub fn is_overtaken(documents: &Documents, doc: DocId) -> bool {
+fn is_overtaken(documents: &Documents, doc: DocId) -> bool {
     documents.leads.get(doc).is_some_and(|lead| documents.ground(doc).index > level(documents, lead).index)
+}
+
+/// Whether the document's lead, if it has one, shows all that base and journal have.
+pub fn keeps_up(documents: &Documents, doc: DocId) -> bool {
+    documents.leads.get(doc).is_none_or(|lead| lead.hidden.is_empty()) && !is_overtaken(documents, doc)
 }
 
 /// Takes a change from a neighbour, who has sent the lead of this `serial` everything that it depends on.

@@ -12,7 +12,7 @@ use crate::api::{Rejection, Revision};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::leading;
-use crate::documents::stranded::{Outstanding, ShipmatesCopy};
+use crate::documents::stranded::{Fidelity, Outstanding, ShipmatesCopy};
 use crate::env::Env;
 use crate::ledger::{Claim, Denial, Ledger, Standing};
 use crate::reports::Reports;
@@ -144,8 +144,9 @@ impl Recovery {
             let is_ready = is_current && is_fresh(doc);
             // A claim makes the feeds start over, but its documents were fresh a moment ago.
             let was_ready = is_current && self.claims.was_just_claimed(doc);
-            // The text of a lead that was given up should not vanish if it is about to come back.
-            let awaits_lead = me.is_member() && leading::lacks_originals(documents, doc);
+            // The text of a lead that was given up should not vanish if it is about to come back, unless damage has taken it.
+            let is_intact = documents.stranded[doc].provenance.fidelity == Fidelity::Exact;
+            let awaits_lead = is_intact && me.is_member() && leading::lacks_originals(documents, doc);
             if (ids.is_empty() && !awaits_lead) || ((is_ready || was_ready) && self.claims.may_issue().includes(&ids)) {
                 if issued >= STEP_CHANGES {
                     self.resume_at = Some(env.now + PAUSE);

@@ -72,9 +72,8 @@ pub fn give_up_stalled_leads(
     let Some(progress_at) = documents.leads.iter().map(|(_, lead)| lead.progress_at).max() else { return Time::NEVER };
     for doc in documents.leads.docs() {
         let lead = documents.leads.get(doc).expect("it was listed");
-        let does_no_harm = lead.hidden.is_empty()
+        let does_no_harm = leading::keeps_up(documents, doc)
             && lead.changes <= MOST_WAITING
-            && !leading::is_overtaken(documents, doc)
             && !(outlook.is_in_the_way)(documents, doc);
         let is_awaited = lead.missing.iter().any(|tip| (outlook.is_away)(PeerId::author_of(tip.stream)));
         let has_reason = outlook.is_catching_up || (does_no_harm && (is_awaited || lead.is_backed()));

@@ -8,7 +8,7 @@ use super::claims::Claims;
 use super::strand::issue;
 use crate::api::{Observation, Rejection};
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
+use crate::documents::{Documents, leading};
 use crate::env::Env;
 use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
@@ -58,7 +58,8 @@ impl UnfinishedDeletes {
             let targets = documents.renames.all_current(self.0[&name].clone());
             let missing = targets.without(documents.have()).without(&documents.level(doc).cut);
             let arrived = targets.without(&missing);
-            if arrived.is_empty() || !documents.is_current(doc) || documents.stranded.contains(doc) {
+            let would_show = !documents.stranded.contains(doc) && leading::keeps_up(documents, doc);
+            if arrived.is_empty() || !documents.is_current(doc) || !would_show {
                 continue;
             }
             let Ok(view) = documents.view(env, doc) else { continue };

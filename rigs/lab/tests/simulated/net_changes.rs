@@ -195,6 +195,40 @@ fn a_delete_on_a_lead_takes_effect_though_damage_takes_the_lead() {
 }
 
 #[test]
+fn a_delete_is_finished_though_its_target_comes_in_a_base_beneath_another_lead() {
+    let (mut fleet, depot) = (after_a_short_contact(), 2);
+    fleet.delete(STATION, "loe");
+    fleet.run_for(15 * MINUTE);
+    fleet.agree(CAMP, Order::SetVoters(vec![CAMP]));
+    fleet.settle();
+    assert!(fleet.text(STATION) == "ice" && count(&mut fleet, "delete left unfinished") > 0);
+
+    fleet.isolate(&[STATION]);
+    fleet.isolate(&[depot]);
+    fleet.crowd(2, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.splice(depot, 0..0, "pack ");
+    churn(&mut fleet, depot);
+    fleet.connect(&[CAMP, SHIP, MATE]);
+    fleet.run_for(10 * MINUTE);
+    fleet.connect(&[STATION, depot]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(STATION, |it| it.has_leads()) == Some(true));
+    fleet.isolate(&[depot]);
+    fleet.connect(&[STATION, CAMP]);
+    fleet.run_for(MINUTE);
+    assert_all_read(fleet, "pack ice f", 1);
+}
+
+#[test]
+fn a_copy_that_is_pieced_together_without_its_lead_does_not_wait_for_the_originals() {
+    let mut fleet = after_a_short_contact();
+    fleet.stop(STATION);
+    assert!(fleet.damage(STATION, Harm::FlipBit, &[Region::BothCopies(Kind::Ledger.slot(0))]));
+    fleet.start(STATION);
+    fleet.settle();
+    assert_all_read(fleet, "ice floe", 0);
+}
+
+#[test]
 fn a_lead_whose_originals_are_destroyed_is_given_up_and_what_was_typed_on_it_is_reported() {
     let mut fleet = after_a_short_contact();
     fleet.insert_after(STATION, "i", "c");

@@ -6,7 +6,7 @@
 
 use super::net_change::{Fingerprint, Form, Joint, NetChange, Recipient};
 use crate::change::{DocId, Index, highest_clock};
-use crate::documents::{Documents, Segments, StagedSegment, StoredSegment};
+use crate::documents::{Documents, Segments, StoredSegment};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::{self, Store};
@@ -86,9 +86,9 @@ pub(super) fn next_part(
 /// The parts of a chain that have come.
 pub(super) struct Chain {
     doc: DocId,
-    /// With the checkpoint since which it has taken no edits. None if they extend the base that is here.
-    pub(super) root: Option<(Index, Document)>,
-    pub(super) segments: Vec<StagedSegment>,
+    /// None if they extend the base that is here.
+    pub(super) root: Option<Document>,
+    pub(super) segments: Segments,
     /// The checkpoint whose edits were taken out of those segments, since the document has them.
     pub(super) since: Checkpoint,
     grew: Time,
@@ -96,7 +96,7 @@ pub(super) struct Chain {
 
 impl Chain {
     pub(super) fn discard(self, store: &mut Store) {
-        self.segments.into_iter().for_each(|segment| segment.discard(store));
+        self.segments.discard(store);
     }
 
     /// Checks a part, and stages it. The last of a chain `completes` a checkpoint. None if it is garbage.
@@ -106,16 +106,19 @@ impl Chain {
         match postcard::from_bytes(bytes).ok()? {
             Part::Root(at, bytes) if !extends && self.root.is_none() => {
                 Document::unpacked_snapshot_bytes(&bytes).ok().filter(|&bytes| bytes <= most_bytes)?;
-                self.root = Some((at, Document::from_snapshot(bytes).ok().filter(|it| it.clock() <= most_clock)?));
+                self.root = Some(Document::from_snapshot(bytes).ok().filter(|it| it.clock() <= most_clock)?);
+                self.segments.root_at = at;
             }
             Part::Segment(mut stored) if extends || self.root.is_some() => {
                 Segment::unpacked_bytes(&stored.bytes).ok().filter(|&bytes| bytes <= most_bytes)?;
-                let segment = Segment::from_bytes(&stored.bytes).ok().filter(|it| it.clock() <= most_clock)?;
+                let mut segment = Segment::from_bytes(&stored.bytes).ok().filter(|it| it.clock() <= most_clock)?;
                 if stored.info.basis < self.since.index {
-                    stored.bytes = segment.without(&self.since.cut).to_bytes();
+                    segment = segment.without(&self.since.cut);
+                    stored.bytes = segment.to_bytes();
                 }
                 stored.completes = completes.cloned().or(stored.completes);
-                self.segments.push(stored.stage(&mut env.store));
+                self.segments.push(&mut env.store, &stored, segment);
+                self.segments.summarise(&mut env.store).ok()?;
             }
             Part::Nothing if extends || self.root.is_some() => {}
             _ => return None,
@@ -151,7 +154,7 @@ impl StagedChains {
             None => {
                 let level = documents.level(doc);
                 let since = if (Index(1)..level.index).contains(&change.since.index) { level } else { &change.since };
-                Chain { doc, root: None, segments: Vec::new(), since: since.clone(), grew: env.now }
+                Chain { doc, root: None, segments: Segments::default(), since: since.clone(), grew: env.now }
             }
         };
         let completes = through.is_none().then_some(&change.at);

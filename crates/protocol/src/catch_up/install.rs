@@ -143,20 +143,18 @@ fn install_chain(
         chain.discard(&mut env.store);
         return fits.map(|_| Installed::Nothing);
     }
-    let Some((root_at, root)) = chain.root.take() else {
-        let mut between = Vec::new();
+    let Some(root) = chain.root.take() else {
+        let (mut between, mut more) = (Vec::new(), Segments::default());
         journal::for_each(&mut env.store, doc, |span| chain.since.cut.covers(span), |change| between.push(change));
         if !between.is_empty() {
-            let segment = Compacted::of(&between, chain.since.index);
-            chain.segments.insert(0, segment.stage(&mut env.store, Some(chain.since.clone())));
+            more.push_new(&mut env.store, Compacted::of(&between, chain.since.index), Some(chain.since));
         }
+        more.append(chain.segments);
         env.counts.bump("base extended by segments");
-        let extend =
-            |env: &mut Env, documents: &mut Documents| BaseWriter::new(env, documents, doc).extend(chain.segments, at);
+        let extend = |env: &mut Env, documents: &mut Documents| BaseWriter::new(env, documents, doc).extend(more, at);
         return Ok(replace(env, documents, reports, doc, at, None, extend));
     };
-    let mut segments = Segments::new(root_at, None);
-    chain.segments.into_iter().for_each(|segment| segments.push(segment));
+    let mut segments = chain.segments;
     if !documents.progress.write_offs(documents.shown(doc).index, at.index).is_empty()
         && let Ok(whole) = segments.whole(&mut env.store, root.clone())
     {

@@ -3,7 +3,7 @@
 use super::catalog::BaseInfo;
 use super::journal::{self, Journal};
 use super::manifest::{Keep, Query};
-use super::segments::{Compacted, Segments, StagedSegment, WholeRoot};
+use super::segments::{Compacted, Segments, WholeRoot};
 use super::state::Documents;
 use crate::api::Observation;
 use crate::change::{DocId, Index};
@@ -82,16 +82,16 @@ impl<'a> BaseWriter<'a> {
 
     /// Adds segments that take the base to checkpoint `at`, and drops what that covers from the journal. The base must
     /// have been compacted to its level, and they must have nothing of that. The caller keeps the cut, and sees to the view.
-    pub fn extend(mut self, more: Vec<StagedSegment>, at: &Checkpoint) {
+    pub fn extend(mut self, more: Segments, at: &Checkpoint) {
         let root = self.documents.stored(self.env, self.doc).root();
         let Some((root, mut segments)) = root.zip(self.segments().ok()) else {
-            more.into_iter().for_each(|segment| segment.discard(&mut self.env.store));
+            more.discard(&mut self.env.store);
             return self.documents.catalog.mark_damaged(self.env, self.doc);
         };
         if !self.info().has_segments() {
             segments.whole_root = Some(self.as_whole_root(self.documents.level(self.doc)));
         }
-        more.into_iter().for_each(|segment| segments.push(segment));
+        segments.append(more);
         self.documents.catalog.create(&mut self.env.store, self.doc);
         self.install_segments(root, segments, at, self.info().purged);
     }

@@ -126,6 +126,15 @@ impl<T: PartInfo> Manifest<T> {
         self.next_number += 1;
     }
 
+    /// Adds a newer row. Its numbers move on by a whole number of its largest groups, so its summaries still fit.
+    pub fn append(&mut self, newer: Manifest<T>) {
+        let group = 1 << newer.next_number.next_power_of_two().ilog2().next_multiple_of(FAN_OUT_BITS);
+        let first = self.next_number.next_multiple_of(group);
+        self.parts.extend(newer.parts.into_iter().map(|part| Part { number: first + part.number, ..part }));
+        self.summaries.extend(newer.summaries.into_iter().map(|((from, to), slot)| ((first + from, first + to), slot)));
+        self.next_number = first + newer.next_number;
+    }
+
     /// Spares reading back the part that was just pushed, which is `whole`.
     pub fn summarise_newest(&mut self, store: &mut Store, whole: Segment) {
         let (newest, summary) = (self.next_number - 1, whole.thinned(&Version::default()));

@@ -58,6 +58,6 @@ pub use copies::bearing_on;
 pub use history::Shift;
 pub use manifest::Keep;
 pub use progress::Progress;
-pub use segments::{Compacted, Segments, StagedSegment, StoredSegment, WholeRoot};
+pub use segments::{Compacted, Segments, StoredSegment, WholeRoot};
 pub use state::{Arrival, Documents, Visible};
 pub use view::{VIEW_IDLE_AFTER, ViewState};

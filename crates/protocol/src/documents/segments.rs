@@ -24,13 +24,6 @@ pub struct StoredSegment {
 }
 
 impl StoredSegment {
-    /// Writes it to a slot of its own. Unless a base lists that by the next start, it is deleted then.
-    pub fn stage(&self, store: &mut Store) -> StagedSegment {
-        let slot = store.unused_slot(Kind::Segment);
-        store.rearrange(slot, store::encode(self));
-        StagedSegment { slot, info: self.info }
-    }
-
     fn load(store: &mut Store, slot: Slot) -> Result<StoredSegment, Damaged> {
         store.try_load(slot)?.ok_or(Damaged)
     }
@@ -48,26 +41,6 @@ impl Compacted {
     pub fn of(changes: &[Change], at: Index) -> Compacted {
         let basis = changes.iter().map(|change| change.basis).fold(at, Index::min);
         Compacted { segment: Segment::of(changes.iter().flat_map(|change| &change.edits)), at, basis }
-    }
-
-    /// See [`StoredSegment::stage`].
-    pub fn stage(&self, store: &mut Store, completes: Option<Checkpoint>) -> StagedSegment {
-        let bytes = self.segment.to_bytes();
-        let info = SegmentInfo { at: self.at, basis: self.basis, bytes: bytes.len() as u64 };
-        StoredSegment { info, completes, bytes }.stage(store)
-    }
-}
-
-/// A segment that is in the store, and not yet part of a base.
-pub struct StagedSegment {
-    slot: Slot,
-    info: SegmentInfo,
-}
-
-impl StagedSegment {
-    /// For one that will never be.
-    pub fn discard(self, store: &mut Store) {
-        store.forget(self.slot);
     }
 }
 
@@ -102,7 +75,7 @@ pub struct WholeRoot {
 }
 
 /// All of a base but its root.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Segments {
     /// The root has taken no edits since this checkpoint.
     pub root_at: Index,
@@ -159,15 +132,35 @@ impl Segments {
         StoredSegment::load(store, self.manifest.parts()[at].slot())
     }
 
-    /// Adds the newest.
-    pub fn push(&mut self, StagedSegment { slot, info }: StagedSegment) {
-        self.manifest.push(slot, info);
+    /// Writes the newest, which is `stored` decoded, and its summary. Unless a base lists them by the next start, they are
+    /// deleted then.
+    pub fn push(&mut self, store: &mut Store, stored: &StoredSegment, segment: Segment) {
+        let slot = store.unused_slot(Kind::Segment);
+        store.rearrange(slot, store::encode(stored));
+        self.manifest.push(slot, stored.info);
+        self.manifest.summarise_newest(store, segment);
     }
 
-    /// Writes the newest, and its summary.
-    pub(super) fn push_new(&mut self, store: &mut Store, new: Compacted, completes: Option<Checkpoint>) {
-        self.push(new.stage(store, completes));
-        self.manifest.summarise_newest(store, new.segment);
+    /// The same for one that was made here.
+    pub fn push_new(&mut self, store: &mut Store, new: Compacted, completes: Option<Checkpoint>) {
+        let bytes = new.segment.to_bytes();
+        let info = SegmentInfo { at: new.at, basis: new.basis, bytes: bytes.len() as u64 };
+        self.push(store, &StoredSegment { info, completes, bytes }, new.segment);
+    }
+
+    /// Makes the larger summaries that have become due, so that no later turn has to make days' worth.
+    pub fn summarise(&mut self, store: &mut Store) -> Result<(), Damaged> {
+        self.net_change(store, &Version::default(), Query::everything(Keep::Named)).map(drop)
+    }
+
+    /// Adds `newer` segments, with their summaries.
+    pub fn append(&mut self, newer: Segments) {
+        self.manifest.append(newer.manifest);
+    }
+
+    /// For segments that no base will list.
+    pub fn discard(self, store: &mut Store) {
+        self.slots().for_each(|slot| store.forget(slot));
     }
 
     /// How many lie within checkpoint `at`, as far as their indexes show.

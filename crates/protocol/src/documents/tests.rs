@@ -12,8 +12,10 @@ use crate::repair::{self, readable_changes};
 use crate::reports::Reports;
 use crate::store::{Harm, Kind, MemoryDisk, Region, Store};
 use crate::time::{Time, Wall};
-use driftline_text::{Document, Edit, Id, Span, Version};
+use driftline_text::{Document, Edit, Id, Segment, Span, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -310,7 +312,7 @@ fn a_crash_undoes_compactions_and_leaves_no_slot_on_no_list() {
     history.grow(10);
     history.flush();
     let (segments, stored) = (history.slots(Kind::Segment), Segments::load(&mut history.env.store, LOG).unwrap());
-    let _never_listed = stored.read(&mut history.env.store, 0).unwrap().stage(&mut history.env.store);
+    let _never_listed = staged(&stored, 0..1, &mut history.env.store);
     history.flush();
     history.grow(3);
     history.restart();
@@ -388,4 +390,34 @@ fn a_lead_leaves_out_no_change_that_an_unread_part_rests_on() {
     assert!(net.footing.ids == known && !net.ids.is_empty());
     net.ids.merge(&known);
     assert_eq!(net.ids.holes(), 0);
+}
+
+/// Copies of these segments, as a chain has them.
+fn staged(segments: &Segments, places: Range<usize>, store: &mut Store) -> Segments {
+    let mut chain = Segments::default();
+    for at in places {
+        let stored = segments.read(store, at).unwrap();
+        chain.push(store, &stored, Segment::from_bytes(&stored.bytes).unwrap());
+        chain.summarise(store).unwrap();
+    }
+    chain
+}
+
+#[test]
+fn a_base_that_takes_a_long_chain_makes_few_summaries_then_and_still_places_late_edits() {
+    let mut history = History::new();
+    history.grow(5);
+    let ship = history.ship_leaves();
+    let at = history.grow(100);
+    let (root, store) = (history.documents.stored(&mut history.env, LOG).root().unwrap(), &mut history.env.store);
+    let all = Segments::load(store, LOG).unwrap();
+    let mut segments = staged(&all, 0..7, store);
+    segments.append(staged(&all, 7..all.count(), store));
+    let staged_slots = BTreeSet::from_iter(segments.slots());
+
+    BaseWriter::new(&mut history.env, &mut history.documents, LOG).replace_with_segments(root, segments, &at, Index(1));
+    let installed = Segments::load(&mut history.env.store, LOG).unwrap();
+    assert!(installed.slots().filter(|slot| !staged_slots.contains(slot)).count() < 5);
+    history.documents.rebuild_view(&mut history.env, LOG);
+    history.ship_returns(ship);
 }

@@ -42,6 +42,9 @@ Sending a base one segment at a time made background jobs needless, and they are
   with acknowledging on a preview. Now the other links subscribe again, but only once they are ahead, so that a gateway's thousand previews do not cost a thousand rounds.
 - **A view shows all that its peer holds.** A lead does not, once a base has come beneath it. A delete that waited for its target found nothing there,
   and counted as finished. It was found by reading, and no seed had shown it.
+- **Whoever gives up a lead should carry all that waited on it.** That includes its authors' last few hundred changes. Their deletes were issued again without
+  their targets, and an author who came home saw its deleted text again. The check from outside found that, and the fuzzer's checker had excused it.
+- **What is journalled needs no old copy.** A preview can back a lead, and lack the marker that an edit on the lead names. The user's own text then vanished.
 
 ## What is left
 

@@ -69,6 +69,8 @@ pub struct Provenance {
     pub level: Index,
     /// If it was a lead, the ranges of that net change. Its originals may still come.
     pub lead: Version,
+    /// It has since been made again without them, and no longer says on which side of their text a change stands.
+    pub has_shed_lead: bool,
 }
 
 impl Provenance {

@@ -8,7 +8,6 @@ use crate::api::Observation;
 use crate::change::{Change, DocId, Index};
 use crate::documents::lead::{Lead, tips};
 use crate::documents::leading;
-use crate::documents::stranded::Provenance;
 use crate::documents::{Documents, stranded};
 use crate::env::{DocEvent, Env};
 use crate::identity::PeerId;
@@ -95,12 +94,23 @@ pub(super) fn give_up_lead(env: &mut Env, documents: &mut Documents, doc: DocId)
         return;
     }
     env.counts.bump("lead given up");
-    let (copy, provenance) = (documents.leads.copy(&mut env.store, doc), leading::as_old_copy(documents, doc));
-    // A hidden one was never shown, so nothing here rests on it, and its author still has it.
+    let (copy, mut provenance) = (documents.leads.copy(&mut env.store, doc), leading::as_old_copy(documents, doc));
+    if documents.previews.get(doc).is_some() {
+        // That finds out which changes the preview hides. The old copy must go on showing those.
+        documents.fleet_copy(env, doc);
+    }
     let mut changes = stranded::changes(&mut env.store, doc);
-    changes.retain(|change| !documents.holds(doc, change.span()) && !provenance.left_out.touches(change.span()));
-    let ids: Version = changes.iter().map(Change::span).collect();
-    let provenance = Provenance { seen: ids.clone(), ..provenance };
+    let is_safe = |ids| documents.holds(doc, ids) && !documents.previews.hides(doc, ids);
+    // One that the lead hid was never shown, so nothing here rests on it, and its author still has it.
+    changes.retain(|change| !is_safe(change.span()) && !provenance.left_out.touches(change.span()));
+    // The lead's authors have their own changes, and what those delete. So they count as part of it.
+    let authors = Vec::from_iter(provenance.lead.streams().iter().map(|&stream| PeerId::author_of(stream)));
+    let is_theirs = |ids: Span| authors.contains(&PeerId::author_of(ids.start.stream)) && !documents.is_ours(ids);
+    let theirs = changes.extract_if(.., |change| is_theirs(change.span()) && !documents.holds(doc, change.span()));
+    provenance.lead.extend(theirs.map(|change| change.span()));
+
+    provenance.seen = changes.iter().map(Change::span).collect();
+    let ids: Version = changes.iter().map(Change::span).filter(|&ids| !documents.holds(doc, ids)).collect();
     documents.leads.remove(&mut env.store, doc);
     documents.stranded.save(env, doc, &copy, &changes, provenance);
     documents.streams.abandon(&ids);

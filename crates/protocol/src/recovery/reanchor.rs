@@ -53,7 +53,7 @@ pub(super) fn reanchor(
     let Some(applied) = applied else { return Reanchored::default() };
     let (reordered, mut applied) = (copy.reordered(&old), applied.into_iter());
     // The text of a lead may yet come back, on either side of what was typed next to it.
-    let is_in_doubt = leading::lacks_originals(documents, doc);
+    let is_in_doubt = provenance.has_shed_lead || leading::lacks_originals(documents, doc);
     let regroup = |change: &Change| {
         let (edits, outcomes): (_, Vec<_>) = applied.by_ref().take(change.edits.len()).unzip();
         let has_moved = [&reordered, &provenance.moved].iter().any(|ids| ids.touches(change.span()));

@@ -29,6 +29,10 @@ pub(super) fn reissue(
 ) -> bool {
     assert!(claims.may_issue().includes(outstanding), "only what is claimed is issued again");
     let Some(mut copy) = documents.fleet_copy(env, doc) else { return false };
+    // Only making that copy has shown what a preview hides.
+    if documents.stranded[doc].ids.spans().any(|ids| documents.previews.hides(doc, ids)) {
+        return false;
+    }
     let stranded = stranded::changes(&mut env.store, doc);
     let mut originals = Vec::from_iter(stranded.iter().filter(|change| outstanding.touches(change.span())).cloned());
     let mut carrying = carrying(&mut env.store, documents, doc);

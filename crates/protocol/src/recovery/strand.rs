@@ -5,8 +5,8 @@ use super::order::in_causal_order;
 use super::reanchor::{Reanchored, carrying, reanchor};
 use crate::api::{Rejection, Revision};
 use crate::change::{Change, DocId};
-use crate::documents::Documents;
 use crate::documents::stranded::{self, Fidelity, Provenance};
+use crate::documents::{Documents, leading};
 use crate::env::Env;
 use crate::reports::{Reports, Restored};
 use driftline_text::{Carrying, Document, Outcome, Span, Splice, Version};
@@ -39,6 +39,7 @@ pub(super) fn strand(
         provenance.conflicts = earlier.conflicts.clone();
         provenance.must_show |= earlier.must_show;
         provenance.lead = earlier.lead.clone();
+        provenance.has_shed_lead = earlier.has_shed_lead || leading::lacks_originals(documents, doc);
         if earlier.fidelity != Fidelity::Exact {
             provenance.fidelity = Fidelity::Reconstructed;
         }
@@ -53,8 +54,10 @@ pub(super) fn strand(
         let Reanchored { changes: rest, reordered } =
             reanchor(&mut env.store, documents, doc, &mut copy, &rest, &mut carrying);
         provenance.neighbours = carrying.neighbours;
-        let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved);
-        provenance.moved.extend(moved.map(|(change, _)| change.span()));
+        // Without the lead's text any of them may seem to move, but another carrier may have that text.
+        let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved && !provenance.has_shed_lead);
+        let moved = Vec::from_iter(moved.map(|(change, _)| change.span()));
+        provenance.moved.extend(moved);
         if documents.shows_old_copy(doc) {
             provenance.moved.merge(&reordered.intersection(&has_place));
         }

@@ -2,7 +2,7 @@
 
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
-use driftline_protocol::api::State;
+use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
 use driftline_protocol::wait::{Cause, Work};
@@ -354,4 +354,88 @@ fn status_says_whom_the_markers_of_a_lead_wait_for() {
         assert_eq!(fleet.waits(STATION, Work::Cleanup), [(Cause::OutOfContact, vec![CAMP, 2, SHIP, MATE])]);
     }
     assert_all_read(fleet, "ice", 0);
+}
+
+#[test]
+fn nobody_carries_a_delete_by_the_author_of_a_lead_without_its_targets() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    fleet.run_for(MINUTE);
+    churn(&mut fleet, SHIP);
+    churn(&mut fleet, SHIP);
+    fleet.append(SHIP, " floe shelf");
+    fleet.delete(SHIP, " shelf");
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.text(STATION) == "ice floe");
+    fleet.isolate(&CREW);
+    fleet.agree(STATION, Order::Remove(CREW.to_vec()));
+    fleet.settle();
+    fleet.settle();
+    assert!(!fleet.text(CAMP).contains("floe"));
+
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| {
+        assert_eq!(fleet.text(SHIP), "ice floe");
+        fleet.text(CAMP) == "ice floe" && !is_preview(fleet, CAMP)
+    });
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_on_a_lead_stays_in_sight_though_the_preview_that_backs_it_lacks_its_anchor() {
+    let mut fleet = fleet("ice");
+    fleet.stop(MATE);
+    fleet.isolate(&[SHIP]);
+    fleet.isolate(&[STATION]);
+    churn(&mut fleet, STATION);
+    fleet.append(STATION, " floe");
+    churn(&mut fleet, STATION);
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains("floe"));
+    fleet.isolate(&[SHIP]);
+    fleet.insert_after(SHIP, "flo", "!");
+
+    fleet.connect(&[STATION, CAMP, 2]);
+    fleet.delete(STATION, " floe");
+    fleet.settle();
+    let previews = count(&mut fleet, "preview");
+    fleet.hint_reset(SHIP, STATION);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| count(fleet, "preview") > previews);
+    fleet.isolate(&[SHIP]);
+    fleet.run_for(20 * MINUTE);
+    assert!(count(&mut fleet, "lead stalled") > 0 && fleet.text(SHIP).contains('!'));
+    fleet.start(MATE);
+    assert_all_read(fleet, "ice!", 0);
+}
+
+#[test]
+fn an_edit_on_a_lead_is_not_called_moved_if_its_carrier_had_the_originals() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    fleet.isolate(&[STATION]);
+    fleet.run_for(MINUTE);
+    fleet.append(SHIP, " floe");
+    churn(&mut fleet, SHIP);
+    // This dies beneath the lead, whose old copy must then make way for another.
+    fleet.insert_after(STATION, "i", "c");
+    fleet.hint_reset(SHIP, STATION);
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| fleet.text(STATION).contains("floe"));
+    fleet.insert_after(STATION, "flo", "!");
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).contains('!'));
+    fleet.isolate(&[STATION]);
+    assert!(is_preview(&mut fleet, STATION));
+    fleet.agree(CAMP, Order::Remove(vec![STATION, SHIP, MATE]));
+    fleet.insert_after(CAMP, "e", ",");
+    fleet.settle();
+    fleet.settle();
+
+    fleet.connect(&[CAMP, 2, SHIP, MATE]);
+    fleet.settle();
+    fleet.heal();
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    let outcomes = Vec::from_iter(fleet.reports(STATION).iter().map(|report| report.outcome));
+    assert_eq!(outcomes, [Outcome::Exact; 2]);
+    fleet.assert_promises_kept();
 }

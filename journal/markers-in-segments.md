@@ -49,6 +49,8 @@ checks on snapshots guard it. All that is new in the text engine is one merge of
   markers for ever, in 1 seed of 10. A listing's cached count did the same, in 1 of 3,000.
 - **That the coder would be the slow part of a compaction.** It was a fifth. Reading the new segment back for its summary, and making the view
   again, were a third, and neither was needed.
+- **That a segment which brings nothing does no harm.** From two neighbours at once, a peer appended one that it had, behind newer ones. A search by
+  checkpoint then skipped those, and three peers went without their edits. It took 111,000 seeds to show (3133258082).
 
 ## What is left
 

@@ -30,7 +30,7 @@ enum Part {
 }
 
 /// The next part for this recipient, and whether it is the base's last. None if the base is damaged.
-pub(super) fn next_part(
+pub fn next_part(
     env: &mut Env,
     documents: &mut Documents,
     doc: DocId,
@@ -109,6 +109,8 @@ impl Chain {
                 self.root = Some(Document::from_snapshot(bytes).ok().filter(|it| it.clock() <= most_clock)?);
                 self.segments.root_at = at;
             }
+            // Another neighbour was quicker. Segments are found by their checkpoints, so those must stay in order.
+            Part::Segment(stored) if extends && stored.info.at <= self.since.index => {}
             Part::Segment(mut stored) if extends || self.root.is_some() => {
                 Segment::unpacked_bytes(&stored.bytes).ok().filter(|&bytes| bytes <= most_bytes)?;
                 let mut segment = Segment::from_bytes(&stored.bytes).ok().filter(|it| it.clock() <= most_clock)?;

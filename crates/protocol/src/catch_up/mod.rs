@@ -17,6 +17,8 @@ mod net_change;
 mod resume;
 mod thin;
 
+#[cfg(test)]
+pub use chain::next_part;
 pub use encoder::missing;
 pub use install::{Installed, Unfit, install, install_base};
 pub use net_change::{Fingerprint, Form, NetChange, Priority, Recipient};

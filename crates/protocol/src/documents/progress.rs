@@ -131,6 +131,12 @@ impl Progress {
         }
     }
 
+    /// As though it had read of this checkpoint.
+    #[cfg(test)]
+    pub(super) fn set_newest(&mut self, checkpoint: Checkpoint) {
+        self.newest = checkpoint;
+    }
+
     pub(super) fn set_held(&mut self, store: &mut Store, checkpoint: Checkpoint) {
         store.save(HELD, &checkpoint);
         self.held = checkpoint;

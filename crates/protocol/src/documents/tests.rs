@@ -1,6 +1,7 @@
 //! One document with a long history, against a copy that never forgets.
 
 use super::{BaseWriter, Documents, Keep, Segments, leading};
+use crate::catch_up::{self, NetChanges, Priority, Recipient};
 use crate::change::{Change, DocId, Index};
 use crate::clients::read;
 use crate::config::{Config, Thresholds};
@@ -420,4 +421,54 @@ fn a_base_that_takes_a_long_chain_makes_few_summaries_then_and_still_places_late
     assert!(installed.slots().filter(|slot| !staged_slots.contains(slot)).count() < 5);
     history.documents.rebuild_view(&mut history.env, LOG);
     history.ship_returns(ship);
+}
+
+impl History {
+    /// Takes all that `sender` has for a neighbour that was last known to be at `level`.
+    fn catch_up_from(&mut self, sender: &mut History, mut level: Checkpoint) {
+        self.documents.progress.set_newest(sender.documents.level(LOG).clone());
+        let (mut reports, mut chains) = (Reports::open(&mut self.env), NetChanges::open(&mut self.env).chains);
+        loop {
+            let (have, staged) = (&*level.cut, &chains.names());
+            let recipient = Recipient {
+                level: &level,
+                have,
+                priority: Priority::Low,
+                least: Index(0),
+                staged,
+                takes_images: false,
+            };
+            let (part, is_last) = catch_up::next_part(&mut sender.env, &mut sender.documents, LOG, recipient).unwrap();
+            let at = part.at.clone();
+            catch_up::install(&mut self.env, &mut self.documents, &mut reports, &mut chains, LOG, part).unwrap();
+            if is_last {
+                return;
+            } else if chains.names().is_empty() {
+                level = at;
+            }
+        }
+    }
+}
+
+/// A peer finds the segments that a neighbour lacks by their checkpoints, and would skip some if those were out of order.
+#[test]
+fn segments_stay_in_order_when_two_neighbours_send_the_same_edits() {
+    let [mut prompt, mut slow, mut relay] = [(); 3].map(|()| History::new());
+    let [.., start] = [&mut prompt, &mut slow, &mut relay].map(|history| history.grow(10));
+    for history in [&mut prompt, &mut slow] {
+        history.type_on(300);
+        history.checkpoint();
+    }
+    prompt.compact();
+    prompt.grow(1);
+    assert!(BaseWriter::new(&mut slow.env, &mut slow.documents, LOG).compact_oldest_part());
+    slow.type_on(20);
+    slow.checkpoint();
+    slow.grow(1);
+
+    relay.catch_up_from(&mut prompt, start.clone());
+    relay.catch_up_from(&mut slow, start);
+    assert!(Segments::load(&mut relay.env.store, LOG).unwrap().iter().is_sorted_by_key(|segment| segment.at));
+    relay.shore = slow.shore;
+    relay.check();
 }

@@ -61,8 +61,9 @@ impl Feed {
         };
         let fresh =
             if count > 0 && !turn.upward { turn.wanted.iter().copied().filter(is_fresh).collect() } else { Vec::new() };
-        let is_stuck =
-            count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
+        // A preview's markers are no debt, but its receiver should know if damage keeps them back.
+        let is_owing = count > 0 || self.parked.iter().any(|&doc| turn.cx.docs.catalog[doc].is_damaged());
+        let is_stuck = is_owing && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
         if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
             turn.send(&Message::Owed { count, is_stuck, fresh: names });

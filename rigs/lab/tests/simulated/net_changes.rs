@@ -439,3 +439,24 @@ fn an_edit_on_a_lead_is_not_called_moved_if_its_carrier_had_the_originals() {
     assert_eq!(outcomes, [Outcome::Exact; 2]);
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn status_points_to_the_neighbour_whose_damage_keeps_back_the_markers() {
+    let mut fleet = fleet("ice");
+    fleet.isolate(&CREW);
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.stop(CAMP);
+    fleet.damage_base(CAMP, 0);
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&[SHIP]);
+    fleet.isolate(&[CAMP]);
+    fleet.start(CAMP);
+    assert!(fleet.read(CAMP, Fleet::LOG).is_none());
+
+    fleet.connect(&[CAMP, SHIP]);
+    fleet.run_for(3 * MINUTE);
+    assert!(fleet.waits(SHIP, Work::Delivery).contains(&(Cause::UnderWay { progress: 0 }, vec![CAMP])));
+    assert_all_read(fleet, "ice", 0);
+}

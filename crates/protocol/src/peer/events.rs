@@ -67,10 +67,11 @@ impl Peer {
                 }
             }
             Some(ForPeer::Install(doc, change)) => {
-                let had_preview = self.replica.documents.previews.get(doc).is_some();
+                let previewed = |replica: &Replica| replica.documents.previews.at(doc).map(|at| at.index);
+                let before = previewed(&self.replica);
                 let result = self.replica.install(&mut self.env, doc, *change);
                 link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
-                if !had_preview && self.replica.documents.previews.get(doc).is_some() {
+                if previewed(&self.replica) > before {
                     let (level, others) = (self.replica.documents.level(doc).index, self.links.iter_mut());
                     others.filter(|link| link.id() != id).for_each(|link| link.intake.note_preview(level));
                 }

@@ -81,7 +81,7 @@ impl Intake {
         }
     }
 
-    /// Another neighbour has brought the first preview of a document that is at this `level`.
+    /// Another neighbour has brought a preview of a document that is at this `level`.
     pub fn note_preview(&mut self, level: Index) {
         self.whole_up_to = Some(self.whole_up_to.map_or(level, |earlier| earlier.min(level)));
     }

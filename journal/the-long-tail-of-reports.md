@@ -44,6 +44,7 @@ Each has a scripted test that fails without its fix.
 | The same, six times in 212,500 seeds at `d15adc8`. | [Merging a shipmate's old copy](a-crew-in-mid-return.md) began with a refresh, and compared the result with that. Nobody had been shown it. | One step, compared with what the user saw. |
 | `moved`, of an insert that kept its place (304282778). | It passed text that a thief had deleted before it was typed, and that came back when the thief was revoked. | Text that was deleted then is no neighbour. |
 | `already-gone`, of a delete that a shipmate had carried. Found by reading. | Another change died while the document was a preview, and the delete was judged by that. | It gets a second look when the markers have come. |
+| Two characters changed sides, unreported (3132955400). | A refresh put an insert before text that a thief had deleted, and that came back. | In a refresh, any marker whose delete is not settled can be an anchor. |
 
 ## Faults of the checks
 
@@ -64,6 +65,7 @@ Each has a scripted test that fails without its fix.
 | `exact` was called false (2894575886). | Cleanup had passed its author a second time, which excuses that. The peer read of it and caught up before the check looked. | It goes by what was acknowledged before that poll. |
 | `exact` was called false (764933574). | A crewmate's delete came just before the news of the return, in the same poll. | That poll counts as aboard. It has no script. |
 | `exact` was called false (1719645920, 1719833442). | A crewmate's delete had come with an old copy, and was in no journal. | That counts as aboard. |
+| Two characters changed sides, unreported (2732946175). | After damage an insert is placed by its anchor alone. Its own request had deleted that, and the next character passed for it. | Such a pair is judged only if there was no patchwork. It has no script. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
 And a report of the first blow did for the second. Both are now judged by the last blow that spoilt the edit. At first a blow that only

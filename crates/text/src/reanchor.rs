@@ -47,7 +47,8 @@ pub struct Carrying {
     /// What stood to the right of an insert before the old copy took in text that its author never saw beside it.
     pub neighbours: BTreeMap<Id, Option<Id>>,
     /// This only makes a newer old copy, and nobody sees the edits arrive. It adds to `neighbours`, and judges by none.
-    /// Its deletes may never be issued, if their author is revoked, so their targets keep their order among the inserts.
+    /// Any delete that is not settled may come to nothing, if its author is revoked, so its targets keep their
+    /// order among the inserts.
     pub is_private: bool,
 }
 
@@ -70,9 +71,14 @@ impl Document {
         let deleted_for_good =
             pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
+        let may_come_back = |piece: &Piece| {
+            !piece.is_live() && !piece.is_gap() && !deleted_for_good.touches(piece.span) && !carried.touches(piece.span)
+        };
+        let vacated = is_private.then(|| Vec::from_iter(pieces.iter().filter(may_come_back).map(|piece| piece.span)));
         let old = old.outline().pieces;
         let ranks = SpanMap::counting(old.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
+        vacated.into_iter().flatten().for_each(|span| survivors.add_vacated(span));
         let arrivals = SpanMap::counting(arrivals.iter().copied());
         let arrival = |id: Id| arrivals.parts(id.into()).next().map(|(_, number)| number);
         let deleted_at = first_deletes(old, arrival);

@@ -14,7 +14,7 @@ pub struct Survivors {
     in_order: Ranked,
     /// Another carrier has put these elsewhere than they stood.
     displaced: Ranked,
-    /// Deleted by an edit that may never be issued, so later inserts keep their side of these.
+    /// Deleted by an edit that may come to nothing, so later inserts keep their side of these.
     vacated: Ranked,
     /// The stranded characters that others have seen.
     seen: Ranked,
@@ -76,6 +76,11 @@ impl Survivors {
     /// One that has followed its anchor somewhere else.
     pub fn add_displaced(&mut self, span: Span) {
         self.displaced.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
+    }
+
+    /// A marker of the new copy that may be text again.
+    pub fn add_vacated(&mut self, span: Span) {
+        self.vacated.0.extend(self.ranks.parts(span).map(|(part, rank)| (rank, part)));
     }
 
     pub fn remove(&mut self, span: Span) {

@@ -28,6 +28,8 @@ pub struct Places {
     /// Characters whose author has since lost its disk, and with it any report.
     untold: FxHashSet<char>,
     deleted: FxHashSet<char>,
+    /// Each was typed after a character that the same request then deleted. So what stands before it is not its anchor.
+    unmoored: FxHashSet<char>,
 }
 
 impl Places {
@@ -38,10 +40,12 @@ impl Places {
 
     /// To be called for every edit, saved or not, with the text that it was made in and its patches.
     pub fn deletes(&mut self, text: &str, patches: &[Splice]) {
-        let mut text = Vec::from_iter(text.chars());
+        let (mut text, mut anchors) = (Vec::from_iter(text.chars()), Vec::new());
         for Splice { position, deleted, inserted } in patches {
+            anchors.extend(text[..*position].last().copied().zip(inserted.chars().next()));
             self.deleted.extend(text.splice(*position..position + deleted, inserted.chars()));
         }
+        self.unmoored.extend(anchors.iter().filter(|(anchor, _)| !text.contains(anchor)).map(|(_, first)| first));
     }
 
     /// `text` is what the edit that typed `fresh` left on its own peer.
@@ -98,7 +102,8 @@ impl Places {
             !has_moved(report, passage, &texts, is_gone) && !has_passed(report, &glimpse, &arrival)
         });
         let mut broken = Vec::from_iter(idle.map(|report| format!("{report:?}, of an edit that kept its place")));
-        for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| it.leads_in || !has_patchwork) {
+        let is_anchored = |pair: &Pair| pair.leads_in && !self.unmoored.contains(&pair.right);
+        for Pair { doc, author, left, right, .. } in self.pairs.iter().filter(|it| is_anchored(it) || !has_patchwork) {
             let has_turned = places.get(left).zip(places.get(right)).is_some_and(|(left, right)| left > right);
             if has_turned && !excused.contains(left) && !excused.contains(right) {
                 broken

@@ -1,6 +1,7 @@
 //! A report says what happened to an edit: no less because a member is silent, and no more than anyone could have seen.
 
-use driftline_lab::fleet::{Crash, Fleet, Plan};
+use crate::net_changes::churn;
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
 use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
@@ -705,10 +706,13 @@ fn a_carried_delete_is_not_judged_by_a_preview() {
     fleet.settle();
     fleet.append(base, &" Snow.".repeat(10));
     fleet.delete(base, &" Snow.".repeat(9));
+    churn(&mut fleet, base);
     fleet.settle();
     assert_eq!(fleet.text(base), "Log. Day 1. Snow.");
     fleet.isolate(&[camp]);
     fleet.agree(base, Order::Revoke(vec![thief]));
+    // On a slow link, so many markers come well after their preview.
+    fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
     fleet.connect(&[camp, ship]);
     fleet.run_to_the_moment(|fleet| fleet.inspect(ship, |it| it.is_preview(Fleet::LOG)) == Some(true));
     fleet.crash(ship, Crash::Kill);
@@ -749,4 +753,25 @@ fn an_exact_is_provisional_while_its_edit_can_die_again() {
         fleet.settle();
         fleet.assert_promises_kept();
     }
+}
+
+#[test]
+fn an_insert_keeps_its_side_of_text_that_a_thief_had_deleted_at_a_refresh() {
+    let (mut fleet, [base, ship, _, stolen]) = fleet_with_a_vessel("ATB");
+    fleet.isolate(&[ship]);
+    fleet.insert_after(ship, "T", "y");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    run_until_caught_up(&mut fleet, ship);
+    fleet.isolate(&[ship, stolen]);
+    fleet.delete(stolen, "T");
+    fleet.run_for(Duration::from_secs(120));
+    assert_eq!(fleet.text(ship), "Log. AyB");
+
+    fleet.isolate(&[stolen]);
+    fleet.agree(base, Order::Revoke(vec![stolen]));
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. ATyB");
+    fleet.assert_promises_kept();
 }

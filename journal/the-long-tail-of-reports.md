@@ -66,6 +66,7 @@ Each has a scripted test that fails without its fix.
 | `exact` was called false (764933574). | A crewmate's delete came just before the news of the return, in the same poll. | That poll counts as aboard. It has no script. |
 | `exact` was called false (1719645920, 1719833442). | A crewmate's delete had come with an old copy, and was in no journal. | That counts as aboard. |
 | Two characters changed sides, unreported (2732946175). | After damage an insert is placed by its anchor alone. Its own request had deleted that, and the next character passed for it. | Such a pair is judged only if there was no patchwork. It has no script. |
+| `exact` was called false. | A delete made on a lead was issued again without its target, just after the admission. The check took it as first made. | It takes the version that the cut has. It has no script. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
 And a report of the first blow did for the second. Both are now judged by the last blow that spoilt the edit. At first a blow that only

@@ -74,7 +74,8 @@ impl Case<'_> {
             };
             let unseen = others().filter(|original| back.cut.covers(original.ids) && !may_be_aboard(original));
             let unseen = unseen.filter(|original| !self.fates.void.covers(original.ids));
-            unseen.flat_map(|original| targets(self.history.version(original, back.at))).collect()
+            // A cut has only the last version, which may be newer than the admission and lack targets that had not come.
+            unseen.flat_map(|original| targets(self.history.version(original, Index(u64::MAX)))).collect()
         };
         Deletions {
             by_others: Vec::from_iter(strangers.flat_map(|original| targets(&original.entry.edits))).into(),

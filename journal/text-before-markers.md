@@ -40,6 +40,7 @@ Sending a base one segment at a time made background jobs needless, and they are
 - **Whoever owes the markers knows it.** A shipmate can bring a preview while the parent is replaying the same changes, which are then dropped as
   duplicates. The parent owed nothing more, and the peer never finished joining. Refusing its word that the checkpoint is held used to mend that, and went
   with acknowledging on a preview. Now the other links subscribe again, but only once they are ahead, so that a gateway's thousand previews do not cost a thousand rounds.
+  At first they did so only for a document's first preview. But a parent's markers end at the preview that it knows of, so a newer one counts too (2 seeds in 111,000).
 - **A view shows all that its peer holds.** A lead does not, once a base has come beneath it. A delete that waited for its target found nothing there,
   and counted as finished. It was found by reading, and no seed had shown it.
 - **Whoever gives up a lead should carry all that waited on it.** That includes its authors' last few hundred changes. Their deletes were issued again without

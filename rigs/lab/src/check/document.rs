@@ -7,6 +7,7 @@ use super::survival::Fates;
 use super::write_off::{lost_its_markers, void_in};
 use super::{Ask, Digest, Evidence, Findings, LastLook, damage, reports, seconds, show};
 use driftline_protocol::api::State;
+use driftline_protocol::change::Index;
 use driftline_text::{Edit, Span, Version};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -52,13 +53,13 @@ impl Case<'_> {
         for (peer, record) in evidence.records.iter().enumerate() {
             let audits = record.audits.iter().filter(|audit| *audit.doc == *doc);
             seen.extend(
-                audits.map(|audit| (audit.at, peer, &audit.holds, audit.read, Some(&audit.shown), audit.is_preview)),
+                audits.map(|audit| (audit.at, peer, &audit.holds, audit.read, Some(&audit.shown), Some(audit))),
             );
         }
         seen.sort_by_key(|&(at, ..)| at);
         let is_settled = |look: &LastLook| look.island.is_some() && look.state == State::Member && look.stranded == 0;
         for (peer, look) in evidence.looks().filter(|(_, look)| is_settled(look)) {
-            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), false));
+            seen.push((evidence.ends, peer, &look.have, look.read, look.documents.get(doc), None));
         }
 
         // A peer that has lost a delete's target finishes the delete once that has come back, if it is there to do so.
@@ -70,16 +71,22 @@ impl Case<'_> {
             Version::from_iter(targets.flat_map(Version::spans))
         };
         let (mut case, mut due) = (None, Err(String::new()));
-        for (at, peer, holds, read, shown, is_preview) in seen {
+        for (at, peer, holds, read, shown, audit) in seen {
             let void = void_in(doc, read, &evidence.fleet_record.agreed().write_offs);
-            let is_preview = is_preview || lost_its_markers(doc, read, &evidence.fleet_record.agreed().write_offs);
+            let is_preview = audit.is_some_and(|it| it.is_preview)
+                || lost_its_markers(doc, read, &evidence.fleet_record.agreed().write_offs);
             let holds = if void.is_empty() { Cow::Borrowed(holds) } else { Cow::Owned(holds.without(&void)) };
-            // Peers that agree share one replica.
             let discardable = cleanup.discardable_at(at);
+            let replica_at = |read| Replica::new(history, &holds, read, discardable, &postponed(at));
+            let given_up_at = audit.filter(|audit| audit.is_former_lead).and_then(|audit| {
+                let fits = |&read: &Index| replica_at(read).is_ok_and(|it| Digest::of(&it.text()) == audit.shown.text);
+                history.readings_up_to(read).find(fits)
+            });
+            let read = given_up_at.unwrap_or(read);
+            // Peers that agree share one replica.
             let this = Some((holds.clone(), history.newest_claim(read), discardable, at == evidence.ends));
             if case != this {
-                let replica = Replica::new(history, &holds, read, discardable, &postponed(at));
-                (case, due) = (this, replica.map(|replica| (Digest::of(&replica.text()), replica.markers())));
+                (case, due) = (this, replica_at(read).map(|replica| (Digest::of(&replica.text()), replica.markers())));
             }
             let what = match (&due, shown) {
                 (Err(impossible), _) => impossible.clone(),

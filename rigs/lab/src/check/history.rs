@@ -134,6 +134,11 @@ impl History {
         self.streams.range((first, Index(0))..=(first, read)).next_back().map_or(first.stream, |(_, &stream)| stream)
     }
 
+    /// `read`, and then the place just before each claim up to there, newest first.
+    pub fn readings_up_to(&self, read: Index) -> impl Iterator<Item = Index> {
+        std::iter::successors(Some(read), |&read| self.newest_claim(read).0.checked_sub(1).map(Index))
+    }
+
     /// Peers for which this is equal see the same versions.
     pub fn newest_claim(&self, read: Index) -> Index {
         self.reissues

@@ -44,11 +44,13 @@ pub struct Shown {
     pub markers: u64,
 }
 
-/// A read in mid-run, of a document that is not an old copy.
+/// A read in mid-run, of a document that has no stranded changes.
 #[derive(Clone, Debug)]
 pub struct Audit {
     /// Its markers have yet to arrive, so only its text is judged.
     pub is_preview: bool,
+    /// A lead that was given up goes on showing the versions that it had then, whatever claims have come since.
+    pub is_former_lead: bool,
     pub at: Time,
     pub doc: Arc<str>,
     pub shown: Shown,

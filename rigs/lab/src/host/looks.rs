@@ -106,8 +106,9 @@ impl Host {
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
             (!inspector.health().damaged.contains(&doc)).then_some(())?;
-            let is_preview = inspector.is_preview(&doc) || inspector.former_leads().contains(&doc);
-            Some(Audit { at: now, is_preview, doc, shown, holds, read })
+            let is_former_lead = inspector.former_leads().contains(&doc);
+            let is_preview = inspector.is_preview(&doc) || is_former_lead;
+            Some(Audit { at: now, is_preview, is_former_lead, doc, shown, holds, read })
         });
         audit.flatten().into_iter().for_each(|audit| self.record.audit(audit));
     }

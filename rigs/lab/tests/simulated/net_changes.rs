@@ -460,3 +460,64 @@ fn status_points_to_the_neighbour_whose_damage_keeps_back_the_markers() {
     assert!(fleet.waits(SHIP, Work::Delivery).contains(&(Cause::UnderWay { progress: 0 }, vec![CAMP])));
     assert_all_read(fleet, "ice", 0);
 }
+
+#[test]
+fn markers_come_from_a_parent_that_was_sending_older_ones_when_a_shipmate_brought_a_newer_preview() {
+    // The ship passes the newer preview on, but with so much text the parent is done before that has arrived.
+    let mut rng = SmallRng::seed_from_u64(2);
+    let text = String::from_iter((0..4000).map(|_| rng.random_range('一'..='鿿')));
+    let mut fleet = fleet_with(&text, Thresholds { preview_markers: 0, replay_changes: 20, ..Thresholds::USUAL });
+    fleet.isolate(&[MATE]);
+    fleet.isolate(&[SHIP]);
+    CREW.into_iter().for_each(|peer| fleet.toggle_watch(peer, Fleet::LOG, true));
+    churn(&mut fleet, STATION);
+    fleet.run_for(MINUTE);
+    fleet.connect(&[CAMP, SHIP]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&[SHIP]);
+
+    fleet.append(STATION, " floe");
+    fleet.run_for(MINUTE / 2);
+    fleet.connect(&[STATION, MATE]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, MATE));
+    fleet.stop(MATE);
+    fleet.isolate(&[MATE]);
+    fleet.connect(&CREW);
+    fleet.start(MATE);
+    fleet.run_to_the_moment(|fleet| fleet.text(SHIP).ends_with(" floe"));
+    fleet.connect(&[CAMP, SHIP]);
+    fleet.run_for(3 * MINUTE);
+    assert!(!is_preview(&mut fleet, SHIP));
+    assert_all_read(fleet, &(text + " floe"), 0);
+}
+
+#[test]
+fn a_lead_that_a_second_claim_ends_goes_on_showing_what_the_first_made_of_it() {
+    let mut fleet =
+        Fleet::new(Plan { thresholds: Thresholds::TINY, audit_chance: 1.0, ..Plan::new(&[0, 1, 2, 3, 4], "old ice") });
+    fleet.agree(STATION, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.isolate(&CREW);
+    fleet.insert_after(SHIP, "old", " pack");
+    fleet.run_for(MINUTE);
+    fleet.isolate(&[SHIP]);
+    fleet.insert_after(SHIP, " pack", "ed");
+    churn(&mut fleet, SHIP);
+    fleet.agree(STATION, Order::Remove(CREW.to_vec()));
+    fleet.delete(STATION, "old");
+    fleet.settle();
+    fleet.settle();
+
+    fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| fleet.text(STATION).contains("packed"));
+    fleet.isolate(&[SHIP]);
+    assert!(is_preview(&mut fleet, STATION));
+    fleet.append(CAMP, &" floe".repeat(4));
+    fleet.connect(&[CAMP, MATE]);
+    fleet.run_for(MINUTE);
+    assert_eq!(count(&mut fleet, "claim granted"), 2);
+    fleet.heal();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}

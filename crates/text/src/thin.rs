@@ -49,21 +49,15 @@ impl Outline {
 }
 
 impl Document {
-    /// Drops the markers that the deletes in `past` have made, except those in `keep`.
+    /// Drops the markers of each delete that `is_past`, except those in `keep`.
     ///
     /// An insert whose anchor it still has lands exactly where it would in the whole document. Any other insert is an
     /// [`UnknownAnchor`](crate::Error::UnknownAnchor), and a delete skips the targets that are missing. It can be read,
     /// edited and saved, and stays thin.
-    pub fn thinned(self, keep: &Version, past: &Version) -> Document {
-        let is_past = |delete: &Id| delete.stream == FORGOTTEN.stream || past.contains(*delete);
+    pub fn thinned(self, keep: &Version, is_past: impl Fn(Id) -> bool) -> Document {
+        let is_past = |delete: &Id| delete.stream == FORGOTTEN.stream || is_past(*delete);
         let outline = self.into_outline().thinned(keep, |piece| !piece.deletes.iter().any(is_past));
         outline.into_thin_document()
-    }
-
-    /// Like [`Document::thinned`], but drops all markers except those that these `deletes` have made.
-    pub fn thinned_except(self, deletes: &Version) -> Document {
-        let stays = |piece: &Piece| piece.deletes.iter().any(|&delete| deletes.contains(delete));
-        self.into_outline().thinned(&Version::default(), stays).into_thin_document()
     }
 
     /// Forgets which edits made its markers, but for those that are `known`, so that its delta is shorter. It is thin

@@ -143,7 +143,7 @@ fn a_delta_with_a_million_markers_needs_only_a_few_times_the_document() {
         allocation_counter::measure(|| {
             assert_eq!(old.clone().with_delta(&since, &cut, &stable, &delta).unwrap().text(), new.text())
         }),
-        allocation_counter::measure(|| drop(new.clone().thinned(&since, &cut))),
+        allocation_counter::measure(|| drop(new.clone().thinned(&since, |delete| cut.contains(delete)))),
     ];
     let whole = old.with_delta(&since, &cut, &stable, &delta).unwrap();
     assert!(whole.delta(&since, &cut, &stable) == delta && whole.markers() == new.markers());

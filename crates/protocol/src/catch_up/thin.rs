@@ -27,7 +27,7 @@ pub(super) fn of_document(
         return None;
     }
     kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
-    let thin = copy.clone().thinned(&kept, &at.cut).forgetting_deletes(&kept);
+    let thin = copy.clone().thinned(&kept, |delete| at.cut.contains(delete)).forgetting_deletes(&kept);
     let bytes = thin.into_delta(&since.cut, &at.cut, &purged.cut).into();
     let preview =
         NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes };

@@ -227,7 +227,8 @@ impl Documents {
         meta.revision.0 += 1;
         let Some(view) = self.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
-        if let Some(ids) = ids.filter(|_| splices.iter().any(|splice| splice.deleted > 0)) {
+        // A delete of what was deleted already makes no splice.
+        if let Some(ids) = ids.filter(|_| splices.is_empty() || splices.iter().any(|splice| splice.deleted > 0)) {
             view.note_delete(ids, &env.thresholds);
         }
         if view.is_due_for_thinning(&env.thresholds) {

@@ -328,7 +328,7 @@ impl History {
         let (level, mut cut) = (self.documents.level(LOG).clone(), self.documents.have().clone());
         cut.merge(&missed);
         let at = Checkpoint { index: Index(level.index.0 + 1), cut: Arc::new(cut) };
-        let text = self.shore.copy.clone().thinned(&Version::default(), &at.cut);
+        let text = self.shore.copy.clone().thinned(&Version::default(), |delete| at.cut.contains(delete));
         self.documents.previews.save(&mut self.env.store, LOG, &text, &at, level);
         self.shore.basis = at.index;
     }

@@ -8,7 +8,7 @@ use crate::api::Revision;
 use crate::change::{DocId, Index};
 use crate::config::Thresholds;
 use crate::time::Time;
-use driftline_text::{Document, PurgeCursor, Span, Splice};
+use driftline_text::{Document, PurgeCursor, Span, Splice, Version};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -96,8 +96,8 @@ impl View {
 
     /// Drops its markers, but for those of its recent deletes.
     pub(super) fn thin(&mut self) {
-        let recent = Vec::from(self.recent_deletes.clone()).into();
-        self.document = std::mem::take(&mut self.document).thinned_except(&recent);
+        let (recent, nothing) = (Version::from(Vec::from(self.recent_deletes.clone())), Version::default());
+        self.document = std::mem::take(&mut self.document).thinned(&nothing, |delete| !recent.contains(delete));
         self.markers_left = self.document.markers();
     }
 

@@ -103,9 +103,10 @@ fn main() {
             let outage = OUTAGES_S.iter().position(|&outage| outage == elapsed);
             if let Some([whole, thin]) = outage.filter(|_| load.log.len() > first).map(|at| &mut catch_ups[at]) {
                 let new = Document::from_snapshot(&waiting_base).unwrap();
-                for (catch_up, new) in
-                    [(thin, new.clone().thinned(&since, &previous).forgetting_deletes(&since)), (whole, new)]
-                {
+                for (catch_up, new) in [
+                    (thin, new.clone().thinned(&since, |delete| previous.contains(delete)).forgetting_deletes(&since)),
+                    (whole, new),
+                ] {
                     catch_up.edits += load.log.len() - first;
                     catch_up.measure(&old, &new, [&settled, &since, &cut], edits_per_s / 1000.0);
                 }

@@ -169,7 +169,7 @@ fn splices_give_the_right_text_when_ids_have_changed_places() {
 fn a_gap_in_a_thin_copy_stops_scans_but_is_no_anchor() {
     let mut whole = Document::new();
     let edits = [&whole.insert(id(1, 0), 0, "a123b").unwrap(), &whole.delete(id(1, 5), 1, 3).unwrap()];
-    let mut thin = whole.clone().thinned(&Version::default(), &version(&edits));
+    let mut thin = whole.clone().thinned(&Version::default(), |delete| version(&edits).contains(delete));
     assert_eq!(thin.apply(&insert(2, (1, 1), 3, "?")), Err(Error::UnknownAnchor(id(1, 1))));
     thin.apply(&insert(2, (1, 0), 3, "!")).unwrap();
     assert_eq!(thin.text(), "a!b");

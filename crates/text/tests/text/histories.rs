@@ -114,7 +114,11 @@ fn a_thin_copy_puts_every_edit_whose_anchor_it_has_in_the_right_place() {
         fleet.sync(to, from, usize::MAX);
         let mut whole = fleet.replicas[from].clone();
 
-        let thin = whole.document.clone().thinned(&before.have, &recent).forgetting_deletes(&before.have);
+        let thin = whole
+            .document
+            .clone()
+            .thinned(&before.have, |delete| recent.contains(delete))
+            .forgetting_deletes(&before.have);
         let delta = thin.delta(&before.have, &whole.have, &stable);
         let thin = before.document.with_delta(&before.have, &whole.have, &stable, &delta).unwrap();
         let mut thin =

@@ -28,7 +28,7 @@ One run each, **simulated** but for the first row. "Before" is 2195ced, or a lit
 | The same from 20,000 to 88 | 100 s | 3.2 s | 3 s |
 | `thin-surge`: `delay_p99` | 10.5 s | 1.5 s | 0.4 s, or 1.2 s after a lost packet |
 | … bytes an edit, and stability traffic in B/s | 6.53, 2,230 | 4.29, 16 | |
-| … `memory_multiple`, which **still fails** | 211 | 106 | |
+| … `memory_multiple`, which failed until [views changed too](#views-that-waited-for-a-checkpoint) | 211 | 106 | |
 | `passes`: `delay_p99`, and bytes an edit | 16.5 s, 19.05 | 11.3 s, 19.59 | 5 to 9 s |
 | `pastes`: `delay_p99` | 9.5 s | 7.4 s | 3 s |
 | `short-passes`: `delay_p99` | 16.7 s | 13.8 s | 5 s |
@@ -72,10 +72,23 @@ document passed the busiest.
 - **The rate could settle at three times a trickle's**, since losing two packets in three had become usual. No more than 15% counts as usual now. Packets of bulk are also kept short there,
   which over twelve moments of failover took the worst wait from 75 to 44 s, with a queue of 10 s. With a queue of 30 s it is minutes either way.
 
+## Views that waited for a checkpoint
+
+With ragged votes held back, `thin-surge` makes no checkpoint for four minutes. A view was thinned only when cleanup looked at it, which is after a checkpoint, and only
+of the markers in that cut. So a document of 850 bytes had 28,000 markers, and took 352 kB. About 150 kB of a busy view is its history and its unpacked leaves, which leaves room for some 12,000.
+
+| Which markers stay | |
+|---|---|
+| None | An edit that is on its way often names one that was just made, so nearly every thinning would be followed by reading the document again. |
+| Those since the stream counters of some time ago | It takes two copies of those counters for each view, 20 kB with 600 authors, and a rule for when to take the next. |
+| **Those of the last 250 deletes** | Chosen. It takes 6 kB, needs no checkpoint, and is the same for a base, a preview and a lead. |
+
+A view is now thinned at the end of the poll in which it passes 8,000. `memory_multiple` fell from 105 to 2.8, and to 0.8 at cc6b36f, where the run has another history. `delay_p99` is still 1.5 s.
+The price is that late edits more often find their anchor dropped: views were made again 404 times in that run, against none.
+
 ## What is left
 
-- **`thin-surge` fails its memory gate.** The ships are behind for nearly five minutes, no checkpoint becomes stable, and the view of one small, busy document outgrows its allowance.
-  The surge alone needs nine tenths of their links, and an edit takes 3.0 bytes in bulk, against 2.3 in one stream. So it is views that must stop depending on cleanup.
+- In `thin-surge`, one run of 20 edits from a ship took over a minute to reach another ship that had its document open. The ships had leads at the time, but we have not traced it.
 - An open document's own catch-up goes live, and so still holds up edits after a failover. One that is opened while its base is under way as bulk waits for that.
 - Towards the root, nobody says what is open. An import of files under 700 bytes passes for typing there, and only documents that the sender has open pass it.
 - **Nothing was built for a processor that is the limit.** A peer that is slow to acknowledge should be sent its open documents first, as a thin link is, but we have not shown that. Fifteen real peers and the lab on

@@ -95,7 +95,8 @@ fn read_segments(input: &[u8]) -> bool {
         net.to_bytes_fast();
     }
     let Ok(document) = history::document(&edits[..IN_THE_ROOT]).with_segment(net) else { return false };
-    exercise(document.clone().thinned(&Version::default(), &history::version(edits)));
+    let past = history::version(edits);
+    exercise(document.clone().thinned(&Version::default(), |delete| past.contains(delete)));
     exercise(document.settled(&Version::default()).into_whole());
     true
 }

@@ -313,13 +313,16 @@ impl Record {
 
     /// The last edit that was sent and saved in that time, by that peer or any, and its ids.
     pub fn last_saved(&self, peer: Option<PeerNo>, during: Range<Moment>) -> Option<(Edit, String)> {
+        self.last_saved_of(|edit| peer.is_none_or(|peer| edit.peer == peer), during)
+    }
+
+    /// Like [`Record::last_saved`], among the edits that `fit`.
+    pub fn last_saved_of(&self, fit: impl Fn(&Edit) -> bool, during: Range<Moment>) -> Option<(Edit, String)> {
         let entries = self.0.lock().unwrap();
         let mut saved = HashMap::new();
         entries[during].iter().rev().find_map(|entry| match &entry.event {
             Event::Saved { id, ids } if !ids.ends_with(":0") => saved.insert(id, ids).and(None),
-            Event::Sent(edit) if peer.is_none_or(|peer| edit.peer == peer) => {
-                saved.get(&edit.id).map(|ids| (edit.clone(), ids.to_string()))
-            }
+            Event::Sent(edit) if fit(edit) => saved.get(&edit.id).map(|ids| (edit.clone(), ids.to_string())),
             _ => None,
         })
     }

@@ -98,6 +98,11 @@ fn has_an_absentee(seed: u64) -> bool {
     matches!(seed % 4, 0 | 3)
 }
 
+/// Such a run is heavy too.
+fn ends_with_a_long_split(seed: u64) -> bool {
+    seed % 4 == 1
+}
+
 /// The seed chooses the first story, so that any 29 seeds in a row tell them all. One run in four has no mishaps.
 fn cause_faults<'a>(
     plan: &Plan,
@@ -121,6 +126,9 @@ fn cause_faults<'a>(
                 story(&mut teller)?;
                 teller.linger(0.0..60.0);
                 story = STORIES[teller.rng.random_range(0..STORIES.len())];
+            }
+            if ends_with_a_long_split(seed) {
+                teller.tell_of_a_long_split(plan.duration);
             }
             if has_an_absentee(seed) { teller.tell_with_a_member_away(seed as usize / 2) } else { Ok(None) }
         });

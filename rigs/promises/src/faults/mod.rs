@@ -6,6 +6,7 @@ mod crews;
 mod disks;
 mod intruders;
 mod lone_voter;
+mod long_split;
 mod lost_council;
 mod mishaps;
 mod removals;

@@ -142,6 +142,37 @@ showed on both within six real seconds of the link's return. Nothing was lost, a
 That was a stated limit, but also an exception to "delivery waits for nobody" that lasted as long as the outage. The story was not eased, and
 [shipmates now merge their old copies](a-crew-in-mid-return.md).
 
+## With two streams, segments and leads
+
+Another reader who wrote neither the program nor the check compared it with the promises, and ran it on the release build from random first seeds.
+The machine had about four times as much work as cores. No seed was run twice, but for 63894679, which passed after its fix.
+
+| Program | Seeds | Runs | Saved edits | Failed |
+|---|---|--:|--:|--:|
+| `4e1e84a` | 63894679 | 1 | 13,875 | 0 |
+| `4e1e84a` | 357753450–357753507 | 58 | 709,370 | **1** |
+| `4e1e84a`, with the long split | 379983629–379983641, every fourth | 4 | 85,606 | **1** |
+| `077db56`, with the long split | 1001 | 1 | 24,611 | **1** |
+| `ef02a82`, with the long split | 916171709–916171753, every fourth | 12 | 279,949 | **4** |
+
+**Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
+arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
+that in time. We could have withheld an `exact` until a cut has it, but a ship would then be back with nothing to show. So the report now says that it
+is `provisional`. The judge lets only such a one be wrong, and newly fails any other that is taken back, and any that stays provisional. Someone else checked that change.
+
+**No run had been shown to reach a lead**, which takes over 300 changes to one document on a side with no council. So a quarter of the runs now end with a long split.
+In its first run the peers took 13 leads and gave up 8, sealed 253 parts of journals, extended 51 bases by segments and widened 119 views. It found two faults.
+
+- **Seed 1001 broke `deleted-stays`.** The shore gave up a lead, and carried the crew's changes that had waited on it. So a delete was issued again without its targets.
+  When the ship issued those, its user saw text come back that he had deleted. A lead's authors now carry their own changes (`8715f52`).
+  The same run broke `reports-true`, with a `moved` for every insert on that lead. That is [a stated limit](../docs/limits.md#absence).
+- **Four of twelve runs did not come to rest in time**: 916171717, 916171721, 916171725 and 916171737. Peers answered nothing for up to 85 s, and most of that work was
+  one view being made again for each late change of the other side. No text was wrong.
+
+**Seed 379983637 broke `between-neighbours`, and is not mended.** A script appended behind a character, and the typist beside it had just typed there. So the script's text
+hung on the typist's, and went along when that was issued again past the character, which two shipmates had deleted. The typist's edit was `moved`, and the script's `exact`.
+One peer showed both, with the deleted character on their other side, for less than a millisecond. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
+
 ## A damaged ship
 
 [Trials of one harm each](../docs/promises.md#a-damaged-ship), on real processes, with 5,000 unsent keystrokes. Each cell has the counts for a
@@ -160,7 +191,7 @@ flipped bit, a zeroed sector and an unreadable one.
 | Lost edits with no report | 161 · 706 · 986 | 0 | 0 · 0 · 0 |
 | Did not recover | 0 · 0 · 986 | 0 | 0 · 0 · 0 |
 
-The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, and 579636005 at `32dc844`.
+The repeats with the links that find their rate used `damage --jobs 6` and fresh ships: from 740289735 at `425439b`, 53246754 at `7820241`, 980357709 at `dc7f660`, 579636005 at `32dc844`, and 0 at `4e1e84a`.
 Each time, **none of the 3 × 1,000 trials lost a keystroke**, reported a loss, left a wrong text or failed to recover.
 
 A keystroke counts as lost if it never reaches the shore, also if it is still on a ship that has stopped working. `9923177` had no reports of

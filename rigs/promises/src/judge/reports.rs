@@ -120,12 +120,27 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
     match report.outcome.as_str() {
         "moved" | "already-gone" if was_final => Some("takes back an `exact` that was not provisional"),
         "exact" => None,
-        "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate))
+        "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate) && !outlived_a_lead(facts, fate))
             .then_some("says moved, and it kept its neighbour and its order"),
         "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),
     }
+}
+
+/// Whether it was made ashore, in a document that had shown text from the other side of a long split, and that text then
+/// died. It may come back on either side of any insert, so each is called `moved`.
+fn outlived_a_lead(facts: &Facts, fate: &Fate) -> bool {
+    let split = facts.events.iter().enumerate().find_map(|(at, event)| match event {
+        Event::Fault { name, peers } if name == "long-split" => Some((at, peers)),
+        _ => None,
+    });
+    let Some((since, crew)) = split.filter(|(_, crew)| !crew.contains(&fate.edit.peer)) else { return false };
+    let has_died =
+        |origin: &Fate| crew.contains(&origin.edit.peer) && origin.sent > since && !origin.outcomes.is_empty();
+    let earlier = facts.views.iter().take_while(|view| Some(view.at) < fate.saved);
+    let mut there = earlier.filter(|view| view.at > since && (view.peer, view.doc) == (fate.edit.peer, fate.edit.doc));
+    !fate.inserted.is_empty() && there.any(|view| view.text.iter().any(|&it| has_died(facts.origin(it))))
 }
 
 /// A report of another's edit keeps the text that was dropped because its author is revoked.

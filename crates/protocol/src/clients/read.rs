@@ -25,8 +25,8 @@ pub fn look_at<T>(
 ) -> Result<T, Rejection> {
     match documents.views.get(doc) {
         Some(view) if view.state == ViewState::Frozen => Err(Rejection::Damaged),
-        Some(view) => Ok(look(&view.document)),
-        None => documents.visible_copy(env, doc).as_ref().map(look).ok_or(Rejection::Damaged),
+        Some(view) if view.state == ViewState::Live => Ok(look(&view.document)),
+        _ => documents.visible_copy(env, doc).as_ref().map(look).ok_or(Rejection::Damaged),
     }
 }
 

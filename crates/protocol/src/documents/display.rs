@@ -19,6 +19,7 @@ enum Cause {
 impl Documents {
     /// Builds it if need be, which may evict others.
     pub fn view(&mut self, env: &mut Env, doc: DocId) -> Result<&mut View, Rejection> {
+        self.catch_up_view(env, doc);
         if self.views.get(doc).is_none() {
             let document = self.visible_copy(env, doc).ok_or(Rejection::Damaged)?;
             let view = View::new(document, self.catalog[doc].revision, self.purge_level(doc).index, env.now);
@@ -50,7 +51,16 @@ impl Documents {
         let mut splices = Vec::new();
         match (self.views.get_mut(doc), self.previews.get_mut(doc)) {
             (Some(view), _) if view.state == ViewState::Frozen => {}
-            (Some(view), None) if view.document.is_thin() => splices = self.show_on_thin_view(env, doc, change),
+            (Some(view), _) if view.state != ViewState::Live => return,
+            (Some(view), None) if view.document.is_thin() => {
+                let lacks_anchor =
+                    |edit| matches!(view.document.apply_reporting(edit, &mut splices), Err(Error::UnknownAnchor(_)));
+                if change.edits.iter().any(lacks_anchor) {
+                    view.state = ViewState::Behind(change.basis);
+                    self.views_behind.push(doc);
+                    return self.announce(env, doc, splices, None, None);
+                }
+            }
             (Some(view), None) => {
                 for edit in &change.edits {
                     let _garbage = view.document.apply_what_fits(edit, Some(&mut splices));
@@ -74,17 +84,21 @@ impl Documents {
         self.announce(env, doc, splices, Some(change.span()), None);
     }
 
-    fn show_on_thin_view(&mut self, env: &mut Env, doc: DocId, change: &Change) -> Vec<Splice> {
-        let (mut splices, view) = (Vec::new(), self.views.get_mut(doc).expect("it has a view"));
-        let lacks_anchor =
-            |edit| matches!(view.document.apply_reporting(edit, &mut splices), Err(Error::UnknownAnchor(_)));
-        if change.edits.iter().any(lacks_anchor) {
-            // More are likely to follow from the same absence.
-            env.counts.bump("view widened for a late edit");
-            let seen = self.stored(env, doc).seen_at(change.basis);
-            splices.extend(self.widen_view(env, doc, Keep::Also(&seen)));
+    /// Must follow the changes that a poll hears. A backlog has thousands of late ones, and they share one widening.
+    pub fn catch_up_views(&mut self, env: &mut Env) {
+        std::mem::take(&mut self.views_behind).into_iter().for_each(|doc| self.catch_up_view(env, doc));
+    }
+
+    fn catch_up_view(&mut self, env: &mut Env, doc: DocId) {
+        let Some(ViewState::Behind(basis)) = self.views.get(doc).map(|view| view.state) else { return };
+        if self.visible(doc) != Visible::Base {
+            return self.rebuild_view(env, doc);
         }
-        splices
+        env.counts.bump("view widened for a late edit");
+        // More are likely to follow from the same absence.
+        let seen = self.stored(env, doc).seen_at(basis);
+        let splices = self.widen_view(env, doc, Keep::Also(&seen));
+        self.announce(env, doc, splices, None, None);
     }
 
     /// Makes a view again, with the markers that its changes name. Returns what that does to its text.

@@ -20,6 +20,7 @@ impl Documents {
             assert!(!meta.journal.goes_beyond(|tip| have.contains(tip)), "a journal's last change is not held");
         }
         self.views.iter().for_each(|(_, view)| view.document.check_invariants());
+        assert!(self.views_behind.is_empty(), "a view stays behind beyond its poll");
         for (doc, preview) in self.previews.iter() {
             assert!(self.catalog[doc].exists(), "an absent document has a preview");
             assert!(preview.at.index > self.level(doc).index, "a preview is no newer than its base");

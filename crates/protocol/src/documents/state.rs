@@ -61,6 +61,8 @@ pub struct Documents {
     pub demand: Demand,
     /// The journals that may be due for sealing.
     pub(super) to_seal: BTreeSet<DocId>,
+    /// The views that have fallen behind in this poll.
+    pub(super) views_behind: Vec<DocId>,
     /// The views that may be due for thinning.
     pub(super) to_thin: BTreeSet<DocId>,
     /// Spares two allocations for each change journalled.
@@ -97,6 +99,7 @@ impl Documents {
             renames: Renames::default(),
             demand: Demand::default(),
             to_seal: BTreeSet::new(),
+            views_behind: Vec::new(),
             to_thin: BTreeSet::new(),
             buffers: Default::default(),
         }

@@ -70,6 +70,7 @@ impl History {
 
     fn receive(&mut self, change: &Change) {
         self.documents.receive(&mut self.env, LOG, change);
+        self.documents.catch_up_views(&mut self.env);
         self.documents.seal_journals(&mut self.env);
         self.documents.thin_views(&mut self.env);
     }
@@ -182,6 +183,27 @@ fn edits_from_long_ago_land_where_they_would_among_all_the_markers() {
         history.restart();
         history.check();
     }
+}
+
+#[test]
+fn late_edits_that_come_in_one_poll_share_one_widening() {
+    let mut history = History::new();
+    let ships = [2, 3, 4, 5].map(|number| {
+        history.grow(10);
+        Author { next: Id { stream: PeerId(number).stream(0), counter: 0 }, ..history.ship_leaves() }
+    });
+    history.grow(10);
+    history.check();
+    for mut ship in ships {
+        for _ in 0..10 {
+            let change = ship.edit(&mut history.rng);
+            change.apply_to(&mut history.shore.copy);
+            history.documents.receive(&mut history.env, LOG, &change);
+        }
+    }
+    history.documents.catch_up_views(&mut history.env);
+    assert_eq!(history.documents.views.get(LOG).unwrap().document.text(), history.shore.copy.text());
+    assert!(history.env.counts.iter().any(|count| count == ("view widened for a late edit", 1)));
 }
 
 #[test]

@@ -23,6 +23,8 @@ const MARKERS_PER_RECENT_DELETE: u64 = 32;
 pub enum ViewState {
     /// It does.
     Live,
+    /// A change with this basis has named a marker that it lacks. It takes no more, and is made again within the poll.
+    Behind(Index),
     /// It had to be built again, but the base is damaged. It answers nobody until that is repaired.
     Frozen,
 }

@@ -86,6 +86,7 @@ impl Peer {
         while let Some(event) = self.network.next_event() {
             self.handle_event(event);
         }
+        self.replica.documents.catch_up_views(&mut self.env);
         self.env.store.is_cut_off = !self.links.iter().any(|link| self.network.is_alive(link.id()));
         self.env.store.scrub(now);
         self.replica.net_changes.review(&mut self.env, &self.replica.documents);

@@ -100,7 +100,9 @@ impl Shelf {
     }
 
     fn take(&mut self, change: &Change) -> Arrival {
-        self.replica.documents.receive(&mut self.env, LOG, change)
+        let arrival = self.replica.documents.receive(&mut self.env, LOG, change);
+        self.replica.documents.catch_up_views(&mut self.env);
+        arrival
     }
 
     fn append(&mut self, text: &str) -> Span {

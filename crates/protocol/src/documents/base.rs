@@ -156,7 +156,7 @@ impl BaseWriter<'_> {
     /// Brings the catalog in line with a base at checkpoint `at`, and returns its snapshot. With many markers it becomes a root.
     fn adopt(&mut self, base: &Document, at: &Checkpoint, info: BaseInfo) -> Vec<u8> {
         let (snapshot, live_bytes, markers) = (base.snapshot_fast(), base.live_bytes() as u64, base.markers());
-        let oldest_segment = (markers > self.many_markers(live_bytes)).then_some(info.changed);
+        let oldest_segment = (markers > self.many_markers(live_bytes)).then_some(Index(0));
         let info = BaseInfo { bytes: snapshot.len() as u64, live_bytes, markers, oldest_segment, ..info };
         self.documents.catalog.set_base(self.env.now, self.doc, info);
         if info.has_segments() {
@@ -257,7 +257,9 @@ impl BaseWriter<'_> {
         // In a quiet fleet, checkpoints that are not stable yet have the same cut as the one that is.
         let stable = if purge.cut.includes(&level.cut) { level.index } else { purge.index };
         let count = segments.count_within(stable);
-        if segments.root_at > stable || (count == 0 && is_settled(&root)) {
+        if segments.root_at > stable {
+            return Ok(self.purge_root(root, segments));
+        } else if count == 0 && is_settled(&root) {
             return Ok(root);
         }
         let root = segments.settle(&mut self.env.store, root, count)?;
@@ -267,6 +269,20 @@ impl BaseWriter<'_> {
         Ok(root)
     }
 
+    /// A root may span days, and its first markers need not wait until its last are stable. Unless a segment has edits from
+    /// before the stable checkpoint, it is purged just as it would have been before it had any segments.
+    fn purge_root(&mut self, mut root: Document, segments: &mut Segments) -> Document {
+        let (stable, markers) = (self.purge_level().clone(), root.markers());
+        if is_settled(&root) || segments.iter().any(|segment| segment.basis < stable.index) {
+            return root;
+        }
+        self.purge(&mut root);
+        segments.whole_root.iter_mut().for_each(|whole| whole.purged = stable.clone());
+        self.save_root(&root);
+        self.env.counts.add("markers purged from a root", markers - root.markers());
+        root
+    }
+
     /// Brings the catalog's sizes in line. That makes the newest summaries too. Gives the root back.
     fn measure(&mut self, root: Document, segments: &mut Segments) -> Result<Document, Damaged> {
         let net = segments.net_change(&mut self.env.store, &Version::default(), Query::everything(Keep::Named))?;
@@ -274,8 +290,8 @@ impl BaseWriter<'_> {
             (root.clone().with_segment(net).map_err(|_| Damaged)?, &mut self.documents.catalog[self.doc].base);
         (info.live_bytes, info.markers) = (thin.live_bytes() as u64, thin.markers() + thin.dropped_markers());
         info.bytes = segments.iter().map(|segment| segment.bytes).sum::<u64>() + root.heap_bytes() as u64;
-        let first = segments.iter().next().filter(|_| is_settled(&root));
-        info.oldest_segment = Some(first.map_or(segments.root_at, |first| first.at));
+        let first = segments.iter().next().map_or(segments.root_at, |first| first.at);
+        info.oldest_segment = Some(if is_settled(&root) { first } else { Index(0) });
         Ok(root)
     }
 

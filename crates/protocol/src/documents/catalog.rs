@@ -64,7 +64,8 @@ pub struct BaseInfo {
     pub live_bytes: u64,
     /// Deleted characters that it still keeps.
     pub markers: u64,
-    /// Only if it has segments: the checkpoint that must be stable before any of its markers can go.
+    /// Only if it has segments: the checkpoint that must be stable before any of its markers can go. Zero while its root
+    /// has markers of its own.
     pub oldest_segment: Option<Index>,
 }
 

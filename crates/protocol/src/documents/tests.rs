@@ -256,6 +256,33 @@ fn stable_segments_go_but_leave_the_markers_that_later_ones_name() {
     assert_eq!([Kind::Segments, Kind::Segment, Kind::Summary].map(|kind| history.slots(kind)), [0; 3]);
 }
 
+#[test]
+fn a_root_loses_its_stable_markers_before_all_of_it_is_stable_unless_a_segment_may_name_them() {
+    for has_late_edits in [false, true] {
+        let mut history = History::new();
+        history.type_on(20);
+        let ship = history.ship_leaves();
+        history.type_on(10);
+        let stable = history.checkpoint();
+        history.compact();
+        assert!(!history.documents.catalog[LOG].base.has_segments());
+        history.grow(10);
+        if has_late_edits {
+            history.ship_returns(ship);
+            history.grow(1);
+        }
+        let mut purged = history.shore.copy.clone();
+        if !has_late_edits {
+            purged.purge(&stable.cut);
+            assert!(purged.markers() < history.markers());
+        }
+        history.documents.allow_purge(&mut history.env.store, stable);
+        history.compact();
+        history.check();
+        assert_eq!(history.markers(), purged.markers());
+    }
+}
+
 /// It was listed between the leave to purge and the purge.
 #[test]
 fn a_listing_does_not_remember_markers_that_a_compaction_has_taken() {

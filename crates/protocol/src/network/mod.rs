@@ -26,6 +26,7 @@ mod overlay;
 mod queued;
 mod routing;
 mod session;
+mod throttle;
 mod traffic;
 mod twins;
 mod upkeep;
@@ -45,10 +46,12 @@ use crate::ledger::{Roster, Tickets};
 use crate::time::Time;
 use lag::Lag;
 use neighbours::Neighbours;
+use overlay::News;
 use session::{Lane, ReadAccess, Reader, TurnLength};
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
+use throttle::Throttle;
 use upkeep::Upkeep;
 use watch::Watch;
 use wire::{Control, Data, Packet, Parity, Segment, SessionId, Urgency};
@@ -59,6 +62,8 @@ pub struct Network {
     upkeep: Upkeep,
     watch: Watch,
     lag: Lag,
+    /// That of the last parent at another site.
+    throttle: Option<Throttle>,
     turn: TurnLength,
 }
 
@@ -70,6 +75,7 @@ impl Network {
             upkeep: Upkeep::new(config, seed, now),
             watch: Watch::default(),
             lag: Lag::new(now),
+            throttle: None,
             turn: TurnLength::default(),
         }
     }
@@ -257,9 +263,9 @@ impl Network {
         self.neighbours.links.get(link).is_some_and(|link| !link.session.is_stalled())
     }
 
-    /// What it was last found to carry, or else what it is expected to.
+    /// What it was last found to carry, or else what it is expected to. No more than its other end has asked for.
     pub fn rate_kbit(&self, link: LinkId) -> u32 {
-        self.neighbours.links.get(link).map_or(0, |link| (link.session.capacity() / 125) as u32)
+        self.neighbours.links.get(link).map_or(0, |link| (link.session.allowed_rate() / 125) as u32)
     }
 
     /// The same, but no more than its part of this site's uplink, while other links are busy too.
@@ -307,6 +313,21 @@ impl Network {
     /// Sends a message to any member by way of the tree. It is dropped if the way is blocked.
     pub fn route(&mut self, to: PeerId, bytes: Vec<u8>) {
         routing::send(&mut self.neighbours, to, bytes);
+    }
+
+    /// Says how long this turn's work has taken, which leaves out the wait for a sync. If that is too long, a parent at
+    /// another site is asked to send less.
+    pub fn end_work(&mut self, now: Time, work: Duration) {
+        let parent = self.neighbours.parent().and_then(|id| self.neighbours.links.get(id));
+        let Some(parent) = parent.filter(|link| !link.session.is_local()) else { return };
+        let (id, received_bytes) = (parent.id, parent.session.received_bytes());
+        self.throttle.take_if(|throttle| throttle.link != id);
+        let throttle = self.throttle.get_or_insert_with(|| Throttle::new(now, id, received_bytes));
+        if throttle.end_work(now, work, received_bytes) {
+            self.neighbours.counts.bump(if throttle.limit.is_some() { "parent throttled" } else { "throttle lifted" });
+            let parent = self.neighbours.links.get_mut(id).expect("it was just found");
+            parent.tell(&News::Limit(throttle.limit), &mut self.neighbours.traffic);
+        }
     }
 
     /// Hands out the packets that may leave now, and ends the turn.

@@ -294,6 +294,7 @@ impl Upkeep {
             // A crewmate that is back in the fleet takes this peer for its child, until its ledger has come.
             (News::Above { .. } | News::Advice(_), false) if self.crew.link == Some(id) => {}
             (News::Lag(lag), _) => link.session.allow_for_their_lag(lag.min(LONGEST_LAG)),
+            (News::Limit(limit), _) => link.session.keep_to(limit),
             _ => return Err(Garbled),
         }
         neighbours.note_reshaped();

@@ -92,6 +92,8 @@ impl Peer {
         self.replica.net_changes.review(&mut self.env, &self.replica.documents);
         self.advance_fleet();
         self.speak();
+        let worked = clock();
+        self.network.end_work(worked, worked - now);
         let committed = self.commit();
         out.append(&mut self.synced);
         self.synced.shrink_to(USUAL_OUTPUTS);

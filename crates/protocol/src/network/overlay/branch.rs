@@ -33,6 +33,8 @@ pub enum News {
     Advice(Advice),
     /// The sender may answer this much later than a sound peer would.
     Lag(Duration),
+    /// The sender's processor can take only so many bytes a second, or again whatever the link can.
+    Limit(Option<u64>),
 }
 
 /// What a parent tells a child, for it to judge whether to stay.

@@ -104,6 +104,8 @@ pub struct Congestion {
     pub pacer: Pacer,
     pub turn: TurnLength,
     cap: u64,
+    /// What the other end's processor can take. It says nothing about the link.
+    limit: u64,
     /// What the link was last seen to carry. A reduction that had no backlog to measure by leaves it alone.
     capacity: u64,
     /// What may be sent with no sign that the link still carries it.
@@ -138,6 +140,7 @@ impl Congestion {
             pacer,
             turn: TurnLength::default(),
             cap,
+            limit: u64::MAX,
             trusted_rate: if is_local { cap } else { ordinary },
             first_window_bytes: if is_local || cap <= ordinary { u64::MAX } else { FIRST_WINDOW_BYTES },
             path: Path::new(rtt),
@@ -157,6 +160,16 @@ impl Congestion {
     /// What the link is taken to carry. It changes less often than the rate does.
     pub fn capacity(&self) -> u64 {
         self.capacity
+    }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    /// When it rises, the rate grows back as it does after a lull.
+    pub fn set_limit(&mut self, limit: u64) {
+        self.limit = limit;
+        self.set_rate(self.pacer.bytes_per_second());
     }
 
     /// When the next packet of data may go.
@@ -405,7 +418,7 @@ impl Congestion {
     }
 
     fn set_rate(&mut self, rate: u64) {
-        self.pacer.set_rate(rate.min(self.cap));
+        self.pacer.set_rate(rate.min(self.cap).min(self.limit));
     }
 }
 

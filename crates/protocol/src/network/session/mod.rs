@@ -199,6 +199,16 @@ impl Session {
         self.congestion.capacity()
     }
 
+    /// The same, or what the other end has asked for if that is less.
+    pub fn allowed_rate(&self) -> u64 {
+        self.capacity().min(self.congestion.limit())
+    }
+
+    /// The other end can take only so many bytes a second, or again whatever the link can.
+    pub fn keep_to(&mut self, limit: Option<u64>) {
+        self.congestion.set_limit(limit.unwrap_or(u64::MAX));
+    }
+
     pub fn queued_bytes(&self) -> u64 {
         self.outbox.queued_bytes()
     }

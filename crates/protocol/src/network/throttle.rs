@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// The limit is set anew this often, or after each turn if those are longer.
 const PERIOD: Duration = Duration::from_secs(1);
-/// A peer is overloaded if turns with more work than this take up half of a period.
+/// A peer is overloaded if turns with more work than this take up three quarters of a period.
 const LONG_WORK: Duration = Duration::from_millis(150);
 /// Room for the open documents of a site.
 const LEAST_BYTES_PER_SECOND: u64 = 2_000;
@@ -43,7 +43,7 @@ impl Throttle {
             return false;
         }
         let rate = (received_bytes - self.received_bytes) * 1000 / period.as_millis() as u64;
-        let limit = if self.long_work > period / 2 {
+        let limit = if self.long_work > period * 3 / 4 {
             // What it has just taken in is the most that it can.
             Some((rate * 3 / 4).min(self.limit.unwrap_or(u64::MAX)).max(LEAST_BYTES_PER_SECOND))
         } else {

@@ -256,6 +256,7 @@ impl Fleet {
 
     fn poll(&mut self, peer: usize) {
         let Slowness { share, longest_turn, free_at } = self.slowness[peer];
+        let free_at = self.nodes[peer].as_ref().map_or(free_at, |node| free_at.max(node.busy_until));
         if self.now < free_at {
             return self.wake(peer, free_at);
         } else if share > 0.0 && self.rng.random_bool(share) {

@@ -46,6 +46,10 @@ pub struct Node {
     /// Of each live message from another site.
     pub delays: Vec<Duration>,
     pub routed: Vec<(PeerId, Vec<u8>)>,
+    /// What its processor takes for each byte that it hears.
+    pub time_per_byte: Duration,
+    /// When it will have done the work of its last turn.
+    pub busy_until: Time,
     beat_at: Time,
 }
 
@@ -59,6 +63,8 @@ impl Node {
             newest_from_above: Time::default(),
             delays: Vec::new(),
             routed: Vec::new(),
+            time_per_byte: Duration::ZERO,
+            busy_until: now,
             beat_at: now + Duration::from_micros(seed % 200_000),
         }
     }
@@ -70,9 +76,13 @@ impl Node {
     /// Returns when to poll again.
     pub fn poll(&mut self, now: Time, load: Load, out: impl FnMut(Key, Vec<u8>)) -> Time {
         self.network.advance(now);
+        let received_before = self.received_bytes;
         while let Some(event) = self.network.next_event() {
             self.handle(now, event);
         }
+        let work = self.time_per_byte * (self.received_bytes - received_before) as u32;
+        self.busy_until = now + work;
+        self.network.end_work(self.busy_until, work);
         let is_beat = now >= self.beat_at;
         if is_beat {
             self.beat_at = now + if load == Load::BulkAndTyping { TYPING_BEAT } else { BEAT };

@@ -94,3 +94,23 @@ fn a_hub_with_slow_turns_still_fills_its_links() {
     assert!(kbit > 250, "{kbit}");
     assert_eq!(fleet.fabric.traffic().overflows, 0);
 }
+
+#[test]
+fn typing_stays_live_behind_more_bulk_than_the_processor_can_take() {
+    let mut fleet = Fleet::formed(1, &[BASE.of(1), STATION.of(1)], Load::Idle);
+    fleet.set_load(Load::BulkAndTyping);
+    // Returns the rate in kbit/s, and the longest delay of a keystroke.
+    let mut run_at = |time_per_byte| {
+        fleet.node_mut(1).time_per_byte = time_per_byte;
+        fleet.run(secs(30));
+        let before = fleet.node(1).received_bytes;
+        fleet.node_mut(1).delays.clear();
+        fleet.run(secs(120));
+        ((fleet.node(1).received_bytes - before) / 120 / 125, *fleet.node(1).delays.iter().max().unwrap())
+    };
+    // That is 80 kbit/s, on a link of 352.
+    let (kbit, delay) = run_at(Duration::from_micros(100));
+    assert!(kbit > 40 && delay < secs(2), "{kbit} kbit/s, {delay:?}");
+    let (kbit, _) = run_at(Duration::ZERO);
+    assert!(kbit > 280, "{kbit} kbit/s");
+}

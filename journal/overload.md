@@ -96,6 +96,33 @@ the others, and 22 for the rest of the day once a power loss had made it forget 
 and a cut of 600 streams takes 24 kB. Quiet documents become owed one at a time, so the link would keep over a thousand cuts, and no more once all
 are owed. That fits the size and the shape, but is arithmetic and not a profile.
 
+## Open documents on a slow processor
+
+[Priority](priority.md) begins only when a *link* is behind. A slow peer's link never is: each turn hears all that came during the one before, so turns grow until one holds a whole window.
+
+| Option | |
+|---|---|
+| The receiver puts bulk aside, and applies it when it has time | A sender takes an acknowledgement to mean that bulk was read, and then lets live changes follow. That order would have to be argued afresh. Not built. |
+| A sender defers whatever is not open while its neighbour lags | A lag lasts for minutes after two slow turns, and may be the disk's, which wants longer turns and not less data. Not built. |
+| **The receiver asks its parent for a lower rate** | Chosen: [a throttle](../docs/network.md#sessions). Replication does not change at all, and a peer that keeps up never sends one. |
+
+`slow-ships.toml`, on real processes, one run each. The six peers of the ships ran a build that sleeps 0.5 ms for each change and 50 ms for each base that it takes, so they could apply
+half of the surge. The two runs were side by side, and differ only in the throttle. Both passed.
+
+| | Without | With |
+|---|--:|--:|
+| `delay_p99`, and its median | 2.2 min, 37 s | **3.7 s**, 1.2 s |
+| `all_p99` | 3.5 min | 2.7 min |
+| Largest peer, resident MiB | 62 | 59 |
+| Bytes an edit | 5.80 | 4.27 |
+| Edits never saved | 268 | 0 |
+
+**Pinning real peers showed nothing either way.** Applying a change takes only a few microseconds, so 24 peers on one core kept up with 8,000 edits/s: `delay_p99` was 3.1 s without a throttle.
+With 48 it was 25 s without and 26 s with an early form, in under 100 MiB, and both runs ended with markers left. But other work starved the authors' machines too, so that saving took a minute.
+
+**A hub that is too slow is not helped**, and that is what gave way at 20,000 edits/s on 120 machines. It must hear every edit, and to owe its children the documents that they do not have open
+would cost it more than to send them.
+
 ## What is not cured
 
 - **Among slow peers, a real failure is noticed late.** In the run with a partition, the median edit that had to find another way took 6.2 min of that

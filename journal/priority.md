@@ -91,5 +91,4 @@ The price is that late edits more often find their anchor dropped: views were ma
 - In `thin-surge`, one run of 20 edits from a ship took over a minute to reach another ship that had its document open. The ships had leads at the time, but we have not traced it.
 - An open document's own catch-up goes live, and so still holds up edits after a failover. One that is opened while its base is under way as bulk waits for that.
 - Towards the root, nobody says what is open. An import of files under 700 bytes passes for typing there, and only documents that the sender has open pass it.
-- **Nothing was built for a processor that is the limit.** A peer that is slow to acknowledge should be sent its open documents first, as a thin link is, but we have not shown that. Fifteen real peers and the lab on
-  part of one core, asked for 8,000 edits/s for 30 s, stayed under 58 MiB, caught up and passed. But open documents were no quicker than the rest (61 s against 68), and saving itself took 71 s.
+- A slow processor gets the same priority [by a throttle](overload.md#open-documents-on-a-slow-processor), unless it is a hub's.

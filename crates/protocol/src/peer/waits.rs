@@ -116,6 +116,9 @@ impl Inspector<'_> {
         absent.whom.retain(|key| !peer.forked_from.contains(key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
+        // The edits of a preview that cannot be acknowledged are not held yet, and an old copy may hide them.
+        let awaits_markers = peer.replica.documents.previews.iter().any(|(_, it)| it.at.index > self.held());
+        reasons.extend((awaits_markers && self.catching_up().is_none()).then(|| self.why_behind(ledger)));
         reasons.extend(
             peer.replica.documents.catalog.docs_where(Metadata::is_damaged).next().map(|_| Cause::Damaged.into()),
         );

@@ -2,29 +2,42 @@
 //!
 //! A delete that is issued again can only name what the fleet's copy has. If a target is missing and no cut covers it, it
 //! was not purged: it was lost here, and may yet come from a peer that is away. The rest of the change cannot wait for
-//! that, so this peer remembers the target, and deletes it if it ever arrives.
+//! that, so this peer remembers the target, and deletes it if it ever arrives. It forgets a target only once a cut has deleted
+//! that, since another peer's delete of it may yet die.
 
 use super::claims::Claims;
 use super::strand::issue;
-use crate::api::{Observation, Rejection};
-use crate::change::{Change, DocId};
-use crate::documents::{Documents, leading};
+use crate::api::{Observation, Rejection, Revision};
+use crate::change::{Change, DocId, Index};
+use crate::documents::{Documents, Keep, leading};
 use crate::env::Env;
 use crate::reports::Reports;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Edit, Splice, Version};
+use driftline_text::{Edit, Span, Splice, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 const SLOT: Slot = Kind::Losses.slot(2);
 
-/// The targets under their first ids, by the name of their document. More damage may erase that document here, and it then
-/// comes back under another number.
-pub(super) struct UnfinishedDeletes(BTreeMap<String, Version>);
+/// How a document stood when its targets were last looked for.
+#[derive(PartialEq)]
+struct Look {
+    revision: Revision,
+    level: Index,
+    arrived: Version,
+}
+
+pub(super) struct UnfinishedDeletes {
+    /// Under their first ids, by the name of their document. More damage may erase that document here, and it then comes
+    /// back under another number.
+    targets: BTreeMap<String, Version>,
+    looks: BTreeMap<DocId, Look>,
+}
 
 impl UnfinishedDeletes {
     pub(super) fn load(store: &mut Store) -> UnfinishedDeletes {
-        UnfinishedDeletes(store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default())
+        let targets = store.try_load(SLOT).inspect_err(|_| store.delete(SLOT)).ok().flatten().unwrap_or_default();
+        UnfinishedDeletes { targets, looks: BTreeMap::new() }
     }
 
     /// For changes, as they were made, that have just been issued again.
@@ -38,8 +51,11 @@ impl UnfinishedDeletes {
         }
         if !missing.is_empty() {
             env.counts.bump("delete left unfinished");
-            self.0.entry(documents.name(doc).to_string()).or_default().merge(&documents.renames.all_original(missing));
-            env.store.save(SLOT, &self.0);
+            self.targets
+                .entry(documents.name(doc).to_string())
+                .or_default()
+                .merge(&documents.renames.all_original(missing));
+            env.store.save(SLOT, &self.targets);
         }
     }
 
@@ -51,29 +67,45 @@ impl UnfinishedDeletes {
         reports: &mut Reports,
         claims: &mut Claims,
     ) {
-        for name in Vec::from_iter(self.0.keys().cloned()) {
+        for name in Vec::from_iter(self.targets.keys().cloned()) {
             let Some(doc) = documents.catalog.find(&name).filter(|&doc| documents.catalog[doc].exists()) else {
                 continue;
             };
-            let targets = documents.renames.all_current(self.0[&name].clone());
+            let targets = documents.renames.all_current(self.targets[&name].clone());
             let missing = targets.without(documents.have()).without(&documents.level(doc).cut);
             let arrived = targets.without(&missing);
             let would_show = !documents.stranded.contains(doc) && leading::keeps_up(documents, doc);
             if arrived.is_empty() || !documents.is_current(doc) || !would_show {
                 continue;
             }
+            let look = Look { revision: documents.catalog[doc].revision, level: documents.level(doc).index, arrived };
+            if self.looks.get(&doc) == Some(&look) {
+                continue;
+            }
             let Ok(view) = documents.view(env, doc) else { continue };
-            let live = Vec::from_iter(arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            let live = Vec::from_iter(look.arrived.spans().flat_map(|ids| view.document.stretches_of(ids)));
+            env.counts.add("delete finished", u64::from(!live.is_empty()));
             if delete_each(live, |splice| issue(env, documents, reports, claims, doc, vec![splice], None)).is_err() {
                 continue;
             }
-            env.counts.bump("delete finished");
-            match documents.renames.all_original(missing) {
-                rest if rest.is_empty() => self.0.remove(&name),
-                rest => self.0.insert(name, rest),
-            };
-            env.store.save(SLOT, &self.0);
+            let level = look.level;
+            if self.looks.insert(doc, look).is_none_or(|earlier| earlier.level != level) {
+                self.forget_deleted(env, documents, doc, &targets);
+            }
         }
+    }
+
+    /// Forgets those of the document's `targets` that the cut which it holds has deleted.
+    fn forget_deleted(&mut self, env: &mut Env, documents: &mut Documents, doc: DocId, targets: &Version) {
+        let (level, name) = (documents.level(doc).clone(), documents.name(doc).to_string());
+        let Some(copy) = documents.stored(env, doc).copy_at(&level, Keep::Named) else { return };
+        let is_gone = |&ids: &Span| copy.stretches_of(ids).is_empty();
+        let gone = Version::from_iter(targets.intersection(&level.cut).spans().filter(is_gone));
+        match documents.renames.all_original(targets.without(&gone)) {
+            rest if rest.is_empty() => _ = (self.targets.remove(&name), self.looks.remove(&doc)),
+            rest => _ = self.targets.insert(name, rest),
+        }
+        env.store.save(SLOT, &self.targets);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
+use driftline_protocol::Inspector;
 use driftline_protocol::api::{Outcome, State};
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::store::{Harm, Kind, Region};
@@ -520,4 +521,45 @@ fn a_lead_that_a_second_claim_ends_goes_on_showing_what_the_first_made_of_it() {
     fleet.heal();
     fleet.settle();
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_delete_on_a_lead_outlasts_a_revoked_delete_of_the_same_text() {
+    let mut fleet = after_a_short_contact();
+    fleet.delete(STATION, "loe");
+    fleet.delete(MATE, "loe");
+    fleet.run_for(20 * MINUTE);
+    let has_carried = |it: &mut Inspector| it.counts().any(|(name, _)| name == "delete left unfinished");
+    let (carrier, others): (Vec<_>, Vec<_>) = (0..3).partition(|&peer| fleet.inspect(peer, has_carried) == Some(true));
+    fleet.isolate(&carrier);
+    fleet.agree(others[0], Order::Revoke(vec![MATE]));
+
+    // After a start it takes the lead again, which has the mate's delete.
+    fleet.append(SHIP, ".");
+    fleet.stop(carrier[0]);
+    fleet.start(carrier[0]);
+    fleet.connect(&[carrier[0], SHIP, MATE]);
+    fleet.run_for(3 * MINUTE);
+    assert_eq!(fleet.text(carrier[0]), "ice f.");
+    fleet.heal();
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert_eq!(fleet.text(CAMP), "ice f.");
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn status_says_why_a_preview_that_cannot_be_acknowledged_stays_one() {
+    let mut fleet = fleet("ice");
+    fleet.stop(MATE);
+    fleet.isolate(&CREW);
+    fleet.agree(STATION, Order::Remove(vec![SHIP]));
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&CREW);
+    fleet.start(MATE);
+    fleet.run_for(3 * MINUTE);
+    assert!(fleet.waits(SHIP, Work::Delivery).contains(&(Cause::NoQuorum, vec![STATION, CAMP, 2])));
+    assert_all_read(fleet, "ice", 0);
 }

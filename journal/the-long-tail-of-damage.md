@@ -53,6 +53,11 @@ In seed 2141465716 (at `077db56`) two members changed parents every few seconds,
 Its tree was the lesser, so three seconds later they went back, and the ledger needed longer than that at 2 kbit/s. A peer already waited for its parent's newer roster,
 but not if that parent was cut off from the majority. That exception is gone.
 
+## Aiming at nothing
+
+The fuzzer aimed at a kind of slot by a document's number. Segments and summaries have random numbers, so only a blow that could land anywhere ever hit one.
+It now aims at any slot of the kind.
+
 ## With the draws biased towards damage
 
 Unbiased seeds seldom damage one peer twice. We drew damage four to eight times as often, in nearly every storm, and mixed it in turn with old

@@ -2,7 +2,7 @@
 
 use super::{DiskState, MemoryDisk};
 use crate::store::spare::spare_of;
-use crate::store::{Blob, Slot};
+use crate::store::{Blob, Kind, Slot};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::ops::Range;
@@ -29,7 +29,9 @@ pub enum Region<'a> {
     Anywhere,
     /// One of its own blobs. Its newest entries may be in a layer or a log instead.
     Slot(Slot),
-    /// The same, and its spare too if it has one.
+    /// The same, of any slot of this kind.
+    Kind(Kind),
+    /// Like `Slot`, and its spare too if it has one.
     BothCopies(Slot),
     /// Either log, and its copy alike.
     Log,
@@ -63,6 +65,8 @@ impl DiskState {
             Region::Slot(slot) => {
                 files.retain(|it| matches!(it.0, File::Blob(key) if Slot::from_key(key) == Some(slot)))
             }
+            Region::Kind(kind) => files
+                .retain(|it| matches!(it.0, File::Blob(key) if Slot::from_key(key).is_some_and(|it| it.kind == kind))),
             Region::BothCopies(slot) => {
                 let spare = self.blobs.get_key_value(&spare_of(slot.key()));
                 let spot = spare.map(|(&key, blob)| (File::Blob(key), rng.random_range(0..blob.len())));

@@ -93,10 +93,7 @@ impl Storm {
                 let kind = KEPT_TWICE.choose(&mut self.rng).expect("not empty");
                 vec![Region::BothCopies(kind.slot(self.rng.random_range(0..5) * self.rng.random_range(0..2)))]
             }
-            _ => {
-                let kind = TARGETS.choose(&mut self.rng).expect("not empty");
-                vec![Region::Slot(kind.slot(self.rng.random_range(0..self.documents.len() as u32)))]
-            }
+            _ => vec![Region::Kind(*TARGETS.choose(&mut self.rng).expect("not empty"))],
         }
     }
 

@@ -148,3 +148,7 @@ Figures are from 4,000 seeds from 771400000, at 077db56.
 | A start need not mend segments or summaries | Yes: it does not read them, as it does not read a base. | Nothing: the texts are judged, and the fleet must come to rest. | Kept. |
 | Jobs are gone, with their delays and the test of a view that sheds | Yes: so is what they tested. | Nothing. | Kept. |
 | `many-markers` need not have a preview | No: its first lines say that both ships get one. | A catch-up without one. | It is back. |
+| Two tests of previews have more markers and a slower link (5966f55, 0a2c071) | Yes: a preview and its markers now came in one packet, so neither test got to its case. | Nothing: what they demand is as it was. | Kept. This did change a workload. |
+| A former lead may show the versions from before any claim (1ed8312) | Yes: it is an old copy, and keeps those that it had. | Versions older than the lead itself. Its text must still be exactly one true state. | Kept, by reading alone, as are the rows below. |
+| A delete in a cut is taken in its last version (729aef0) | Yes: a cut has no other. | Nothing. | Kept. |
+| After damage, an insert is not held to its left neighbour if its own request deleted its anchor (0a2c071) | Yes: it was placed by that anchor alone. | The order of such an insert, only in a run with a reconstructed old copy. | Kept. |

@@ -166,7 +166,8 @@ In its first run the peers took 13 leads and gave up 8, sealed 253 parts of jour
 - **Seed 1001 broke `deleted-stays`.** The shore gave up a lead, and carried the crew's changes that had waited on it. So a delete was issued again without its targets.
   When the ship issued those, its user saw text come back that he had deleted. A lead's authors now carry their own changes (`8715f52`).
   The same run broke `reports-true`, with a `moved` for every insert on that lead. That is [a stated limit](../docs/limits.md#absence), which is new with leads. The judge now allows it
-  ashore after a long split, in a document that had shown text of the crew's which then died. This is looser than before, as the promise is.
+  ashore after a long split, in a document that had shown text of the crew's which then died. This is looser than before, as the promise is. Another reader found that it also let later inserts pass,
+  and those of a crew that was never removed, so it was narrowed.
 - **Four of twelve runs did not come to rest in time**: 916171717, 916171721, 916171725 and 916171737. Peers answered nothing for up to 85 s, and most of that work was
   one view being made again for each late change of the other side. No text was wrong.
 

@@ -128,19 +128,24 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
     }
 }
 
-/// Whether it was made ashore, in a document that had shown text from the other side of a long split, and that text then
-/// died. It may come back on either side of any insert, so each is called `moved`.
+/// Whether it was made ashore, on text from the other side of a long split, before that side was removed and cleanup had
+/// passed it. That text may come back on either side of any insert, so each is called `moved`.
 fn outlived_a_lead(facts: &Facts, fate: &Fate) -> bool {
-    let split = facts.events.iter().enumerate().find_map(|(at, event)| match event {
-        Event::Fault { name, peers } if name == "long-split" => Some((at, peers)),
-        _ => None,
-    });
-    let Some((since, crew)) = split.filter(|(_, crew)| !crew.contains(&fate.edit.peer)) else { return false };
+    let fault = |wanted: &str| {
+        facts.events.iter().enumerate().find_map(|(at, event)| match event {
+            Event::Fault { name, peers } if name == wanted => Some((at, peers)),
+            _ => None,
+        })
+    };
+    let Some(((since, crew), (until, _))) = fault("long-split").zip(fault("long-split/removed")) else { return false };
     let has_died =
         |origin: &Fate| crew.contains(&origin.edit.peer) && origin.sent > since && !origin.outcomes.is_empty();
     let earlier = facts.views.iter().take_while(|view| Some(view.at) < fate.saved);
     let mut there = earlier.filter(|view| view.at > since && (view.peer, view.doc) == (fate.edit.peer, fate.edit.doc));
-    !fate.inserted.is_empty() && there.any(|view| view.text.iter().any(|&it| has_died(facts.origin(it))))
+    !crew.contains(&fate.edit.peer)
+        && fate.sent < until
+        && !fate.inserted.is_empty()
+        && there.any(|view| view.text.iter().any(|&it| has_died(facts.origin(it))))
 }
 
 /// A report of another's edit keeps the text that was dropped because its author is revoked.

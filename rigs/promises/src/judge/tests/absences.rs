@@ -45,20 +45,22 @@ fn a_provisional_exact_must_be_corrected_by_the_end() {
 
 #[test]
 fn an_insert_ashore_may_be_called_moved_only_if_it_was_made_on_a_lead_that_died() {
-    let story = |seen: &str, dies: bool| {
-        let got = json!({"text": seen, "version": "v", "confirmed": true, "markers": 0});
-        let story = Story::new()
+    let removal = || json!({"is": "fault", "name": "long-split/removed", "peers": [6]});
+    let shows = |text: &str| {
+        let got = json!({"text": text, "version": "v", "confirmed": true, "markers": 0});
+        Story::new()
             .then(json!({"is": "fault", "name": "long-split", "peers": [6]}))
             .saves(6, "e1", "abc[y]", "")
             .then(json!({"is": "read", "peer": 1, "doc": 0, "asked": 2, "is_live": true, "got": got}))
-            .saves(1, "e2", "a[x]b", "")
-            .then(json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[1, 0, "x"]], "id": "e2"}))
-            .reports(1, "e2", "moved", "x");
-        if dies { story.reports(6, "e1", "exact", "y") } else { story }
     };
-    story("abcy", true).breaks(&[]);
-    story("abcy", false).breaks(&["reports-true"]);
-    story("abc", true).breaks(&["reports-true"]);
+    let types = |story: Story| {
+        let made = json!({"is": "changed", "peer": 1, "doc": 0, "version": "w", "patches": [[1, 0, "x"]], "id": "e2"});
+        story.saves(1, "e2", "a[x]b", "").then(made).reports(1, "e2", "moved", "x").reports(6, "e1", "exact", "y")
+    };
+    types(shows("abcy")).then(removal()).breaks(&[]);
+    types(shows("abcy")).breaks(&["reports-true"]);
+    types(shows("abc")).then(removal()).breaks(&["reports-true"]);
+    types(shows("abcy").then(removal())).breaks(&["reports-true"]);
 }
 
 #[test]

@@ -45,6 +45,7 @@ Each has a scripted test that fails without its fix.
 | `moved`, of an insert that kept its place (304282778). | It passed text that a thief had deleted before it was typed, and that came back when the thief was revoked. | Text that was deleted then is no neighbour. |
 | `already-gone`, of a delete that a shipmate had carried. Found by reading. | Another change died while the document was a preview, and the delete was judged by that. | It gets a second look when the markers have come. |
 | Two characters changed sides, unreported (3132955400). | A refresh put an insert before text that a thief had deleted, and that came back. | In a refresh, any marker whose delete is not settled can be an anchor. |
+| `moved`, of an insert that kept its place (1302725220). | It had changed sides with text that only its carrier's old copy had, and nobody was shown that. | Only an old copy that is shown is compared. |
 
 ## Faults of the checks
 
@@ -67,6 +68,8 @@ Each has a scripted test that fails without its fix.
 | `exact` was called false (1719645920, 1719833442). | A crewmate's delete had come with an old copy, and was in no journal. | That counts as aboard. |
 | Two characters changed sides, unreported (2732946175). | After damage an insert is placed by its anchor alone. Its own request had deleted that, and the next character passed for it. | Such a pair is judged only if there was no patchwork. It has no script. |
 | `exact` was called false. | A delete made on a lead was issued again without its target, just after the admission. The check took it as first made. | It takes the version that the cut has. It has no script. |
+| A needless `moved` (2572154883). | The insert did pass its neighbour. The check took that for deleted, by a delete that never reached the fleet. | What the carrier still had to delete was there. It has no script. |
+| A wrong text (1302727213). | A lead that was given up shows the first version of changes that have been issued again. | It is then an old copy like any other, and is not audited. It has no script. |
 
 Two rules were too loose. An edit that one blow had spoilt, and that had come back, needed no handing back when a second took its document's name.
 And a report of the first blow did for the second. Both are now judged by the last blow that spoilt the edit. At first a blow that only

@@ -51,7 +51,9 @@ pub(super) fn reanchor(
             apply(&old, &changes, copy)
         });
     let Some(applied) = applied else { return Reanchored::default() };
-    let (reordered, mut applied) = (copy.reordered(&old), applied.into_iter());
+    // An old copy that is not shown has only others' changes. Their authors compare with the old copies that they saw.
+    let reordered = if documents.shows_old_copy(doc) { copy.reordered(&old) } else { Version::default() };
+    let mut applied = applied.into_iter();
     // The text of a lead may yet come back, on either side of what was typed next to it.
     let is_in_doubt = provenance.has_shed_lead || leading::lacks_originals(documents, doc);
     let regroup = |change: &Change| {

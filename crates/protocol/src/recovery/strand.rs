@@ -58,9 +58,7 @@ pub(super) fn strand(
         let moved = rest.iter().filter(|(_, outcome)| *outcome == Outcome::Moved && !provenance.has_shed_lead);
         let moved = Vec::from_iter(moved.map(|(change, _)| change.span()));
         provenance.moved.extend(moved);
-        if documents.shows_old_copy(doc) {
-            provenance.moved.merge(&reordered.intersection(&has_place));
-        }
+        provenance.moved.merge(&reordered.intersection(&has_place));
         // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
         changes.extend(waiting);
         let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };

@@ -53,19 +53,25 @@ impl Versions {
         let newest = BTreeMap::from_iter(self.0[doc].iter().enumerate().map(|(at, (edit, _))| (edit.id(), (at, edit))));
         let arrival = newest.range(ids.start..ids.end()).map(|(_, &(at, _))| at).max();
         let edits = Vec::from_iter(newest.values().filter(|&&(at, _)| Some(at) <= arrival).map(|&(_, edit)| edit));
-        let deleted = targets(edits.iter().copied());
+        // An earlier delete of what the carrier still had to delete may never have reached the fleet.
+        let deleted = targets(edits.iter().copied()).without(&self.deleted_just_after(doc, ids));
         text_of(edits, |id| !deleted.contains(id))
     }
 
     /// This change as it first stood, among the text that its carrier deleted just after issuing it again. The carrier had
     /// taken those deletes after it, so it had shown the two together, if only in the middle of a poll.
     pub fn text_before_later_deletes(&self, doc: &str, ids: Span) -> String {
+        let deleted = self.deleted_just_after(doc, ids);
+        let originals = self.0[doc].iter().filter(|(_, claim)| claim.is_none()).map(|(edit, _)| edit);
+        text_of(originals.collect(), |id| is_in(ids, id) || deleted.contains(id))
+    }
+
+    /// What the last carrier of this change deleted after it, under the same claim.
+    fn deleted_just_after(&self, doc: &str, ids: Span) -> Version {
         let all = &self.0[doc];
         let last = all.iter().rposition(|(edit, _)| is_in(ids, edit.id())).map_or(&[][..], |at| &all[at..]);
         let batch = last.iter().take_while(|(_, claim)| claim.is_some() && *claim == last[0].1);
-        let deleted = targets(batch.map(|(edit, _)| edit));
-        let originals = all.iter().filter(|(_, claim)| claim.is_none()).map(|(edit, _)| edit);
-        text_of(originals.collect(), |id| is_in(ids, id) || deleted.contains(id))
+        targets(batch.map(|(edit, _)| edit))
     }
 }
 

@@ -103,6 +103,9 @@ impl Host {
         let audit = self.inspect(|inspector| {
             (inspector.state() == State::Member && inspector.health().stranded == 0).then_some(())?;
             let (holds, read) = (holds(inspector)?, how_far_read(inspector));
+            // What was a lead is an old copy, and has the earlier version of whatever has been claimed.
+            let is_claimed = inspector.ledger()?.claims_after(Index(0)).any(|(_, claim)| claim.ids.overlaps(&holds));
+            (!is_claimed || inspector.former_leads().iter().all(|it| **it != *doc)).then_some(())?;
             let listing = inspector.listing(doc).ok()?;
             let (doc, shown) = shown(inspector, listing);
             (!inspector.health().damaged.contains(&doc)).then_some(())?;

@@ -775,3 +775,36 @@ fn an_insert_keeps_its_side_of_text_that_a_thief_had_deleted_at_a_refresh() {
     assert_eq!(fleet.text(base), "Log. ATyB");
     fleet.assert_promises_kept();
 }
+
+/// The mate had "Xmbna", and the camp has put "a" before "m". The ship never saw "a".
+#[test]
+fn an_insert_has_not_moved_by_changing_sides_with_text_that_only_its_carrier_had() {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("X");
+    fleet.isolate(&[camp]);
+    fleet.append(camp, "a");
+    let before_they_met = fleet.backup(camp);
+    fleet.splice(base, 0..0, "Ice ");
+    fleet.append(base, "mn");
+    fleet.settle();
+    fleet.isolate(&[ship, mate]);
+    fleet.insert_after(ship, "m", "b");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.connect(&[mate, camp]);
+    fleet.settle();
+    assert_eq!(fleet.text(mate), "Ice Xmbna");
+    fleet.isolate(&[camp]);
+    fleet.restore(camp, &before_they_met);
+    fleet.start(camp);
+
+    remove_and_outrun(&mut fleet, &[ship, mate, camp]);
+    for peer in [camp, mate, ship] {
+        call_ashore(&mut fleet, peer);
+        fleet.settle();
+    }
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Log. Ice Xambn");
+    assert_eq!(outcomes(&mut fleet, ship), [("b".into(), Exact)]);
+    fleet.assert_promises_kept();
+}

@@ -117,6 +117,8 @@ impl Storm {
 fn has_ended(fleet: &mut Fleet, wait: &Stated) -> bool {
     let names_the_same = |whom: &[usize]| wait.whom.is_empty() || wait.whom.iter().any(|peer| whom.contains(peer));
     let is_removing = wait.cause.remedy() == Remedy::ConnectOrRemove && fleet.has_pending_orders(wait.peer);
-    (is_removing && fleet.peers().any(|peer| !fleet.waits(peer, Work::Council).is_empty()))
+    // Contact may be what gets it retired, and then nobody looks for it any more.
+    !fleet.in_good_standing().contains(&wait.peer)
+        || (is_removing && fleet.peers().any(|peer| !fleet.waits(peer, Work::Council).is_empty()))
         || !fleet.waits(wait.peer, wait.work).iter().any(|(cause, whom)| *cause == wait.cause && names_the_same(whom))
 }

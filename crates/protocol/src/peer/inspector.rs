@@ -212,6 +212,11 @@ impl Inspector<'_> {
         catalog.find(doc).is_some_and(|doc| previews.get(doc).is_some() || leads.get(doc).is_some())
     }
 
+    /// Whether any document's markers have yet to follow its preview.
+    pub fn has_previews(&self) -> bool {
+        self.0.replica.documents.previews.iter().next().is_some()
+    }
+
     /// Whether the fleet's copy of it is a preview, whatever is shown in its place.
     pub fn rests_on_a_preview(&self, doc: &str) -> bool {
         let Documents { catalog, previews, .. } = &self.0.replica.documents;

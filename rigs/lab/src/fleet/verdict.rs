@@ -80,7 +80,7 @@ impl Fleet {
     }
 
     /// Whether all of those are members that hold and have read the same, with no markers and nothing stranded.
-    /// Markers may stay while a peer is kept away.
+    /// Markers may stay while a peer is kept away, but then they must all have arrived.
     pub fn is_at_rest(&mut self) -> bool {
         let (is_anyone_away, peers) = (self.away.is_some(), self.in_good_standing());
         // A peer is confirmed only by another.
@@ -90,6 +90,7 @@ impl Fleet {
             let is_clean = health.state == State::Member
                 && (health.markers == 0 || is_anyone_away)
                 && health.stranded == 0
+                && !inspector.has_previews()
                 && !inspector.has_leads()
                 && inspector.former_leads().is_empty()
                 && health.damaged.is_empty()

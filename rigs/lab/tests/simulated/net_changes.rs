@@ -493,6 +493,21 @@ fn markers_come_from_a_parent_that_was_sending_older_ones_when_a_shipmate_brough
 }
 
 #[test]
+fn markers_follow_an_acknowledged_preview_though_an_absent_member_keeps_them_from_going() {
+    let mut fleet = fleet("ice");
+    fleet.keep_away(Some(MATE));
+    fleet.isolate(&CREW);
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP) && fleet.holds_all_it_has_read(SHIP).is_some());
+    assert!(fleet.run_until(Fleet::is_at_rest));
+    assert!(!is_preview(&mut fleet, SHIP));
+    fleet.assert_promises_kept();
+}
+
+#[test]
 fn a_lead_that_a_second_claim_ends_goes_on_showing_what_the_first_made_of_it() {
     let mut fleet =
         Fleet::new(Plan { thresholds: Thresholds::TINY, audit_chance: 1.0, ..Plan::new(&[0, 1, 2, 3, 4], "old ice") });

@@ -46,13 +46,12 @@ pub fn next_part(
     // None stands for the root.
     let first = if has_root { segments.count_within(since.index) } else { 0 };
     let places = Vec::from_iter((!has_root).then_some(None).into_iter().chain((first..segments.count()).map(Some)));
-    let infos = Vec::from_iter(segments.iter());
-    let mut name = Fingerprint::of(&store::encode(&(me, documents.name(doc), since.index, segments.root_at)));
-    let mut name_of = |place: &Option<usize>| {
-        name = Fingerprint::of(&store::encode(&(name, place.map(|place| infos[place]))));
-        name
+    // A chain is named by its last part alone. Its older ones still count after the sender has put them into its root.
+    let name_of = |place: &Option<usize>| {
+        let last = place.map(|place| segments.identity(place)).ok_or(segments.root_at);
+        Fingerprint::of(&store::encode(&(me, documents.name(doc), since.index, last)))
     };
-    let names = Vec::from_iter(places.iter().map(&mut name_of));
+    let names = Vec::from_iter(places.iter().map(name_of));
     let staged = names.iter().rposition(|name| recipient.staged.contains(name));
     let next = staged.map_or(0, |at| at + 1);
     let ends_base = next + 1 >= places.len();

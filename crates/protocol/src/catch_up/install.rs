@@ -38,6 +38,7 @@ pub fn install(
     doc: DocId,
     change: NetChange,
 ) -> Result<Installed, Unfit> {
+    let is_preview = change.form.is_preview();
     let installed = match change.form {
         Form::Missing => do_without(env, documents, doc, &change.at).map(|()| Installed::Nothing)?,
         Form::Part(joint) => match chains.add(env, documents, doc, &change, joint).map_err(|()| Unfit)? {
@@ -46,7 +47,7 @@ pub fn install(
         },
         _ => install_document(env, documents, reports, doc, change)?,
     };
-    if installed != Installed::Nothing {
+    if installed != Installed::Nothing && !is_preview {
         chains.forget(&mut env.store, doc);
     }
     Ok(installed)

@@ -57,6 +57,10 @@ pub(super) fn of_segments(
         return None;
     }
     let mut kept = recipient.have.without(&level.cut);
+    if recipient.shown > level.index {
+        // It counts an earlier preview's edits among those that it has, but it never saw the text that had gone by then.
+        kept = kept.without(&documents.stored(env, doc).gone_by(recipient.shown)?);
+    }
     kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
     if has_root {
         let net = documents.stored(env, doc).net_change(&level.cut, Some(&at), Keep::Also(&kept))?.thinned(&kept);

@@ -132,6 +132,12 @@ impl Segments {
         StoredSegment::load(store, self.manifest.parts()[at].slot())
     }
 
+    /// Tells the one at this place from any other that this peer has had, and so stands for all before it too.
+    pub fn identity(&self, at: usize) -> (u32, SegmentInfo) {
+        let part = &self.manifest.parts()[at];
+        (part.slot().number, part.info)
+    }
+
     /// Writes the newest, which is `stored` decoded, and its summary. Unless a base lists them by the next start, they are
     /// deleted then.
     pub fn push(&mut self, store: &mut Store, stored: &StoredSegment, segment: Segment) {
@@ -171,6 +177,12 @@ impl Segments {
     /// The net change of all of them.
     pub(super) fn net_change(&mut self, store: &mut Store, named: &Version, query: Query) -> Result<Segment, Damaged> {
         self.manifest.net_change(store, 0..self.count(), named, Query { within: None, ..query })
+    }
+
+    /// The thin net change of those within checkpoint `at`. No summary is kept of it.
+    pub(super) fn net_change_within(&mut self, store: &mut Store, at: Index) -> Result<Segment, Damaged> {
+        let nothing = Version::default();
+        self.manifest.net_change(store, 0..self.count_within(at), &nothing, Query::everything(Keep::Also(&nothing)))
     }
 
     /// The base as one document, with every marker.

@@ -69,9 +69,7 @@ impl Stored<'_> {
             if at < segments.root_at {
                 return Ok((Version::default(), Some(Version::default())));
             }
-            let (held, nothing) = (segments.count_within(at), Version::default());
-            let before =
-                segments.manifest.net_change(store, 0..held, &nothing, Query::everything(Keep::Also(&nothing)))?;
+            let (held, before) = (segments.count_within(at), segments.net_change_within(store, at)?);
             Ok((before.live(), (held < segments.count()).then(|| segments.manifest.ids(store, held)).transpose()?))
         };
         let has_segments = self.catalog[self.doc].base.has_segments();
@@ -79,6 +77,12 @@ impl Stored<'_> {
         let in_journal = || Some(journal::parts(&mut self.env.store, self.doc).ok()?.parts().first()?.info.ids.clone());
         seen.merge(&next.or_else(in_journal).unwrap_or_default());
         seen
+    }
+
+    /// The ids of the segments within checkpoint `at`, but for the characters that were live after them.
+    pub fn gone_by(&mut self, at: Index) -> Option<Version> {
+        let net = self.segments(|store, segments| segments.net_change_within(store, at))?;
+        Some(net.ids().without(&net.live()))
     }
 
     /// All of the base, unless it has segments.

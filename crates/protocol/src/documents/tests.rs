@@ -481,6 +481,7 @@ impl History {
             let (have, staged) = (&*level.cut, &chains.names());
             let recipient = Recipient {
                 level: &level,
+                shown: level.index,
                 have,
                 priority: Priority::Low,
                 least: Index(0),

@@ -578,3 +578,33 @@ fn status_says_why_a_preview_that_cannot_be_acknowledged_stays_one() {
     assert!(fleet.waits(SHIP, Work::Delivery).contains(&(Cause::NoQuorum, vec![STATION, CAMP, 2])));
     assert_all_read(fleet, "ice", 0);
 }
+
+/// Each pass is long enough for the markers of a day and a half. Two other ships keep cleanup about three days behind.
+#[test]
+fn a_ship_that_cleanup_has_passed_gets_a_preview_at_each_short_pass_and_its_markers_in_the_end() {
+    let thresholds = Thresholds { piece_bytes: 500, lead_journal_bytes: u64::MAX, ..Thresholds::TINY };
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, thresholds, ..Plan::new(&[0, 1, 2, 3, 4, 5], "ice") });
+    fleet.agree(STATION, Order::SetVoters(vec![0, 1, 2]));
+    fleet.settle();
+    fleet.crowd(3, Crowding { kbit: 22, queue: Duration::from_secs(2), transfers: [false; 2] });
+    let is_still_a_preview = |day: usize| {
+        fleet.heal();
+        (3..6).for_each(|ship| fleet.isolate(&[ship]));
+        churn(&mut fleet, STATION);
+        fleet.run_for(MINUTE);
+        fleet.connect(&[0, 1, 2, 4 + day / 2 % 2][..4 - day % 2]);
+        fleet.run_for(MINUTE);
+        fleet.connect(&[0, 1, 2, SHIP]);
+        (0..3).for_each(|peer| fleet.hint_reset(SHIP, peer));
+        fleet.run_until(|fleet| fleet.inspect(SHIP, |it| it.held()) == fleet.inspect(STATION, |it| it.held()));
+        // The first days' are too short for any.
+        fleet.run_for(Duration::from_secs(if day < 6 { 0 } else { 11 }));
+        is_preview(&mut fleet, SHIP)
+    };
+    let days = Vec::from_iter((0..20).map(is_still_a_preview));
+    assert!(days[..6] == [true; 6] && !days[19], "{days:?}");
+    fleet.heal();
+    fleet.calm_weather();
+    fleet.settle();
+    fleet.assert_promises_kept();
+}

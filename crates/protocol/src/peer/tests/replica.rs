@@ -90,8 +90,15 @@ impl Shelf {
     fn image(&mut self) -> Option<NetChange> {
         let Replica { documents, reports, net_changes, .. } = &mut self.replica;
         let (level, have, staged) = &Default::default();
-        let recipient =
-            Recipient { level, have, priority: Priority::Low, least: Default::default(), staged, takes_images: true };
+        let recipient = Recipient {
+            level,
+            shown: level.index,
+            have,
+            priority: Priority::Low,
+            least: Default::default(),
+            staged,
+            takes_images: true,
+        };
         net_changes.encoder.net_change(&mut self.env, documents, reports, LOG, recipient)
     }
 

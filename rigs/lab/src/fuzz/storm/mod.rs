@@ -13,6 +13,7 @@ mod leads;
 mod limits;
 mod links;
 mod lost_cut;
+mod thresholds;
 
 use super::removal_races::RemovalRaces;
 use super::writing::Writers;
@@ -163,7 +164,11 @@ impl Storm {
             founders: if rng.random_bool(0.7) { peers } else { rng.random_range(1..=peers) },
             documents: founded.iter().map(|doc| (doc.clone(), writers.fresh_text(rng.random_range(0..12)))).collect(),
             memory_budget_bytes: if rng.random() { 0 } else { Config::DEFAULT_MEMORY_BUDGET_BYTES },
-            thresholds: if rng.random_bool(0.7) { Thresholds::TINY } else { Thresholds::USUAL },
+            thresholds: thresholds::draw_mixed(seed).unwrap_or(if rng.random_bool(0.7) {
+                Thresholds::TINY
+            } else {
+                Thresholds::USUAL
+            }),
             // Without the courtesy of waiting after a removal, the edits of members die too.
             policy: Policy {
                 warn_after: Duration::from_secs(40),

@@ -64,13 +64,18 @@ impl Peer {
                 if let Some(index) = self.council.ledger().map(Ledger::index).filter(|&index| Some(index) > before) {
                     link.note_read(index);
                     self.read_ledger(Some(id));
+                    self.hear_stable(self.links.stable_of_crew());
                 }
             }
             Some(ForPeer::Install(doc, change)) => {
                 let previewed = |replica: &Replica| replica.documents.previews.at(doc).map(|at| at.index);
                 let before = previewed(&self.replica);
+                let is_staged = change.form.is_staged();
                 let result = self.replica.install(&mut self.env, doc, *change);
-                link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
+                // Only its last part shows whether a chain fits.
+                if result.is_err() || !is_staged {
+                    link.intake.note_installed(result, &mut self.replica.access(&mut self.env));
+                }
                 if previewed(&self.replica) > before {
                     let (level, others) = (self.replica.documents.level(doc).index, self.links.iter_mut());
                     others.filter(|link| link.id() != id).for_each(|link| link.intake.note_preview(level));

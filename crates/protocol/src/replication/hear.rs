@@ -72,9 +72,9 @@ impl Link {
                 return Ok(Some(ForPeer::Learn(Update { newest, stable, rest: rest.to_vec() })));
             }
             Message::Subscribe(subscription) => {
-                let stable = subscription.stable;
+                self.their_stable = subscription.stable;
                 self.hear_subscription(subscription, docs)?;
-                return Ok(Some(ForPeer::Stable(stable)));
+                return Ok(Some(ForPeer::Stable(self.their_stable)));
             }
             Message::Want { .. } if self.upward => {}
             Message::Want { doc, wish: Wish::Wanted } => self.hear_wanted(doc, docs)?,

@@ -50,6 +50,8 @@ pub struct Link {
     pub(super) their_read: Option<Index>,
     /// How far it had read when it greeted this peer.
     pub(super) first_read: Option<Index>,
+    /// The stable checkpoint that it went by when it last subscribed.
+    pub(super) their_stable: Index,
     /// Where in the ledger this peer was last admitted.
     admitted: Index,
     /// The documents that go first: those that a child wants, and towards the root those that are wanted here.
@@ -85,6 +87,7 @@ impl Link {
             is_listed: false,
             their_read: None,
             first_read: None,
+            their_stable: Index(0),
             admitted: Index(0),
             wanted: BTreeSet::new(),
             untold_wishes: BTreeSet::new(),

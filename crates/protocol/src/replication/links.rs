@@ -4,6 +4,8 @@ use super::backlog::Backlog;
 use super::context::LinkContext;
 use super::freshness::Freshness;
 use super::link::Link;
+use super::trust::Trust;
+use crate::change::Index;
 use crate::ledger::Ledger;
 use crate::network::{CatchUp, LinkId, Network};
 use crate::time::Time;
@@ -45,6 +47,12 @@ impl Replication {
     pub fn freshness(&self, network: &Network) -> Option<&Freshness> {
         let heard = self.iter().filter_map(|link| Some((link.upward, link.freshness(network)?)));
         heard.min_by_key(|&(upward, freshness)| (!upward, freshness.behind())).map(|(_, freshness)| freshness)
+    }
+
+    /// The newest stable checkpoint that a crewmate goes by. It may have said so before this peer knew of its own removal.
+    pub fn stable_of_crew(&self) -> Index {
+        let crew = self.iter().filter(|link| link.trust == Trust::Crewmate);
+        crew.map(|link| link.their_stable).max().unwrap_or_default()
     }
 
     /// Whether any neighbour has said that more is to come than the live changes.

@@ -281,3 +281,37 @@ fn an_edit_has_not_moved_by_taking_a_shipmates_order_among_text_that_its_author_
     assert_eq!(outcomes(&mut fleet, mate), [(" Ice.".into(), Outcome::Exact)]);
     fleet.assert_promises_kept();
 }
+
+/// If the laptop's greeting is late, the shipmate's subscription comes before its ledger.
+#[test]
+fn a_laptop_that_hears_of_its_removal_from_a_shipmate_which_has_purged_further_gets_its_text() {
+    let [base, camp, laptop, mate] = [0, 3, 4, 5];
+    for seed in 0..12 {
+        let mut fleet = Fleet::new(Plan { seed, ..Plan::new(&[0, 1, 2, 4, 3, 3], "Day 1. Fog.") });
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        fleet.stop(laptop);
+        fleet.agree(base, Order::Remove(vec![laptop]));
+        fleet.delete(base, " Fog.");
+        fleet.append(base, " Ice.");
+        fleet.settle();
+        assert_eq!(fleet.markers(mate), 0);
+        fleet.isolate(&[mate, laptop]);
+        fleet.agree(base, Order::Remove(vec![mate]));
+        hear_from(&mut fleet, camp, &[mate]);
+
+        [mate, laptop].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+        fleet.start(laptop);
+        fleet.stop(mate);
+        fleet.run_for(A_MOMENT);
+        fleet.start(mate);
+        fleet.weather.jitter = Duration::from_millis(300);
+        fleet.connect(&[mate, laptop]);
+        fleet.run_for(3 * A_MOMENT);
+        assert_eq!(fleet.standing(laptop, laptop), Some(Standing::Removed));
+        assert_eq!(fleet.text(laptop), "Day 1. Ice.", "seed {seed}");
+        fleet.heal();
+        fleet.settle();
+        fleet.assert_promises_kept();
+    }
+}

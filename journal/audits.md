@@ -249,3 +249,30 @@ lets a burst through and drops the rest may pass for a fast one.
 **What held.** 2.4 million packets with wild offsets, islands and acknowledgements on both streams, from a member and from a stranger: no panic, no packet too long, and no more
 read of the stranger than is allowed. Sixty histories at the usual thresholds, with pastes of up to 60 kB on 22 to 352 kbit/s, removals, cuts and power failures, kept every promise
 through 6,884 beginnings of bulk, 580 claims and 64 merges. By reading: the order of bulk, subscriptions and `Holds`, the early join, the plan's arithmetic on any survey, and twins.
+
+## Segments, chains and leads
+
+An independent reader found 8 faults, all on simulated peers or on one document's store, and none on real peers. None loses an edit. Seven are mended.
+Most cost only time or memory, by which no seed is judged.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A laptop showed none of its crew's text until it was admitted again. It is older than segments. | Its shipmate named its stable checkpoint just before it told of the removal. That was ignored, and so every base seemed purged too far. | The link remembers it. |
+| That laptop refused one base 7,170 times in 15 s, in a seed that passed. | Each staged part counted as a base that fitted, so no pause came. | Only a chain's last part counts. It has no test of its own. |
+| A lead had a delete without its target, so deleted text would show. | The changes that a net change leaves out were taken from an old part, on which unread ones rested. | Its author had just found it too. |
+| A ship that came a second time got no preview, and waited for every marker. Its sender loaded all that it had skipped. | A preview keeps whatever its receiver has, and an acknowledged preview counts as had. | Less what had gone by the first preview. |
+| In 14 passes, each long enough for more than a day's markers, a ship never got its base. | Each new preview threw away the staged chain. | Only a base does. |
+| The same. | A chain was named from its root, which changes whenever a segment becomes stable. | It is named by its last part. |
+| The last part of a chain of 55 segments took 2.7 s and 12 MB in one turn. A week has 900. | All the summaries were made then. | Each is made as its part comes. The last turn takes 0.2 s and 0.7 MB, and so does the worst part. Times are from a busy machine. |
+| After a long time with no council, a neighbour that asked for a base had all 120 parts of a journal compacted in one turn. A million keystrokes take 6 s so, on a busy machine. | Only cleanup goes a part at a time. | Open, and a stated limit. The feed would have to wait for cleanup, and a preview with it. |
+
+The fuzzer had two sets of thresholds, in both of which a part of a journal is longer than a lead's margin. Drawn one by one they showed the third fault in 2 seeds of 5,000.
+One seed in eight now draws them so. The first two were seen only in the counts: the fuzzer does not fail a seed for wasted work.
+
+**Suspicions left,** from reading alone. A row does not owe the edits that wait on a lead, so they can die though their author is in good standing. Two scripts failed to show it, since a
+neighbour's lead had them too. After 4,096 sealed parts, or for a document numbered above a million, each poll that takes a change reads the whole end of the journal. A member can stage parts without end,
+and show any text as a lead for a week, in the name of one who is away. No such member was tried.
+
+**What held.** 28 histories at the usual thresholds, with megabytes pasted and deleted, long splits, a member away, removals and power cuts: 101 leads, 712 sealed parts,
+1,147 settlings and 13 bases by a chain, with every promise kept. None had a damaged disk. By reading: what a crash leaves of the writes that bypass the log, the slots that are on no list,
+and the conditions for acknowledging on a preview.

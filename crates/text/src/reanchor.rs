@@ -71,14 +71,13 @@ impl Document {
         let deleted_for_good =
             pieces.iter().filter(|piece| piece.deletes.iter().any(|&delete| settled.contains(delete)));
         let deleted_for_good = Version::from(deleted_for_good.map(|piece| piece.span).collect::<Vec<_>>());
-        let may_come_back = |piece: &Piece| {
-            !piece.is_live() && !piece.is_gap() && !deleted_for_good.touches(piece.span) && !carried.touches(piece.span)
-        };
-        let vacated = is_private.then(|| Vec::from_iter(pieces.iter().filter(may_come_back).map(|piece| piece.span)));
+        let may_show = |piece: &Piece| piece.is_live() || !piece.is_gap() && !deleted_for_good.touches(piece.span);
+        let text_and_markers =
+            is_private.then(|| Vec::from_iter(pieces.iter().filter(may_show).map(|it| (it.span, it.is_live()))));
         let old = old.outline().pieces;
         let ranks = SpanMap::counting(old.iter().map(|piece| piece.span));
         let mut survivors = Survivors::find(ranks, pieces, carried, seen);
-        vacated.into_iter().flatten().for_each(|span| survivors.add_vacated(span));
+        survivors.add_vacated(text_and_markers.unwrap_or_default(), carried);
         let arrivals = SpanMap::counting(arrivals.iter().copied());
         let arrival = |id: Id| arrivals.parts(id.into()).next().map(|(_, number)| number);
         let deleted_at = first_deletes(old, arrival);

@@ -315,3 +315,31 @@ fn a_laptop_that_hears_of_its_removal_from_a_shipmate_which_has_purged_further_g
         fleet.assert_promises_kept();
     }
 }
+
+#[test]
+fn an_insert_keeps_its_side_of_stranded_text_that_a_shipmates_old_copy_had_deleted() {
+    for [typist, thief] in [[3, 4], [4, 3]] {
+        let (mut fleet, [base, _, _, crew @ ..]) = Fleet::with_text([0, 1, 2, 3, 3], "Day 1.");
+        fleet.agree(base, Order::SetVoters(vec![0, 1, 2]));
+        fleet.settle();
+        fleet.isolate(&crew);
+        fleet.append(typist, " Ice.");
+        fleet.splice(thief, 0..0, "Mutiny. ");
+        remove_and_outrun(&mut fleet, &crew);
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| crew.iter().all(|&it| fleet.inspect(it, |it| it.health().stranded) > Some(0)));
+        crew.into_iter().for_each(|peer| fleet.isolate(&[peer]));
+        fleet.insert_after(typist, " I", "y");
+        fleet.delete(thief, "I");
+        fleet.connect(&crew);
+        fleet.settle();
+        assert!(fleet.text(typist).ends_with("Day 1. yce."));
+
+        fleet.isolate(&[thief]);
+        fleet.agree(base, Order::Revoke(vec![thief]));
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(fleet.text(base), "Log. Day 1. Iyce.", "typed on {typist}");
+        fleet.assert_promises_kept();
+    }
+}

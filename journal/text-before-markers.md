@@ -46,6 +46,8 @@ Sending a base one segment at a time made background jobs needless, and they are
 - **Whoever gives up a lead should carry all that waited on it.** That includes its authors' last few hundred changes. Their deletes were issued again without
   their targets, and an author who came home saw its deleted text again. The check from outside found that, and the fuzzer's checker had excused it.
 - **What is journalled needs no old copy.** A preview can back a lead, and lack the marker that an edit on the lead names. The user's own text then vanished.
+- **A journal's summaries say whether a preview fits it.** They leave out text that came and went, and its anchors with it. The preview fitted until one late
+  edit had the journal applied change by change, and then hid the user's own. The anchors are now read from the changes themselves.
 
 ## What is left
 

@@ -4,11 +4,11 @@ use super::chain::{Chain, StagedChains};
 use super::net_change::{Form, NetChange};
 use crate::change::{DocId, Index, highest_clock};
 use crate::cleanup::compact;
-use crate::documents::{BaseWriter, Compacted, Documents, Fetch, Keep, Segments, journal, preview};
+use crate::documents::{BaseWriter, Compacted, Documents, Fetch, Keep, Segments, journal};
 use crate::env::{DocEvent, Env};
 use crate::ledger::Checkpoint;
 use crate::reports::Reports;
-use driftline_text::{Document, Segment};
+use driftline_text::{Document, Edit, Segment, Span};
 use std::sync::Arc;
 
 /// A delta is applied to a base with all its markers. With this many times more than is usual, the whole base costs less.
@@ -216,12 +216,9 @@ fn install_preview(
     at: &Checkpoint,
 ) -> Result<(), Unfit> {
     // What a user has seen must not vanish. Besides, a hidden change that dies has lost its place.
-    if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
-        let hidden = preview::with_journal(&mut env.store, doc, text.clone(), at, Keep::Named).1;
-        if !documents.previews.get(doc).map_or(hidden.is_empty(), |earlier| earlier.hidden.includes(&hidden)) {
-            env.counts.bump("preview refused");
-            return Err(ask_for_whole_base(documents, doc));
-        }
+    if would_hide_more(env, documents, doc, &text, at) {
+        env.counts.bump("preview refused");
+        return Err(ask_for_whole_base(documents, doc));
     }
     env.effects.raise(DocEvent::Base(doc, documents.shown(doc).clone()));
     documents.catalog.create(&mut env.store, doc);
@@ -230,6 +227,22 @@ fn install_preview(
     documents.show_base(env, doc, Some(text));
     documents.previews.tell_if_hiding(&mut env.effects, doc);
     Ok(())
+}
+
+/// Whether a preview lacks the anchor of a journalled change that is shown now. The journal's summaries cannot tell, since
+/// they leave out text that came and went, and its anchors with it.
+fn would_hide_more(env: &mut Env, documents: &Documents, doc: DocId, text: &Document, at: &Checkpoint) -> bool {
+    let is_on_top = |ids: Span| documents.have().covers(ids) && !at.cut.covers(ids);
+    let lacks_anchor = |edit: &Edit| match *edit {
+        Edit::Insert { anchor: Some(anchor), .. } => !is_on_top(anchor.into()) && text.position_of(anchor).is_none(),
+        _ => false,
+    };
+    let mut hides = false;
+    if documents.catalog[doc].journal.goes_beyond(|tip| at.cut.contains(tip)) {
+        let is_shown = |ids| is_on_top(ids) && !documents.previews.hides(doc, ids);
+        journal::for_each(&mut env.store, doc, is_shown, |change| hides |= change.edits.iter().any(lacks_anchor));
+    }
+    hides
 }
 
 /// Takes a document to be at this checkpoint, and as damaged here as it is on the neighbour that could not send it.

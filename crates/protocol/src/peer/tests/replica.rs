@@ -230,6 +230,17 @@ fn a_preview_that_would_hide_a_shipmates_edit_is_refused() {
     refuses_a_preview(shelf);
 }
 
+#[test]
+fn a_preview_that_would_hide_an_edit_is_refused_though_no_summary_has_that() {
+    let mut shelf = Shelf::new();
+    shelf.env.thresholds.segment_bytes = 1;
+    shelf.insert(1, "x");
+    shelf.save("back", Draft::Patches(None, vec![Splice { position: 1, deleted: 1, inserted: "".into() }])).unwrap();
+    shelf.replica.documents.seal_journals(&mut shelf.env);
+    assert!(shelf.replica.documents.catalog[LOG].journal.has_parts());
+    assert!(shelf.preview_of_snow().is_err());
+}
+
 fn refuses_a_preview(mut shelf: Shelf) {
     assert!(shelf.preview_of_snow().is_err());
     assert_eq!(shelf.peek(), "ice floe");

@@ -258,8 +258,10 @@ impl Inspector<'_> {
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {
-        let caught_up = |doc| self.0.is_fresh(doc) && !self.0.replica.documents.shows_old_copy(doc);
-        self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
+        let documents = &self.0.replica.documents;
+        let caught_up =
+            |doc| self.0.is_fresh(doc) && !documents.shows_old_copy(doc) && leading::keeps_up(documents, doc);
+        documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }
 
     /// The fleet has members at other sites, and none of them is in contact.

@@ -12,7 +12,7 @@ use crate::api::Output;
 use crate::change::Index;
 use crate::config::Config;
 use crate::council::{Context, Council};
-use crate::documents::{Documents, Progress};
+use crate::documents::{Documents, Progress, leading};
 use crate::env::{Env, USUAL_OUTPUTS};
 use crate::ledger::{Ledger, Member, Motion};
 use crate::network::Network;
@@ -213,8 +213,9 @@ impl Peer {
             self.replica.documents.progress.note_caught_up(&mut self.env.store);
         }
         let documents = &self.replica.documents;
-        let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
-        self.confirmed = (caught_up || self.is_alone()) && !self.knows_it_is_behind() && !shows_old_copy;
+        let hides_edits = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc))
+            || documents.leads.iter().any(|(doc, _)| !leading::keeps_up(documents, doc));
+        self.confirmed = (caught_up || self.is_alone()) && !self.knows_it_is_behind() && !hides_edits;
         if self.confirmed {
             self.awaited.drain(..).for_each(|doc| self.replica.documents.demand.unwant(&mut self.env.effects, doc));
             self.spread_events();

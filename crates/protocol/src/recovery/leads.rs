@@ -61,7 +61,7 @@ pub struct Outlook<A, W> {
 /// Gives up the leads that have long had no reason to stay. Returns when to look again.
 ///
 /// One reason is that originals are coming, of any lead. The other is that their authors are away, as on a ship whose link
-/// has dropped. That holds only while the lead keeps no edit from showing, here or on a neighbour.
+/// has dropped. That holds only while the lead keeps no edit from a neighbour. Neither holds while it hides one here.
 pub fn give_up_stalled_leads(
     env: &mut Env,
     documents: &mut Documents,
@@ -71,13 +71,14 @@ pub fn give_up_stalled_leads(
     let Some(progress_at) = documents.leads.iter().map(|(_, lead)| lead.progress_at).max() else { return Time::NEVER };
     for doc in documents.leads.docs() {
         let lead = documents.leads.get(doc).expect("it was listed");
-        let does_no_harm = leading::keeps_up(documents, doc)
-            && lead.changes <= MOST_WAITING
-            && !(outlook.is_in_the_way)(documents, doc);
+        let keeps_up = leading::keeps_up(documents, doc);
+        let does_no_harm = lead.changes <= MOST_WAITING && !(outlook.is_in_the_way)(documents, doc);
         let is_awaited = lead.missing.iter().any(|tip| (outlook.is_away)(PeerId::author_of(tip.stream)));
         let has_reason = outlook.is_catching_up || (does_no_harm && (is_awaited || lead.is_backed()));
         let lead = documents.leads.get_mut(doc).expect("it was listed");
-        lead.justified_at = if has_reason { env.now } else { lead.justified_at.max(progress_at) };
+        if keeps_up {
+            lead.justified_at = if has_reason { env.now } else { lead.justified_at.max(progress_at) };
+        }
         if env.now - lead.justified_at >= short || env.now - progress_at >= long {
             env.counts.bump("lead stalled");
             let ids = lead.net.ids.clone();

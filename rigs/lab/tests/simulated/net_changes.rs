@@ -608,3 +608,39 @@ fn a_ship_that_cleanup_has_passed_gets_a_preview_at_each_short_pass_and_its_mark
     fleet.settle();
     fleet.assert_promises_kept();
 }
+
+#[test]
+fn a_lead_that_a_base_has_overtaken_is_not_fresh_and_no_backlog_keeps_it() {
+    let mut fleet = fleet("ice");
+    fleet.stop(MATE);
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.isolate(&[STATION, SHIP]);
+    fleet.isolate(&[SHIP]);
+    fleet.append(STATION, " floe");
+    churn(&mut fleet, STATION);
+    fleet.insert_after(CAMP, "i", "c");
+    churn(&mut fleet, CAMP);
+    fleet.settle();
+    fleet.hint_reset(SHIP, STATION);
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+    fleet.isolate(&[SHIP]);
+
+    fleet.connect(&[CAMP, 2, SHIP]);
+    fleet.run_to_the_moment(|fleet| fleet.inspect(SHIP, |it| it.rests_on_a_preview(Fleet::LOG)) == Some(true));
+    fleet.run_for(MINUTE / 2);
+    assert!(fleet.text(SHIP).starts_with("ice floe") && fleet.inspect(SHIP, |it| it.health().behind) == Some(0));
+    assert_eq!(fleet.inspect(SHIP, |it| it.is_fresh(Fleet::LOG)), Some(false));
+
+    fleet.crowd(3, Crowding { kbit: 4, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.create(CAMP, "chart");
+    let mut rng = SmallRng::seed_from_u64(2);
+    for _ in 0..300 {
+        let chart = fleet.read(CAMP, "chart").unwrap();
+        fleet.append_to(CAMP, &chart, &String::from_iter((0..100).map(|_| rng.random_range('一'..='鿿'))));
+    }
+    fleet.run_for(MINUTE * 3 / 4);
+    assert!(fleet.inspect(SHIP, |it| it.health().behind > 0 && !it.has_leads()).unwrap());
+    fleet.start(MATE);
+    assert_all_read(fleet, "icce floe", 0);
+}

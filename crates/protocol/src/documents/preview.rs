@@ -118,7 +118,9 @@ pub fn with_journal(
     keep: Keep,
 ) -> (Document, Version) {
     let mut hidden = Version::default();
-    if journal::parts(store, doc).is_ok_and(|parts| !parts.parts().is_empty()) {
+    if journal::parts(store, doc).is_ok_and(|parts| !parts.parts().is_empty())
+        && has_every_anchor(store, doc, &preview, at)
+    {
         let net = journal::net_change(store, doc, Query { keep, known: Some(&at.cut), within: None });
         if let Some(copy) = preview.has_all(&net.anchors()).then(|| preview.clone().with_segment(net).ok()).flatten() {
             return (copy, hidden);
@@ -127,6 +129,20 @@ pub fn with_journal(
     let apply_one = |change| apply(&mut preview, &change, &mut hidden, &mut Vec::new());
     journal::for_each(store, doc, |span| !at.cut.covers(span), apply_one);
     (preview, hidden)
+}
+
+/// The summaries cannot tell: they forget the anchors of text that came and went. If they showed what follows such text,
+/// it would vanish again once a later change is hidden.
+fn has_every_anchor(store: &mut Store, doc: DocId, preview: &Document, at: &Checkpoint) -> bool {
+    let mut has_all = true;
+    let is_missing = |anchor: Span| at.cut.covers(anchor) && preview.position_of(anchor.start).is_none();
+    let check = |change: Change| {
+        let inserts = change.edits.iter().filter(|edit| matches!(edit, Edit::Insert { .. }));
+        has_all &= !inserts.flat_map(Edit::names).any(is_missing);
+    };
+    // Only a change that is older than the preview can name one of its markers.
+    journal::for_each_in(store, doc, |part| part.basis < at.index, |span| !at.cut.covers(span), check);
+    has_all
 }
 
 /// Applies a change to a preview, unless its anchor is among the missing markers: then it stays `hidden` until they come.

@@ -143,6 +143,41 @@ fn a_long_journal_on_a_preview_shows_edits_that_follow_a_gap_in_it() {
     assert_all_read(fleet, &text, 0);
 }
 
+/// A summary forgets the anchor of text that came and went, and so may show what the changes, taken one by one, would hide.
+#[test]
+fn a_long_journal_on_a_preview_takes_nothing_back_when_a_later_edit_is_hidden() {
+    let (mut fleet, sledge) = (fleet_with("ice", Thresholds { lead_backlog: 60 * MINUTE, ..Thresholds::TINY }), 2);
+    fleet.agree(STATION, Order::SetVoters(vec![STATION]));
+    fleet.settle();
+    fleet.isolate(&CREW);
+    churn(&mut fleet, STATION);
+    fleet.append(STATION, " floe");
+    fleet.settle();
+    [CAMP, sledge].into_iter().for_each(|peer| fleet.isolate(&[peer]));
+    fleet.insert_after(CAMP, "flo", "?");
+    fleet.delete(CAMP, "?");
+    ('A'..='Z').for_each(|letter| fleet.splice(CAMP, 0..0, &letter.to_string()));
+    fleet.insert_after(sledge, "flo", "!");
+    fleet.delete(STATION, " floe");
+    churn(&mut fleet, STATION);
+    fleet.settle();
+    fleet.connect(&[STATION, SHIP]);
+    fleet.run_to_the_moment(|fleet| is_preview(fleet, SHIP));
+
+    let mut shown = String::new();
+    for visitor in [CAMP, sledge] {
+        fleet.isolate(&[SHIP]);
+        fleet.connect(&[SHIP, visitor]);
+        fleet.run_for(3 * MINUTE);
+        fleet.stop(SHIP);
+        fleet.start(SHIP);
+        let text = fleet.text(SHIP);
+        assert!(is_preview(&mut fleet, SHIP) && text.contains(&shown), "{shown:?} is now {text:?}");
+        shown = text;
+    }
+    assert_all_read(fleet, "ZYXWVUTSRQPONMLKJIHGFEDCBAice!", 0);
+}
+
 #[test]
 fn edits_on_a_lead_spread_and_keep_their_places_once_its_originals_come() {
     let mut fleet = after_a_short_contact();

@@ -154,6 +154,8 @@ The machine had about four times as much work as cores. No seed was run twice, b
 | `4e1e84a`, with the long split | 379983629–379983641, every fourth | 4 | 85,606 | **1** |
 | `077db56`, with the long split | 1001 | 1 | 24,611 | **1** |
 | `ef02a82`, with the long split | 916171709–916171753, every fourth | 12 | 279,949 | **4** |
+| `8715f52`, with the long split | 676129663–676129702 | 40 | 615,654 | **2** |
+| `e3587a8` | 901761649–901761709, every fourth | 16 | 355,737 | **1** |
 
 **Seed 357753466 broke `reports-true`.** A ship was cut off in the middle of its return, and removed again. When its link came back, the rest of its catch-up
 arrived ahead of that news. It issued its edits again and called them `exact`. They died once more, and it corrected four reports 19 s later. No peer can know
@@ -169,11 +171,21 @@ In its first run the peers took 13 leads and gave up 8, sealed 253 parts of jour
   ashore after a long split, in a document that had shown text of the crew's which then died. This is looser than before, as the promise is. Another reader found that it also let later inserts pass,
   and those of a crew that was never removed, so it was narrowed.
 - **Four of twelve runs did not come to rest in time**: 916171717, 916171721, 916171725 and 916171737. Peers answered nothing for up to 85 s, and most of that work was
-  one view being made again for each late change of the other side. No text was wrong.
+  one view being made again for each late change of the other side. No text was wrong. Late changes now share one widening (`4c92adf`), and no run has been late since.
+
+Later runs found three more. In each, the last texts were right.
+
+- **Seed 676129699 broke `between-neighbours`.** A shipmate's old copy had deleted the stranded character that an insert hung on. The merge put the insert before that marker,
+  and it was issued there as `exact`. A script showed that it stays there for good if the delete is refused. An insert now keeps its side of such markers (`778c15b`).
+- **Seed 901761653 broke `nothing-lost` and `deleted-stays`.** A ship on a preview took back 13 minutes of others' edits, for 12 more. Its journal's summaries had forgotten a missing anchor,
+  since the text on it was deleted, and so showed all. One later change that was hidden made it go change by change, which hid that whole stream. The summaries are now used only if no anchor is missing.
+- **Seed 676129693 broke `deleted-stays`, and is not mended.** Two peers deleted text on a lead, which died. When the crew brought that text home, each showed it again for about a minute, until it had finished its delete.
 
 **Seed 379983637 broke `between-neighbours`, and is not mended.** A script appended behind a character, and the typist beside it had just typed there. So the script's text
 hung on the typist's, and went along when that was issued again past the character, which two shipmates had deleted. The typist's edit was `moved`, and the script's `exact`.
-One peer showed both, with the deleted character on their other side, for less than a millisecond. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
+One peer showed both, with the deleted character on their other side, for less than a millisecond. It may have had the cause of 676129699. The judge is as it was. It also found corrected reports in that run, as that program had no `provisional`.
+
+At `e29213d`, `catch` caught all eight planted bugs by name, and its three runs with none passed.
 
 ## A damaged ship
 

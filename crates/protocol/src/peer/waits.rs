@@ -4,6 +4,7 @@ use super::Inspector;
 use super::replica::Replica;
 use crate::api::State;
 use crate::change::Index;
+use crate::clients::read;
 use crate::documents::Metadata;
 use crate::identity::{Key, PeerId};
 use crate::ledger::{Denial, Ledger};
@@ -132,7 +133,10 @@ impl Inspector<'_> {
         if purged.cut.includes(documents.have()) && purged.cut.includes(&ledger.newest().cut) {
             // An old copy keeps its markers, and so does a lead. One that was given up may have no stranded change.
             let has_lead = documents.leads.iter().next().is_some() || !documents.stranded.is_empty();
+            // Nor can a damaged base be compacted.
+            let is_damaged = documents.catalog.docs_where(Metadata::is_damaged).next().is_some();
             return match documents.stranded.count() {
+                0 if is_damaged && read::markers(documents) > 0 => vec![Cause::Damaged.into()],
                 0 => Vec::from_iter(has_lead.then(|| self.why_no_originals(ledger))),
                 _ => vec![self.why_stranded(ledger)],
             };

@@ -20,6 +20,25 @@ fn a_fleet_at_rest_waits_for_nothing() {
 }
 
 #[test]
+fn markers_that_a_damaged_base_keeps_are_said_to_wait_for_its_repair() {
+    let (mut fleet, [base, ship]) = Fleet::with_text([0, 1], "wind 40 kn");
+    fleet.settle();
+    fleet.delete(base, "40");
+    fleet.run_to_the_moment(|fleet| fleet.markers(ship) > 0 && fleet.waits(ship, Work::Cleanup).is_empty());
+    fleet.crash(ship, Crash::Kill);
+    fleet.damage_base(ship, 0);
+    fleet.isolate(&[ship]);
+    fleet.start(ship);
+    fleet.check_waits();
+    assert!(!fleet.has_failed());
+    assert_eq!(fleet.waits(ship, Work::Cleanup), [(Cause::Damaged, vec![])]);
+
+    fleet.heal();
+    fleet.settle();
+    assert_eq!((fleet.markers(ship), fleet.stated_by(ship)), (0, Vec::new()));
+}
+
+#[test]
 fn a_ship_at_sea_and_the_shore_each_say_whom_they_wait_for() {
     let (mut fleet, [base, camp, hut, ship]) = Fleet::with_text([0, 1, 2, 3], "wind 40 kn");
     fleet.agree(base, Order::SetVoters(vec![base, camp, hut]));

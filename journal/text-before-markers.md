@@ -54,3 +54,7 @@ Sending a base one segment at a time made background jobs needless, and they are
 - A lead is not written to the base, so the originals cross every link once.
 - Shipmates do not merge old copies that were leads.
 - Staged chains outlast a link, but not a restart.
+- **Still open:** seed 1561833875 at 13abcc9. After 2,000 starts a vote was 20 KB, and the leader, behind 2 kbit/s, lacked those edits. It polled every 8 s,
+  the votes filled the link, and a lead's net change that had no room held back the originals. Three scripts of that shape all caught up within ten
+  minutes, so nothing was changed. A voter could wait for twice its vote's crossing before it votes again.
+- No script shows that a base which counts on markers beneath another neighbour's preview is turned away (`Intake::is_overrated`). That was found by reading.

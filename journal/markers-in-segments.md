@@ -32,12 +32,37 @@ checks on snapshots guard it. All that is new in the text engine is one merge of
 | A late edit names a dropped marker. | The summaries on the way to it keep it from then on. | Read its segment for every copy until it is stable, once for each ship that has come home. |
 | More edits follow from the same ship. | The view takes all that was live when the ship left, and the next segment whole. | Make the view again for each anchor. |
 | When does a stable segment go? | At once, by its summary, into a root that keeps the markers which later segments name. | When those later ones are stable too. That is simpler, and doubles the lag on disk. |
-| Are the summaries of single segments kept? | Yes. They are as large as the segments, 53 kB against 51. | Without them a week takes about 45 MiB less, but a late edit reads four segments or more in one turn. |
+| Are the summaries of single segments kept? | Only until their group of four has one, so a late edit reads four segments. | Keeping them. They are as large as the segments, 53 kB against 51, and a week took 231 MiB in place of 168. |
+| A backlog has thousands of late edits. | The view falls behind at the first, and is made again once in that poll. | Once for each that missed. After a long split, real peers on a loaded machine then answered nothing for 10 to 85 s. |
+| A replay leaves a hole in the receiver's version for each burst of typing. | Beyond 70,000 holes, bases go in place of all but the shortest replays. | Replay all that is short. Three days at `catch-up`'s load would be about 3 million holes, or 50 MB in each copy of that version. |
 | How is a journal's part found? | Its slot's number has its document and its place. | By the list alone, as segments are. The fuzzer flipped a bit in both copies of a list, and six own edits were gone. |
 
 ## Figures
 
-@@FIGURES@@
+[Performance](../docs/performance.md#bad-days) has the full scenarios, with their floors. These are simulated, one run each.
+
+| Run, commit | Heap, MiB | Disk, MiB | `delay_p99`, s | |
+|---|--:|--:|--:|---|
+| `week-away`, 9923177 | 578 | 294 | | 49 MB to the ship before it acknowledges |
+| `week-away`, 2b76327 | 24.4 | 168 | 2.8 | 24 kB |
+| The same cut to 12 h, d463b98 without cc6b36f | 15.9 | 53 | 2.7 | 25 kB |
+| `no-checkpoints`, 310d06b | 43.9 | 386 | 6.1 | |
+| `catch-up` cut to 6 h, 0f467b7 with a4e586b | 36.8 | 128 | 7.3 | 10.4 bytes an edit |
+
+What grows between half a day and a week is the receipts, which are kept for a day. The short `catch-up` has outages of 5 h, 2 h, 5 min and 20 min,
+and the pole is in contact for 20 minutes in every two hours. **The full `catch-up` has not been run with segments:** it would take over three hours,
+where it took two before. The short form does not show that its bounds hold.
+
+**Turns are not within 100 ms.** These are the processor time of the peer's thread at 4c92adf, on a machine with three times more work than cores. By the
+clock, turns there took up to six times as long.
+
+| Longest turn, ms | While the ship is away | At its return, and in the purge |
+|---|--:|--:|
+| `week-away` cut to 3 h, three real peers, clock × 25 | 92 | 83 |
+| `week-away` in full, simulated, with a heap profiler | 201 | 283 |
+
+In the short `catch-up`, before late edits shared a widening, the longest was 943 ms. Sampled every 20 s, the real peers stayed between 22 and 33 MiB resident
+from the first half hour on, and the peak of any was 48 MiB. That run fails its gates all the same: the lab asks the absent ship to await more edits than one socket may.
 
 ## Wrong guesses
 
@@ -54,6 +79,9 @@ checks on snapshots guard it. All that is new in the text engine is one merge of
 
 ## What is left
 
+- A compaction is one turn: 30,000 edits become a segment, and the summaries above it are made. So is a widening, which merges a few summaries of each size.
+- A widening that needs only the root's markers does not keep them beyond its poll. The ship of `week-away` thus costs its neighbours dozens in a row.
+- Under a preview, a journal with sealed parts is still read again for each late edit that misses.
 - A damaged segment costs the whole base, and the document cannot be read until that has come, though its summaries may be sound.
 - A few rare paths still load every marker: comparing texts across a write-off, and a delta by position for a receiver that has segments when its sender has none.
 - Mending a damaged journal, and a removed peer's reports, still decode all of a journal at once. A start still skims it.

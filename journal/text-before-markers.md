@@ -58,3 +58,6 @@ Sending a base one segment at a time made background jobs needless, and they are
   the votes filled the link, and a lead's net change that had no room held back the originals. Three scripts of that shape all caught up within ten
   minutes, so nothing was changed. A voter could wait for twice its vote's crossing before it votes again.
 - No script shows that a base which counts on markers beneath another neighbour's preview is turned away (`Intake::is_overrated`). That was found by reading.
+- `heal`'s `delay_p99` is the slowest readmission, and misses its bound of 60 s: 75 s at 4c92adf, and 60.2 s with seed 202, though 37 s at 077db56 (simulated). One removed peer with a
+  busy document open has over a hundredth of the pairs. In the run of 75 s, it first subscribed after 70. In a short run that we traced, the request waited behind its sponsor's
+  previous batch, crossed links that were full of previews, and then lost its leader as the tree moved. We had blamed a change to leads, and without that it is 79 s.

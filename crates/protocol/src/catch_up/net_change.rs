@@ -111,7 +111,7 @@ pub struct Recipient<'a> {
     /// The checkpoint that its copy holds in full.
     pub level: &'a Checkpoint,
     /// The checkpoint that it shows, which is a later one if it has a preview.
-    pub shown: Index,
+    pub shown: &'a Checkpoint,
     /// The changes that it has besides.
     pub have: &'a Version,
     /// How soon it needs the text.

@@ -22,12 +22,20 @@ pub(super) fn of_document(
     // The neighbour's user may have typed next to anything that it saw.
     let mut kept = recipient.have.clone();
     kept.merge(&since.cut);
-    let unseen = copy.markers_outside(&kept) + dropped;
+    let anchors = journal::anchors_within(&mut env.store, doc, &at.cut);
+    let (Recipient { level, shown, have, .. }, markers, mut copy) = (recipient, copy.markers() + dropped, copy.clone());
+    if shown.index > level.index && have.includes(&shown.cut) {
+        // It has acknowledged an earlier preview, and never saw the text that had gone by then.
+        let mut seen = anchors.clone();
+        seen.merge(&since.cut);
+        copy = copy.thinned(&seen, |delete| shown.cut.contains(delete));
+    }
+    let unseen = copy.markers_outside(&kept) + markers - copy.markers();
     if !is_worth_trying(env, recipient, unseen) {
         return None;
     }
-    kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
-    let thin = copy.clone().thinned(&kept, |delete| at.cut.contains(delete)).forgetting_deletes(&kept);
+    kept.merge(&anchors);
+    let thin = copy.thinned(&kept, |delete| at.cut.contains(delete)).forgetting_deletes(&kept);
     let bytes = thin.into_delta(&since.cut, &at.cut, &purged.cut).into();
     let preview =
         NetChange { since: since.clone(), at: at.clone(), purged: purged.clone(), form: Form::PreviewDelta, bytes };
@@ -57,9 +65,9 @@ pub(super) fn of_segments(
         return None;
     }
     let mut kept = recipient.have.without(&level.cut);
-    if recipient.shown > level.index {
+    if recipient.shown.index > level.index {
         // It counts an earlier preview's edits among those that it has, but it never saw the text that had gone by then.
-        kept = kept.without(&documents.stored(env, doc).gone_by(recipient.shown)?);
+        kept = kept.without(&documents.stored(env, doc).gone_by(recipient.shown.index)?);
     }
     kept.merge(&journal::anchors_within(&mut env.store, doc, &at.cut));
     if has_root {

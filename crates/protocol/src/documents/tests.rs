@@ -481,7 +481,7 @@ impl History {
             let (have, staged) = (&*level.cut, &chains.names());
             let recipient = Recipient {
                 level: &level,
-                shown: level.index,
+                shown: &level,
                 have,
                 priority: Priority::Low,
                 least: Index(0),

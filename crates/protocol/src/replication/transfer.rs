@@ -96,7 +96,7 @@ impl Feed {
         };
         let interrupted = turn.cx.docs.take_interrupted_base(doc, suits);
         let (Holdings { have, staged, .. }, takes_images) = (&self.theirs, turn.batcher.medium == Medium::Local);
-        let recipient = Recipient { level, shown: self.level(doc).index, have, priority, least, staged, takes_images };
+        let recipient = Recipient { level, shown: self.level(doc), have, priority, least, staged, takes_images };
         interrupted.or_else(|| turn.net_change(doc, recipient))
     }
 

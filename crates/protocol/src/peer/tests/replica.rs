@@ -92,7 +92,7 @@ impl Shelf {
         let (level, have, staged) = &Default::default();
         let recipient = Recipient {
             level,
-            shown: level.index,
+            shown: level,
             have,
             priority: Priority::Low,
             least: Default::default(),

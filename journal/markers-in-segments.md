@@ -47,7 +47,7 @@ checks on snapshots guard it. All that is new in the text engine is one merge of
 | `week-away`, 2b76327 | 24.4 | 168 | 2.8 | 24 kB |
 | The same cut to 12 h, d463b98 without cc6b36f | 15.9 | 53 | 2.7 | 25 kB |
 | `no-checkpoints`, 310d06b | 43.9 | 386 | 6.1 | |
-| `catch-up` cut to 6 h, 0f467b7 with a4e586b | 36.8 | 128 | 7.3 | 10.4 bytes an edit |
+| `catch-up` cut to 6 h, 4c92adf | 36.0 | 123 | 7.2 | 10.4 bytes an edit |
 
 What grows between half a day and a week is the receipts, which are kept for a day. The short `catch-up` has outages of 5 h, 2 h, 5 min and 20 min,
 and the pole is in contact for 20 minutes in every two hours. **The full `catch-up` has not been run with segments:** it would take over three hours,
@@ -61,7 +61,7 @@ clock, turns there took up to six times as long.
 | `week-away` cut to 3 h, three real peers, clock × 25 | 92 | 83 |
 | `week-away` in full, simulated, with a heap profiler | 201 | 283 |
 
-In the short `catch-up`, before late edits shared a widening, the longest was 943 ms. Sampled every 20 s, the real peers stayed between 22 and 33 MiB resident
+In the short `catch-up` the longest was 1.2 s. Sampled every 20 s, the real peers stayed between 22 and 33 MiB resident
 from the first half hour on, and the peak of any was 48 MiB. That run fails its gates all the same: the lab asks the absent ship to await more edits than one socket may.
 
 ## Wrong guesses

@@ -73,3 +73,9 @@ and the rest was tried with `SIGSTOP`.
 
 `join` has no network, so the ticket carries up to 200 bytes of site names, and the council refuses whatever those miss. Folding the case
 instead would have been kinder, but then `remove --site` and every comparison would have to agree on how.
+
+## Still open: a sleep that was not noticed
+
+At `614c80e`, on a very busy machine, `a_sleep_is_not_taken_for_contact` of `make test-networks` failed once. Two minutes after waking behind a dead link, the ship still
+counted the shore as in contact. It had held at `5822b79`, and the links did not change in between, so it comes and goes. The cause is not found. In fuzz seed 1521941640
+a dead link also passes for alive, with a measured round trip of 84 s, so we would look first at what a pause does to that measure.

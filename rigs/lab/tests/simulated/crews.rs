@@ -10,6 +10,15 @@ use std::time::Duration;
 
 const A_MOMENT: Duration = Duration::from_secs(20);
 
+/// Each start that writes is a stream, and makes the ledger's update longer.
+fn lengthen_the_ledger(fleet: &mut Fleet, peer: usize, starts: u32) {
+    for _ in 0..starts {
+        fleet.crash(peer, Crash::Kill);
+        fleet.start(peer);
+        fleet.append(peer, ".");
+    }
+}
+
 #[test]
 fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {
     for (sites, keeps_contact) in [([3, 3, 3], false), ([3, 3, 3], true), ([3, 5, 6], false)] {
@@ -111,12 +120,7 @@ fn a_member_and_a_removed_peer_keep_the_link_that_is_bringing_the_news() {
         fleet.agree(base, Order::SetVoters(vec![base]));
         fleet.settle();
         fleet.isolate(&[sledge]);
-        // Each start is a stream, and makes the ledger's update longer.
-        for _ in 0..400 {
-            fleet.crash(camp, Crash::Kill);
-            fleet.start(camp);
-            fleet.append(camp, ".");
-        }
+        lengthen_the_ledger(&mut fleet, camp, 400);
         fleet.settle();
         fleet.isolate(&[ship]);
         fleet.agree(base, Order::Remove(vec![ship]));
@@ -140,12 +144,7 @@ fn a_crew_of_four_hears_of_its_removal_about_as_soon_as_one_peer_would() {
         fleet.settle();
         fleet.isolate(&crew);
         fleet.agree(base, Order::Remove(crew.clone()));
-        // Each start is a stream, and makes the ledger's update longer.
-        for _ in 0..1000 {
-            fleet.crash(base, Crash::Kill);
-            fleet.start(base);
-            fleet.append(base, ".");
-        }
+        lengthen_the_ledger(&mut fleet, base, 1000);
         fleet.settle();
         fleet.connect(&Vec::from_iter(0..sites.len()));
         let (mut unaware, mut seconds) = (crew, 0);

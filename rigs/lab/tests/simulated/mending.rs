@@ -81,8 +81,8 @@ fn a_lost_edit_is_named_though_the_peer_restarts_before_it_has_a_ledger_again() 
     assert_ne!(fleet.append_as(SHIP, "reading-1", "-41 C"), Some(ids));
 }
 
-#[test]
-fn an_unfinished_delete_outlasts_a_revoked_delete_of_the_same_text() {
+/// The ship has deleted its mate's line, lost that line to damage, and come home. Only the mate has it, and is off.
+fn with_an_unfinished_delete() -> Fleet {
     let mut fleet = at_sea("Day 1.\n");
     fleet.append(MATE, "Route is safe.\n");
     fleet.run_for(MOMENT);
@@ -91,6 +91,12 @@ fn an_unfinished_delete_outlasts_a_revoked_delete_of_the_same_text() {
     fleet.stop(MATE);
     fleet.lose_a_commit(SHIP, "Route is safe");
     come_home(&mut fleet, SHIP);
+    fleet
+}
+
+#[test]
+fn an_unfinished_delete_outlasts_a_revoked_delete_of_the_same_text() {
+    let mut fleet = with_an_unfinished_delete();
 
     let [base, camp, thief] = SHORE;
     [SHIP, MATE, thief].into_iter().for_each(|peer| fleet.isolate(&[peer]));
@@ -111,14 +117,7 @@ fn an_unfinished_delete_outlasts_a_revoked_delete_of_the_same_text() {
 
 #[test]
 fn an_unfinished_delete_outlasts_the_name_of_its_document() {
-    let mut fleet = at_sea("Day 1.\n");
-    fleet.append(MATE, "Route is safe.\n");
-    fleet.run_for(MOMENT);
-    fleet.delete(SHIP, "Route is safe.\n");
-    fleet.run_for(MOMENT);
-    fleet.stop(MATE);
-    fleet.lose_a_commit(SHIP, "Route is safe");
-    come_home(&mut fleet, SHIP);
+    let mut fleet = with_an_unfinished_delete();
     fleet.stop(SHIP);
     assert!(fleet.damage(SHIP, Harm::FlipBit, &[Region::BothCopies(Kind::Metadata.slot(0))]));
     come_home(&mut fleet, SHIP);

@@ -174,6 +174,10 @@ The judge does not, and is as it was.
 **Seed 685739895 broke `reports-true`**, by the new rule that only a provisional `exact` may be corrected. A ship's edits entered a cut just after its second removal. So they were no longer provisional,
 but it looked at them again on its return, and called two of them `moved`. They now stay provisional until that look (`6f8a876`). That fix has a test.
 
+**Seed 2 of `make promises-short` broke `reports-true` once, and that is not mended.** The peers were those of `614c80e`, on which it had passed before. A ship was removed, began to return, and was
+removed again while cleanup went past it. Its last report of an insert was a final `exact`, though the neighbour had been deleted ashore. That looks like the fault of seed 975918387,
+but we have not shown that it is. So `make test` can fail by chance until this is mended.
+
 **Seed 927937336 broke `waits-show`, by a fault of the check that is not mended.** The member that was to stay away had just been removed by the story before, and had not yet heard when it was chosen.
 So cleanup rightly did not wait for it. The check should ask the others whether it is a member.
 

@@ -47,6 +47,12 @@ promises-short: toolchain
 	$(TARGET)/debug/driftline-promises run $(TARGET)/debug/driftline --first 1 --seeds 3 --jobs $$(nproc) \
 		--seconds 12 --edits 1500 --keep $(TARGET)/promises
 
+# Each story once, from a random seed, against the list of promises: see docs/promises.md.
+.PHONY: stories
+stories: toolchain
+	cargo build --release --locked -p driftline
+	DRIFTLINE=$(TARGET)/release/driftline python3 -B rigs/stories/check.py --runs 30 --jobs 8 --keep $(TARGET)/stories
+
 # One harm at a time to a ship with 5,000 unsent keystrokes: see docs/promises.md.
 damage: toolchain
 	cargo build --release --locked -p driftline -p driftline-promises

@@ -287,3 +287,11 @@ fn two_lives_of_a_lone_voter_are_told_apart_however_far_each_has_got() {
         assert_eq!(behind, life(ours, 5));
     }
 }
+
+#[test]
+fn a_longer_ledger_whose_cut_lacks_an_edit_is_another_history() {
+    let [mut ours, mut theirs] = [found(3), found(3)];
+    ours.record(0, ours.all_in(&ids(0, 5)));
+    (1..4).for_each(|len| theirs.record(0, theirs.all_in(&ids(1, len))));
+    assert_eq!(ours.learn(&theirs.update_since(ours.index())), Err(BadUpdate::Fork));
+}

@@ -130,7 +130,8 @@ fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
     let we_missed = rest.epochs.get(since.len()).is_some_and(|epoch| ours.index > epoch.follows);
     let goes_back = theirs.term < ours.term
         || update.newest.index < ledger.newest.index
-        || update.stable.index < ledger.stable.index;
+        || update.stable.index < ledger.stable.index
+        || !update.newest.cut.includes(&ledger.newest.cut);
     let both_read = |start: &&Position| start.index <= ours.index.min(theirs.index);
     let our_terms = lone_terms_from(ledger, rest.since).iter().filter(both_read);
     before.last().is_some_and(|epoch| epoch.seal != rest.seal)

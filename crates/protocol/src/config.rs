@@ -41,6 +41,8 @@ pub struct Thresholds {
     pub preview_markers: u64,
     /// More markers than this take megabytes. A view sheds them, and coding them is a job.
     pub many_markers: u64,
+    /// What a view may take between polls, besides three times its text. Beyond that it sheds its markers, however few.
+    pub view_bytes: usize,
     /// How much of a backlog is put on a link at a time. Live changes wait for no more than this.
     pub piece_bytes: usize,
     /// A base of more than this, on a thin link, goes on from where it was if its transfer is cut short.
@@ -97,6 +99,7 @@ impl Thresholds {
         replay_bytes: 4 << 20,
         preview_markers: 3_000,
         many_markers: 250_000,
+        view_bytes: 224 << 10,
         piece_bytes: 2_500,
         resumable_bytes: 128 << 10,
         batch_bytes: 6 << 10,
@@ -114,6 +117,7 @@ impl Thresholds {
         replay_bytes: 150,
         preview_markers: 0,
         many_markers: 8,
+        view_bytes: 1_500,
         piece_bytes: 40,
         resumable_bytes: 40,
         batch_bytes: 60,

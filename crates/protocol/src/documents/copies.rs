@@ -2,16 +2,22 @@
 
 use super::catalog::Condition;
 use super::state::{Documents, Visible};
+use super::view::View;
 use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
 use crate::env::Env;
 use crate::ledger::Checkpoint;
 use crate::store::Kind;
-use driftline_text::Document;
+use driftline_text::{Document, Version};
 use std::borrow::Cow;
+use std::time::Duration;
 
 /// A view that is only kept in case sheds again this much sooner, to take less room.
 const IDLE_THRIFT: u64 = 8;
+/// What each KiB of a view costs when it is trimmed: some five times what it takes to build it again and thin it.
+const TRIM_COST: Duration = Duration::from_micros(200);
+/// While more than this is owed, views stay as they are, so that a flood of late changes cannot take the whole processor.
+const TRIM_CREDIT: Duration = Duration::from_secs(300);
 
 impl Documents {
     /// What this peer's user sees.
@@ -95,9 +101,41 @@ impl Documents {
             return;
         }
         let thin = view.document.thinned(&Default::default(), &self.level(doc).cut);
-        let Some(view) = self.views.get_mut(doc) else { return };
-        (view.shed.markers, view.shed.left) = (view.shed.markers + before - thin.markers(), thin.markers());
-        (view.weight, view.document) = (thin.heap_bytes(), thin);
+        self.views.get_mut(doc).expect("it was there above").shed_to(thin);
         env.counts.bump("view shed its markers");
+    }
+
+    /// Ends each poll, and keeps every view within a multiple of its text, however far cleanup lags.
+    pub fn trim_views(&mut self, env: &mut Env) {
+        let is_due = |view: &View| {
+            !view.shed.is_weighed && view.document.markers() > view.shed.left + view.document.live_bytes() as u64 / 256
+        };
+        for doc in Vec::from_iter(self.views.iter().filter(|(_, view)| is_due(view)).map(|(doc, _)| doc)) {
+            if self.views.trims_paid <= env.now + TRIM_CREDIT {
+                self.trim_view(env, doc);
+            }
+        }
+    }
+
+    fn trim_view(&mut self, env: &mut Env, doc: DocId) {
+        // Neither of these could be made whole again.
+        let must_stay = self.shows_old_copy(doc) || self.catalog[doc].is_damaged();
+        let (settled, none) = (self.shown(doc).cut.clone(), Version::default());
+        let view = self.views.get_mut(doc).expect("it is due");
+        view.shed.is_weighed = true;
+        let (heap, room) = (view.heap_bytes(), env.thresholds.view_bytes + 3 * view.document.live_bytes());
+        if heap <= room || must_stay {
+            return;
+        }
+        // A change that is on its way is likeliest to name the newest markers, so those stay if they can.
+        let mut thin = view.document.thinned(&none, &settled);
+        if thin.heap_bytes() > room / 2 {
+            // It has forgotten which deletes made the rest, so this drops them all.
+            thin = thin.thinned(&none, &none);
+            env.counts.bump("view trimmed of every marker");
+        }
+        view.shed_to(thin);
+        self.views.trims_paid = self.views.trims_paid.max(env.now) + TRIM_COST * (heap >> 10) as u32;
+        env.counts.bump("view trimmed");
     }
 }

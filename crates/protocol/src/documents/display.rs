@@ -43,14 +43,21 @@ impl Documents {
         let mut splices = Vec::new();
         match (self.views.get_mut(doc), self.previews.get_mut(doc)) {
             (Some(view), _) if view.state == ViewState::Frozen => {}
-            (Some(view), _) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
+            (Some(view), None) if view.has_shed() => splices = self.show_on_shed_view(env, doc, change),
             (Some(view), None) => {
                 for edit in &change.edits {
                     let _garbage = view.document.apply_reporting(edit, &mut splices);
                 }
             }
             (Some(view), Some(preview)) => {
-                preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices)
+                let stream = change.span().start.stream;
+                let had_to_hide = preview.hidden.has_stream(stream);
+                preview::apply(&mut view.document, change, &mut preview.hidden, &mut splices);
+                // Its anchor may be a marker that the preview has, and only the view lacks.
+                if view.has_shed() && !had_to_hide && preview.hidden.has_stream(stream) {
+                    env.counts.bump("view of a preview made whole");
+                    splices = self.make_view_whole(env, doc).expect("a preview needs no base");
+                }
             }
             // Only a view can tell whether this one is hidden.
             (None, Some(preview)) if change.basis < preview.at.index || !preview.hidden.is_empty() => {
@@ -158,6 +165,7 @@ impl Documents {
         meta.revision.0 += 1;
         let Some(view) = self.views.get_mut(doc) else { return };
         splices.iter().for_each(|splice| view.history.push(from, splice));
+        view.shed.is_weighed = false;
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
             let runs = view.document.runs_added_by(&splices);

@@ -33,6 +33,8 @@ pub struct Shed {
     pub markers: u64,
     /// How many were left the last time.
     pub(super) left: u64,
+    /// It has been held against its room since it last changed.
+    pub(super) is_weighed: bool,
 }
 
 /// One document as its user sees it, ready in memory.
@@ -91,6 +93,13 @@ impl View {
         self.document.heap_bytes() + self.history.heap_bytes()
     }
 
+    /// Puts a thinned copy of its document in that one's place.
+    pub(super) fn shed_to(&mut self, thin: Document) {
+        let left = thin.markers();
+        self.shed = Shed { markers: self.markers() - left, left, is_weighed: false };
+        (self.weight, self.document) = (thin.heap_bytes(), thin);
+    }
+
     /// Returns what that does to its text.
     pub(super) fn replace(&mut self, document: Document) -> Vec<Splice> {
         let splices = self.document.splices_to(&document);
@@ -106,11 +115,13 @@ pub struct Views {
     budget_bytes: usize,
     /// When one of them may have become idle.
     review_at: Time,
+    /// When the work of trimming them so far will have been paid for.
+    pub(super) trims_paid: Time,
 }
 
 impl Views {
     pub(super) fn new(budget_bytes: usize) -> Views {
-        Views { open: BTreeMap::new(), budget_bytes, review_at: Time::NEVER }
+        Views { open: BTreeMap::new(), budget_bytes, review_at: Time::NEVER, trims_paid: Time::default() }
     }
 
     /// It builds none, and does not count as a use.

@@ -52,6 +52,13 @@ fn ships_catch_up_on_more_markers_than_a_view_keeps() {
 }
 
 #[test]
+fn a_small_busy_document_keeps_within_its_multiple_between_cleanups() {
+    let report = run(include_str!("../../../../scenarios/small-and-busy.toml"), 1);
+    assert!(report.passed, "{report}");
+    assert!(report.notes["counts"]["view trimmed"].as_u64() > Some(0));
+}
+
+#[test]
 fn a_delay_is_what_the_links_make_it() {
     let report = run("[[sites]]\nname = 'far'\ncount = 2\npeers = 1\nrtt = '6s'\n[load]\nopen = 10", 1);
     assert!((6.0..7.0).contains(&report.figures.delay_p50.unwrap()), "{report}");

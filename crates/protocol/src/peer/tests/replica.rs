@@ -494,6 +494,28 @@ fn a_view_that_shed_its_markers_is_kept_until_it_would_have_to_be_built_again() 
 }
 
 #[test]
+fn a_trimmed_view_of_a_preview_shows_an_insert_at_a_marker_that_the_preview_has() {
+    let mut shelf = Shelf::new();
+    assert!(shelf.preview_of_snow().is_ok());
+    let drift = shelf.append(" drift");
+    let patches = vec![Splice { position: 4, deleted: 6, inserted: "".into() }];
+    shelf.save("delete", Draft::Patches(None, patches)).unwrap();
+    shelf.env.thresholds.view_bytes = 0;
+    shelf.replica.documents.trim_views(&mut shelf.env);
+    assert!(shelf.replica.documents.views.get(LOG).unwrap().document.markers() < 6);
+
+    let mut insert = |counter, anchor, text: &str| {
+        let id = Id { stream: OTHER.stream(u64::MAX), counter };
+        let edit = Edit::Insert { id, anchor: Some(anchor), clock: 99 + counter, text: text.into() };
+        assert_eq!(shelf.take(&Change { basis: shelf.ledger.index(), edits: [edit].into() }), Arrival::New);
+        (shelf.peek(), shelf.replica.documents.previews.hides(LOG, id.into()))
+    };
+    assert_eq!(insert(0, drift.start.plus(3), "!"), ("snow!".into(), false));
+    let only_in_the_base = Id { stream: PeerId(0).stream(0), counter: 0 };
+    assert_eq!(insert(1, only_in_the_base, "?"), ("snow!".into(), true));
+}
+
+#[test]
 fn a_machine_reverted_with_its_memory_does_not_reuse_ids_that_have_come_back() {
     // With one seed, the two are one machine before and after it is reverted.
     let [mut lost, mut reverted] = [Shelf::new(), Shelf::new()];

@@ -1,0 +1,27 @@
+# With everyone in contact, a document took thousands of times its text
+
+- Class: promise
+- State: partly mended
+- Cases: `thin-surge`, `memory-behind`
+- Test: `a_small_busy_document_keeps_within_its_multiple_between_cleanups` in `rigs/lab/tests/simulated/scenarios.rs`
+
+**How it showed.** Whenever cleanup lagged, as on a link too thin for a surge, `memory_multiple` passed its gate of 4.
+
+**Cause.** The excess was markers in views. A view shed them only beyond 250,000, where the allowance is gone at about 20,000.
+It shed only those within its level's cut, which stalls when the fleet is behind. A preview's view never shed.
+
+**Fix.** At the end of each poll, a changed view of over 224 KiB and three times its text is thinned (`Documents::trim_views`): to the cut that it shows, or
+of every marker if need be. A change that names a shed marker builds it again, as before. `a_trimmed_view_of_a_preview_shows_an_insert_at_a_marker_that_the_preview_has`
+tests that for a preview, which the fuzzer reaches in 6 seeds of 3,000.
+
+| Simulated, one run each | Before | After |
+|---|--:|--:|
+| `small-and-busy` | 14.6 | within the allowance |
+| `thin-surge` | 95 | 1.66 |
+| `memory-behind` | 4,079 | 1.97 |
+
+**Cost.** Processor time, for thinning and for building views again: 2 to 14% in most scenarios, and up to two and a half times where late edits keep naming markers (simulated, on a busy machine).
+A budget holds it to about a quarter of a processor. More views now freeze, until the repair, if their base proves damaged.
+
+**Left.** Once that budget is spent, views stay whole. Old copies and damaged documents never shed. Within a poll a document is still loaded whole.
+With a peak of 20 minutes, one whole peer reached 4.14 times its text, which is not traced.

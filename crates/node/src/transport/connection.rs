@@ -4,7 +4,7 @@
 //! is *settled* they are left to lie: it sends only when the protocol does, and an outage of any length costs no backoff.
 
 use super::attempt::Carrier;
-use super::tuning::Patience;
+use super::tuning::{Patience, newest_acknowledged};
 use super::tunnel::{TunnelId, Way, carrier_of};
 use driftline_protocol::identity::Key;
 use quinn_proto::Transmit;
@@ -12,7 +12,11 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::time::{Duration, Instant};
 
 /// QUIC remembers each packet until something later is acknowledged. This bounds that at a few megabytes.
-const MAX_UNANSWERED_PACKETS: u32 = 32_768;
+const MAX_UNACKNOWLEDGED_PACKETS: u64 = 32_768;
+/// The same for a key that is not known, of which there can be dozens.
+const MAX_UNACKNOWLEDGED_BY_STRANGER: u64 = 512;
+/// QUIC is asked what has been acknowledged after every so many packets.
+const PACKETS_PER_COUNT: u64 = 32;
 /// How long QUIC's acknowledgement waits before it rides on a packet.
 const ACK_WAIT: Duration = Duration::from_secs(2);
 
@@ -34,6 +38,9 @@ pub struct Connection {
     pub used: Instant,
     /// When we first sent since then, and how often.
     unanswered: Option<(Instant, u32)>,
+    /// All that QUIC has sent, its own packets too, and how many of those it is known to have done with.
+    transmitted: u64,
+    acknowledged: u64,
     /// Since when the protocol has said that nothing it sends here is acknowledged.
     stalled_since: Option<Instant>,
     /// Packets came all the same. They are delivered, but do not show that it works.
@@ -55,6 +62,8 @@ impl Connection {
             sent,
             used,
             unanswered: None,
+            transmitted: 0,
+            acknowledged: 0,
             stalled_since: None,
             is_one_way: false,
             timers_ran,
@@ -116,7 +125,12 @@ impl Connection {
     /// has arrived, and has no setting against that. So the clock by which a settled connection sends runs behind.
     pub fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let behind = now.checked_sub(ACK_WAIT).filter(|_| self.is_settled());
-        self.quic.poll_transmit(behind.unwrap_or(now), 1, buffer)
+        let transmit = self.quic.poll_transmit(behind.unwrap_or(now), 1, buffer)?;
+        self.transmitted += 1;
+        if self.transmitted.is_multiple_of(PACKETS_PER_COUNT) {
+            self.acknowledged = self.acknowledged.max(newest_acknowledged(&self.quic));
+        }
+        Some(transmit)
     }
 
     /// Whether it may be dead without our having been told, as when the other end has moved.
@@ -133,9 +147,11 @@ impl Connection {
         self.unanswered.is_some_and(|(since, packets)| packets > 3 && now - since > time)
     }
 
-    pub fn is_hopeless(&mut self, now: Instant, patience: &Patience) -> bool {
+    pub fn is_hopeless(&mut self, now: Instant, patience: &Patience, is_known: impl Fn(&Key) -> bool) -> bool {
         let overdue = !self.is_settled() && now - self.started >= patience.handshake;
-        let unheard = self.unanswered.is_some_and(|(_, packets)| packets > MAX_UNANSWERED_PACKETS);
+        let kept = self.transmitted.saturating_sub(self.acknowledged);
+        let unheard = kept > MAX_UNACKNOWLEDGED_PACKETS
+            || (kept > MAX_UNACKNOWLEDGED_BY_STRANGER && !self.key.as_ref().is_some_and(is_known));
         overdue || unheard || now - self.heard > patience.silence
     }
 

@@ -399,7 +399,8 @@ impl Transport {
         if let Some(reason) = &lost {
             self.report(handle, &connection, reason);
         }
-        let is_over = connection.quic.is_closed() || connection.is_hopeless(now, &self.patience);
+        let is_over =
+            connection.quic.is_closed() || connection.is_hopeless(now, &self.patience, |key| self.is_known(key));
         self.deadline = self.deadline.into_iter().chain(connection.deadline(&self.patience)).min();
         self.connections.insert(handle, connection);
         if is_over {

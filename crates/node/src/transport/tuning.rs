@@ -128,21 +128,34 @@ pub fn connection(patience: Patience) -> Arc<TransportConfig> {
         .ack_frequency_config(Some(acks))
         .datagram_receive_buffer_size(Some(64 << 10))
         .datagram_send_buffer_size(16 << 10)
-        .congestion_controller_factory(Arc::new(OpenWindow));
+        .congestion_controller_factory(Arc::new(OpenWindow::default()));
     Arc::new(config)
 }
 
+/// The number of the newest packet that the other end has acknowledged, on the path that is now in use.
+pub fn newest_acknowledged(quic: &quinn_proto::Connection) -> u64 {
+    let window = quic.congestion_state().clone_box().into_any().downcast::<OpenWindow>();
+    window.expect("every connection has this controller").newest_acknowledged
+}
+
 /// Never holds a packet back.
-#[derive(Clone)]
-struct OpenWindow;
+#[derive(Clone, Default)]
+struct OpenWindow {
+    /// quinn tells this to nobody else.
+    newest_acknowledged: u64,
+}
 
 impl ControllerFactory for OpenWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(OpenWindow)
+        Box::new(OpenWindow::default())
     }
 }
 
 impl Controller for OpenWindow {
+    fn on_end_acks(&mut self, _: Instant, _: u64, _: bool, newest: Option<u64>) {
+        self.newest_acknowledged = self.newest_acknowledged.max(newest.unwrap_or(0));
+    }
+
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
 
     fn on_mtu_update(&mut self, _: u16) {}
@@ -157,7 +170,7 @@ impl Controller for OpenWindow {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(OpenWindow)
+        Box::new(self.clone())
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

@@ -21,6 +21,8 @@ use std::time::Duration;
 const MAX_CONTROLS: usize = 1024;
 /// News from above goes on naming a silent child until our own has been up the tree and back.
 const CONTACT_LAGS_BY: Duration = Duration::from_secs(30);
+/// The link of an untrusted key ends after this much silence. A trusted one's never does.
+const UNTRUSTED_SILENCE: Duration = Duration::from_secs(300);
 
 /// What the other end of a link is to this peer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,8 +136,12 @@ impl Neighbours {
     }
 
     pub fn send_control(&mut self, key: Key, control: &Control) {
-        let queued = self.controls.len();
-        if queued < MAX_CONTROLS / 4 || (queued < MAX_CONTROLS && self.topology.trusts(&key)) {
+        let is_trusted = self.topology.trusts(&key);
+        if !is_trusted {
+            // One of its datagrams can hold a hundred packets, and each answer would be a datagram.
+            self.controls.retain(|&(to, _)| to != key);
+        }
+        if self.controls.len() < if is_trusted { MAX_CONTROLS } else { MAX_CONTROLS / 4 } {
             let packet = control.encode();
             if self.topology.member(&key).is_none_or(|member| !self.topology.is_mate(member)) {
                 self.traffic.tree += (packet.len() + OVERHEAD_BYTES) as u64;
@@ -147,14 +153,16 @@ impl Neighbours {
     /// `nonce` is that of the join which asked for the link.
     pub fn open_link(&mut self, now: Time, key: Key, role: Role, nonce: u32, terms: &Terms) -> LinkId {
         let (id, upward) = (self.links.next_id(), role == Role::Parent);
+        let (access, mut session) = (self.access_of(&key), Session::new(now, terms));
+        session.set_access(access);
         self.links.add(Link {
             id,
             key,
             peer: self.topology.member(&key).map(|member| member.id),
-            access: self.access_of(&key),
+            access,
             invitation: None,
             upward,
-            session: Session::new(now, terms),
+            session,
             nonce,
             beneath: PeerSet::default(),
             news_sent: NewsSent::default(),
@@ -189,6 +197,15 @@ impl Neighbours {
         self.events.push_back(Event::Down { link: id });
         self.note_reshaped();
         Some(link)
+    }
+
+    /// Forgets the untrusted keys that have left. Returns when to call again.
+    pub fn forget_departed(&mut self, now: Time) -> Time {
+        let untrusted = self.links.iter().filter(|link| link.access != ReadAccess::Full);
+        let ends = untrusted.map(|link| (link.id, link.session.heard_at() + UNTRUSTED_SILENCE));
+        let (departed, staying): (Vec<_>, Vec<_>) = ends.partition(|&(_, ends_at)| now >= ends_at);
+        departed.into_iter().for_each(|(id, _)| drop(self.forget_link(id)));
+        staying.into_iter().map(|(_, ends_at)| ends_at).min().unwrap_or(Time::NEVER)
     }
 
     pub fn take_abandoned(&mut self) -> Duration {

@@ -350,3 +350,20 @@ fn mangled_and_replayed_datagrams_deliver_nothing() {
     sky.run(5.0);
     assert_eq!(sky.seconds_to_deliver(0, 1), 1.0);
 }
+
+#[test]
+fn a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten() {
+    for is_deaf in [false, true] {
+        let mut sky = Sky::new(3);
+        sky.seconds_to_deliver(2, 0);
+        sky.run(10.0);
+        sky.muted = is_deaf.then_some(0);
+        let began = sky.now;
+        for _ in 0..200 {
+            sky.send(2, 0, 20);
+            (0..10).for_each(|_| sky.send(0, 2, 20));
+            sky.run(0.2);
+        }
+        assert_eq!(sky.ends[0].connections.values().all(|connection| connection.started > began), is_deaf);
+    }
+}

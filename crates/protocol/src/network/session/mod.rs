@@ -5,6 +5,7 @@
 
 mod collapse;
 mod congestion;
+mod credit;
 mod growth;
 mod inbox;
 mod incoming;
@@ -29,6 +30,7 @@ use super::wire::{Data, MAX_PACKET_BYTES, NARROW_PACKET_BYTES, OVERHEAD_BYTES, P
 use crate::counts::Counts;
 use crate::time::Time;
 use congestion::Congestion;
+use credit::Credit;
 use inbox::{ACK_EVERY_BYTES, Inbox};
 use liveness::{Lapse, Liveness};
 use mtu::Mtu;
@@ -68,6 +70,8 @@ pub struct Session {
     mtu: Mtu,
     rtt: Rtt,
     liveness: Liveness,
+    /// `None` if the other end is trusted.
+    credit: Option<Credit>,
     window_bytes: u64,
     widest_window_bytes: u64,
     our_lag: Duration,
@@ -90,6 +94,7 @@ impl Session {
             mtu: Mtu::default(),
             rtt: Rtt::new(terms.rtt),
             liveness: Liveness::new(now, terms.dials, terms.local),
+            credit: None,
             window_bytes: 0,
             widest_window_bytes: 0,
             our_lag: Duration::ZERO,
@@ -112,6 +117,11 @@ impl Session {
         }
         self.window_bytes = if self.local { window_bytes.min(LOCAL_WINDOW_BYTES) } else { window_bytes };
         self.widest_window_bytes = self.widest_window_bytes.max(self.window_bytes);
+    }
+
+    /// One that is not trusted is sent only what it has [`Credit`] for.
+    pub fn set_access(&mut self, access: ReadAccess) {
+        self.credit = (access != ReadAccess::Full).then(|| self.credit.take().unwrap_or_default());
     }
 
     pub fn allow_for_our_lag(&mut self, lag: Duration) {
@@ -192,6 +202,7 @@ impl Session {
     /// Call it for each of the session's packets, before it is read.
     pub fn count_received(&mut self, packet_bytes: usize) {
         self.inbox.received_bytes += (packet_bytes + OVERHEAD_BYTES) as u64;
+        self.credit.iter_mut().for_each(|credit| credit.earn(packet_bytes + OVERHEAD_BYTES));
     }
 
     /// In bytes a second.
@@ -371,19 +382,34 @@ impl Session {
         if takes_turns { self.liveness.probe_at().max(uplink.free_at()) } else { self.liveness.probe_at() }
     }
 
+    /// Whatever goes to an untrusted key takes its turn on the uplink, so that those cannot crowd out the members.
+    fn allowed_at(&self, uplink: &Pacer) -> Time {
+        match &self.credit {
+            Some(credit) if credit.is_spent() => Time::NEVER,
+            Some(_) => uplink.free_at(),
+            None => Time::default(),
+        }
+    }
+
     /// When [`Self::next_packet`] has one.
     pub fn packet_at(&self, uplink: &Pacer) -> Time {
-        self.data_at(uplink).min(self.probe_at(uplink)).min(self.inbox.ack_at()).min(self.guard.parity_at())
+        let due_at =
+            self.data_at(uplink).min(self.probe_at(uplink)).min(self.inbox.ack_at()).min(self.guard.parity_at());
+        due_at.max(self.allowed_at(uplink))
     }
 
     /// Data waits for this session's pace and for the `uplink` that all sessions with other sites share. Probes,
     /// acknowledgements and parities wait for neither, unless the uplink is very thin.
     pub fn next_packet(&mut self, now: Time, uplink: &mut Pacer, traffic: &mut Traffic) -> Option<Vec<u8>> {
+        if now < self.allowed_at(uplink) {
+            return None;
+        }
         let unmetered = &mut Traffic::default();
         let traffic = if self.local { unmetered } else { traffic };
         let packet = self.next_parity(now, traffic).or_else(|| self.next_segment(now, uplink, traffic))?;
         let cost = packet.len() + OVERHEAD_BYTES;
         self.sent_bytes += cost as u64;
+        self.credit.iter_mut().for_each(|credit| credit.spend(cost));
         self.congestion.pacer.charge(now, cost, self.congestion.turn);
         if !self.local {
             uplink.charge(now, cost, self.congestion.turn);
@@ -445,6 +471,7 @@ impl Session {
                 packet_bytes = packet.len() + even_share(waiting as usize, packet_bytes.saturating_sub(packet.len()));
             }
             let carried = self.outbox.fill(now, channel, &mut packet, packet_bytes, repeated);
+            self.credit.iter_mut().for_each(|credit| credit.discount(carried.end - carried.start));
             traffic.resent += carried.end.min(fresh) - carried.start;
             traffic.redundant += repeated;
             let covered = if is_hurried { carried } else { fresh..carried.end };

@@ -1,7 +1,7 @@
 //! What an editor must do to show another copy of its document.
 
 use crate::span_map::SpanMap;
-use crate::{Document, Span, Splice, Version, utf8};
+use crate::{Document, Id, Span, Splice, utf8};
 
 /// Characters that are visible, and side by side, in both copies.
 #[derive(Clone, Copy)]
@@ -40,13 +40,13 @@ impl Document {
         splices
     }
 
-    /// The stretches of live text among `ids` of which `other` has not even a marker, in order.
-    pub fn missing_from(&self, other: &Document, ids: &Version) -> Vec<(Span, String)> {
+    /// The stretches of live text that `counts`, and of which `other` has not even a marker, in order.
+    pub fn missing_from(&self, other: &Document, counts: impl Fn(Id) -> bool) -> Vec<(Span, String)> {
         let mut missing: Vec<(Span, String)> = Vec::new();
         let spans = self.live_spans().into_iter();
         let characters = spans.flat_map(|span| (0..span.len).map(move |offset| span.start.plus(offset)));
         for (id, character) in characters.zip(self.text().chars()) {
-            if ids.contains(id) && other.position_of(id).is_none() {
+            if counts(id) && other.position_of(id).is_none() {
                 match missing.last_mut().filter(|(span, _)| span.end() == id) {
                     Some((span, text)) => {
                         span.len += 1;

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 /// How long a neighbour that is in contact may take to send a good copy.
 const TIME_TO_REPAIR: Duration = Duration::from_secs(10);
+/// Well within what one edit may insert, and one request carry.
+const PIECE_BYTES: usize = 1 << 20;
 
 #[derive(Args)]
 pub struct Losses {
@@ -68,12 +70,20 @@ pub async fn give_up(peer: &Client, GiveUp { docs, wait }: GiveUp) -> Result<()>
         let is_it = |loss: &Loss| loss.kind == LossKind::GivenUp && loss.doc.as_ref() == Some(&doc);
         let Loss { number, text, .. } = losses.into_iter().rfind(is_it).context("its text was dismissed meanwhile")?;
         let kept = count(text.chars().count(), "character");
-        let saved =
-            peer.post::<Saved>(&format!("{path}/append"), &Append { id: format!("give-up-{number}"), text }).await;
-        saved.with_context(|| format!("{doc} is empty now, and `driftline losses` has its text"))?;
+        for (part, text) in pieces(&text).enumerate() {
+            let append = Append { id: format!("give-up-{number}-{part}"), text: text.into() };
+            let saved = peer.post::<Saved>(&format!("{path}/append"), &append).await;
+            saved.with_context(|| format!("{doc} lacks some or all of its text now, and `driftline losses` has it"))?;
+        }
         say(harmless(&format!("{doc} begins anew, with the {kept} that could be read here.")))?;
     }
     Ok(())
+}
+
+/// At least one, since it takes an edit for other peers to know of a document.
+fn pieces(text: &str) -> impl Iterator<Item = &str> {
+    let start = |piece: usize| text.floor_char_boundary(piece * PIECE_BYTES);
+    (0..=text.len() / PIECE_BYTES).map(move |piece| &text[start(piece)..start(piece + 1)])
 }
 
 /// Makes way for a new text, if the document is damaged here and no peer at all has a good copy.

@@ -84,3 +84,18 @@ async fn a_document_is_given_up_only_while_it_is_damaged() {
     assert!(ada.read("log").await.unwrap().text.ends_with("Anew."));
     ada.refuses("give-up log", "not damaged");
 }
+
+#[tokio::test]
+async fn a_document_that_is_too_long_for_one_edit_begins_anew_with_all_that_can_be_read() {
+    let [mut ada] = fleet(["ada"], "Day 1. ").await;
+    ada.append("2", "Man overboard. ").await.unwrap();
+    destroy(&mut ada, "Man overboard");
+    ada.start().await;
+    ada.says("restore-council --reason damage --yes");
+    let readings = "-41 °C\n".repeat(600_000);
+    for id in ["3", "4"] {
+        until("it takes edits", async || ada.append(id, &readings).await.ok()).await;
+    }
+    assert!(ada.says("give-up log").contains("begins anew"));
+    assert!(ada.read("log").await.unwrap().text.ends_with(&readings.repeat(2)));
+}

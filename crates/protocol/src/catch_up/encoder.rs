@@ -115,6 +115,14 @@ impl Encoder {
         self.deltas.iter().any(|delta| delta.done.is_none())
     }
 
+    /// Drops all that was made of this document.
+    pub(super) fn forget(&mut self, env: &mut Env, doc: DocId) {
+        self.images.retain(|&(of, ..), _| of != doc);
+        self.deltas.retain(|delta| delta.asked.0 != doc);
+        // Feeds may be waiting for one of those jobs to end.
+        env.effects.raise(DocEvent::DeltaReady);
+    }
+
     pub(super) fn review(&mut self, env: &mut Env) {
         for delta in self.deltas.iter_mut().filter(|delta| delta.done.is_none() && delta.bytes.is_done()) {
             delta.done = Some(env.now);

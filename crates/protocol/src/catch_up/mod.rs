@@ -20,6 +20,7 @@ pub use install::{Installed, Installing, Unfit, install_base};
 pub use net_change::{Form, NetChange, Priority, Recipient};
 pub use resume::Fingerprint;
 
+use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use encoder::Encoder;
@@ -43,6 +44,12 @@ impl NetChanges {
             interrupted: InterruptedBases::default(),
             partial: PartialBases::load(env),
         }
+    }
+
+    /// The ledger has given this document up `at` that index. No net change that was made before may bring it back.
+    pub fn note_given_up(&mut self, env: &mut Env, doc: DocId, at: Index) {
+        self.encoder.forget(env, doc);
+        self.interrupted.note_given_up(at);
     }
 
     /// Once a poll: tells the links of the jobs that are done, and forgets what nobody can need any longer.

@@ -163,7 +163,7 @@ impl InterruptedBases {
     }
 
     /// The ledger has given a document up `at` this index.
-    pub fn note_given_up(&mut self, at: Index) {
+    pub(super) fn note_given_up(&mut self, at: Index) {
         self.given_up_at = at;
     }
 

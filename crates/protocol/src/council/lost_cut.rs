@@ -1,7 +1,8 @@
 //! Finding out that no disk holds the newest cut, as when a majority of the voters have lost theirs.
 //!
 //! A member is **starved** if it lacks the cut and its links have long had nothing to carry. It says so to the voters.
-//! Once every peer that could ever come back has said it, they all have the same, and waiting longer brings nothing.
+//! Once every peer that could ever come back is in contact and says it, they all have the same, and waiting longer brings
+//! nothing. The word of one that is away does not count: it may have met a holder since.
 //! This goes by time, which is safe: if a write-off comes too soon, the text that it gave up is still reported.
 
 use super::message::Message;
@@ -97,6 +98,6 @@ impl LostCut {
         let since_held = turn.ledger.history().iter().rev().take_while(|epoch| epoch.index > self.held);
         let given_up = Vec::from_iter(since_held.filter(|it| it.event == EpochKind::Restored).flat_map(|it| &it.peers));
         let mut awaited = turn.ledger.roster().iter().filter(|peer| !peer.standing.is_final() && peer.id != turn.me);
-        awaited.all(|peer| self.starved.contains_key(&peer.id) || given_up.contains(&&peer.id))
+        awaited.all(|peer| turn.cx.contact.contains(peer.id) || given_up.contains(&&peer.id))
     }
 }

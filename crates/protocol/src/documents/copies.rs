@@ -2,6 +2,7 @@
 
 use super::catalog::Condition;
 use super::state::{Documents, Visible};
+use super::stranded::Fidelity;
 use super::view::View;
 use super::{journal, preview, stranded};
 use crate::change::{DocId, Index};
@@ -36,6 +37,34 @@ impl Documents {
             None => self.load_base(env, doc)?,
         };
         Some(self.with_journal(env, doc, base))
+    }
+
+    /// Copies that together have all the text that can be read here, shown or not. The one that its user sees is first.
+    pub fn all_copies(&mut self, env: &mut Env, doc: DocId) -> Vec<Document> {
+        let fleets = self.fleet_copy(env, doc).unwrap_or_else(|| {
+            let mut copy = self.load_base_as_it_is(env, doc).unwrap_or_default();
+            copy.patch_in(journal::changes(&mut env.store, doc).iter().flat_map(|it| &it.edits), &Document::new());
+            copy
+        });
+        let mut copies = vec![fleets];
+        let mut hidden = Vec::new();
+        if let Some(preview) = self.previews.get(doc) {
+            journal::for_each(&mut env.store, doc, |span| preview.hidden.touches(span), |change| hidden.push(change));
+        }
+        let mut left_out = Vec::new();
+        if let Some(it) = self.stranded.get(doc) {
+            if it.provenance.fidelity != Fidelity::Missing {
+                copies.insert(usize::from(!self.shows_old_copy(doc)), stranded::old_copy(&mut env.store, doc));
+            }
+            left_out = stranded::changes(&mut env.store, doc);
+            left_out.retain(|change| !it.shows(change.span()));
+        }
+        for changes in [hidden, left_out].iter().filter(|changes| !changes.is_empty()) {
+            let mut copy = Document::new();
+            copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
+            copies.push(copy);
+        }
+        copies
     }
 
     /// The base, with the journal's changes up to `at`.

@@ -75,7 +75,7 @@ impl Replica {
     fn read_give_ups(&mut self, env: &mut Env, ledger: &Ledger) {
         for (index, claim) in ledger.claims_after(self.documents.progress.read()) {
             let Some(doc) = claim.given_up.map(|name| self.documents.catalog.intern(env, &name)) else { continue };
-            self.net_changes.interrupted.note_given_up(index);
+            self.net_changes.note_given_up(env, doc, index);
             // Only a peer that has lost its place in the ledger can have a later base.
             if self.documents.catalog[doc].base.at < index {
                 repair::give_up(env, &mut self.documents, &mut self.reports, doc);

@@ -5,23 +5,21 @@
 //! that document which it holds to have done nothing, and gets the text that it had as a report. As with any claim, no
 //! change passes and no vote counts between peers until both have read it.
 
-use super::salvage::readable_text;
+use super::salvage::readable_copy;
 use crate::api::{Lost, Observation};
 use crate::change::{Change, DocId, Index};
 use crate::documents::journal::{self, Journal};
 use crate::documents::{BaseInfo, Documents, Fetch};
 use crate::env::{DocEvent, Env};
 use crate::recovery::erase;
-use crate::reports::Reports;
+use crate::reports::{Losses, Reports};
 use driftline_text::Version;
 
 /// Leaves the document empty and sound. It must come before anything else in a reading of the ledger acts on it.
 pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, doc: DocId) {
     if documents.catalog[doc].exists() {
         env.counts.bump("document given up");
-        let copy = documents.visible_copy(env, doc);
-        let text = copy.map_or_else(|| readable_text(&mut env.store, doc, Vec::new()), |copy| copy.text());
-        reports.losses.report(env, Some(documents.name(doc)), Lost::GivenUp(text));
+        report_texts(env, documents, &mut reports.losses, doc);
     }
     // The cut's ids stay held, so no audit would find those edits gone. But a peer that has lost its place in the
     // ledger may be reading this again, and have receipts for the new text.
@@ -43,4 +41,18 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
     documents.rebuild_view(env, doc);
     env.effects.observe(|| Observation::Withdrawn { doc: documents.name(doc).clone(), ids });
     env.effects.raise(DocEvent::Retracted);
+}
+
+/// Reports the text that its user saw, and each other that has something more: this peer may be the last that carries an edit.
+fn report_texts(env: &mut Env, documents: &mut Documents, losses: &mut Losses, doc: DocId) {
+    let seen = documents.visible_copy(env, doc).unwrap_or_else(|| readable_copy(&mut env.store, doc, Vec::new()));
+    let (name, text) = (documents.name(doc).clone(), seen.text());
+    losses.report(env, Some(&name), Lost::GivenUp(text.clone()));
+    // Whole copies may also differ by a delete. What is left of a damaged one lacks text anyway.
+    let is_whole = documents.is_whole(doc);
+    for copy in documents.all_copies(env, doc).into_iter().filter(|copy| copy.text() != text) {
+        if is_whole || !copy.missing_from(&seen, |_| true).is_empty() {
+            losses.report(env, Some(&name), Lost::Text(copy.text()));
+        }
+    }
 }

@@ -78,12 +78,16 @@ pub(super) fn read_journal(store: &mut Store, doc: DocId) -> Vec<Result<Change, 
 
 /// All the text that can be read of a document, with `more` changes. It need not be in the catalog.
 pub fn readable_text(store: &mut Store, doc: DocId, more: Vec<Change>) -> String {
+    readable_copy(store, doc, more).text()
+}
+
+pub(super) fn readable_copy(store: &mut Store, doc: DocId, more: Vec<Change>) -> Document {
     let base = store.try_read(Kind::Base.slot(doc.0)).ok().flatten();
     let mut copy = base.and_then(|bytes| Document::from_own_snapshot(bytes).ok()).unwrap_or_default();
     let kept = read_journal(store, doc).into_iter().chain(store.load_each(Kind::Stranded.slot(doc.0)));
     let changes = in_causal_order(kept.flatten().chain(more).collect());
     copy.patch_in(changes.iter().flat_map(|change| &change.edits), &Document::new());
-    copy.text()
+    copy
 }
 
 /// Every change that can be read from a store which no peer is using, leaving out those that are compacted into bases. Each

@@ -40,7 +40,7 @@ pub fn keep_as_it_is(
     checkpoint: &Checkpoint,
 ) -> Installed {
     // A stranded change may have been issued again, and cut, on disks that are gone.
-    if let Some(copy) = documents.shows_old_copy(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
+    if let Some(copy) = documents.stranded.contains(doc).then(|| documents.fleet_copy(env, doc)).flatten() {
         reports.losses.compare_across_write_offs(env, documents, doc, &copy, checkpoint.index);
     }
     let installed = make_preview_the_base(env, documents, reports, doc, checkpoint);

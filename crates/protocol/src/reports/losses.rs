@@ -98,13 +98,12 @@ impl Losses {
         if passed.is_empty() || !documents.catalog[doc].exists() {
             return;
         }
-        let mut ids: Version = passed.iter().flat_map(|write_off| write_off.ids.spans()).collect();
-        let mut text = String::new();
-        let old_copy = documents.shows_old_copy(doc).then(|| documents.visible_copy(env, doc)).flatten();
-        for copy in documents.fleet_copy(env, doc).into_iter().chain(old_copy) {
-            let missing = copy.missing_from(newer, &ids);
-            text.extend(missing.iter().map(|(_, text)| text.as_str()));
-            ids = ids.without(&missing.iter().map(|&(span, _)| span).collect());
+        let ids: Version = passed.iter().flat_map(|write_off| write_off.ids.spans()).collect();
+        let (copies, mut text) = (documents.all_copies(env, doc), String::new());
+        for (number, copy) in copies.iter().enumerate() {
+            let is_new = |id| copies[..number].iter().all(|earlier| earlier.stretches_of(Span::from(id)).is_empty());
+            let missing = copy.missing_from(newer, |id| ids.contains(id) && is_new(id));
+            text.extend(missing.into_iter().map(|(_, text)| text));
         }
         self.report_written_off(env, documents.name(doc), text);
     }

@@ -126,3 +126,35 @@ fn a_ship_that_can_never_return_gets_the_text_that_was_written_off_as_one_report
         fleet.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_cut_is_not_given_up_on_the_old_word_of_a_member_that_has_got_it_since() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    fleet.agree(base, Order::RestoreCouncil);
+    fleet.settle();
+    fleet.isolate(&[camp, ship]);
+    fleet.start(ship);
+    assert!(fleet.run_until(|fleet| fleet.text(camp).contains("40 kn")));
+    fleet.agree(base, Order::Retire(vec![ship]));
+    fleet.settle();
+    assert_eq!(write_offs(&mut fleet, base), Some(0));
+
+    fleet.heal();
+    fleet.settle();
+    assert!(fleet.text(base).contains("40 kn"));
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn text_that_a_damaged_ship_cannot_show_is_reported_when_it_is_written_off() {
+    let (mut fleet, [base, camp, ship]) = fleet_whose_cut_is_at_sea();
+    for _ in 0..2 {
+        fleet.agree(camp, Order::RestoreCouncil);
+        fleet.settle();
+    }
+    fleet.flip_a_bit(ship, "wind");
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!([base, ship].map(|peer| fleet.text(peer)), ["wind"; 2]);
+    assert!(fleet.losses(ship).iter().any(|loss| loss.what == Lost::Text(readings())));
+}

@@ -10,6 +10,7 @@ mod dates;
 mod elections;
 mod figures;
 mod fuzzer;
+mod giving_up;
 mod limits;
 mod lost_council;
 mod lost_cut;

@@ -1,0 +1,89 @@
+//! Stories of a document that is given up: nothing of it comes back, and nothing goes without a report.
+
+use crate::damage::{MATE, MOMENT, SHIP, SHORE, at_sea, come_home};
+use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::host::Order;
+use std::time::Duration;
+
+fn jobs(fleet: &mut Fleet) -> u64 {
+    fleet.counts().get("delta coded as a job").copied().unwrap_or_default()
+}
+
+fn call_only(fleet: &mut Fleet, ship: usize, other: usize) {
+    fleet.isolate(&[ship]);
+    fleet.connect(&[ship, other]);
+    fleet.start(ship);
+}
+
+/// If `is_cut_short`, the ship is shut while the base still codes the old log for it.
+fn give_up_a_large_log(is_cut_short: bool) {
+    let [base, ship, hut] = [0, 1, 2];
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 1, 2], "") });
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.stop(ship);
+    fleet.append(base, &format!("The south route is safe.{}", "x".repeat(300_000)));
+    fleet.splice(base, 24..300_024, "");
+    fleet.settle();
+    if is_cut_short {
+        let before = jobs(&mut fleet);
+        call_only(&mut fleet, ship, base);
+        fleet.run_to_the_moment(|fleet| jobs(fleet) > before);
+        fleet.crash(ship, Crash::Kill);
+        fleet.hint_reset(base, ship);
+        fleet.run_for(Duration::from_secs(30));
+    }
+    fleet.agree(base, Order::GiveUp(Fleet::LOG.into()));
+    let reading = |at: u32| format!("{:08x}", (at ^ 1 << 20).wrapping_mul(2_654_435_761).rotate_left(at % 29));
+    fleet.append(base, &String::from_iter((0..500_000).map(reading)));
+    fleet.settle();
+
+    // The ship reads of that in a moment's contact with the hut, and then has a moment with the base.
+    call_only(&mut fleet, ship, hut);
+    fleet.run_to_the_moment(|fleet| !fleet.losses(ship).is_empty());
+    call_only(&mut fleet, ship, base);
+    fleet.run_to_the_moment(|fleet| !fleet.text(ship).is_empty());
+    fleet.isolate(&[ship]);
+    fleet.settle();
+    let came_back = fleet.text(ship).contains("south");
+    fleet.splice(ship, 19..19, "NOT ");
+    fleet.heal();
+    assert!(fleet.run_until(Fleet::is_at_rest));
+
+    let is_kept = fleet.text(base).contains("NOT ")
+        || format!("{:?}{:?}", fleet.reports(ship), fleet.losses(ship)).contains("NOT ");
+    assert!(
+        is_kept && !came_back,
+        "the old text came back: {came_back}; the saved edit is kept or reported: {is_kept}"
+    );
+}
+
+#[test]
+fn a_delta_that_was_coded_before_a_give_up_does_not_bring_the_old_text_back() {
+    give_up_a_large_log(true);
+}
+
+#[test]
+fn a_ship_that_asked_for_no_delta_before_a_give_up_gets_the_new_text() {
+    give_up_a_large_log(false);
+}
+
+#[test]
+fn edits_that_a_shipmate_only_carries_are_reported_when_their_document_is_given_up() {
+    let mut fleet = at_sea("Day 1.");
+    fleet.agree(SHORE[0], Order::Retire(vec![SHIP]));
+    fleet.agree(SHORE[0], Order::Remove(vec![MATE]));
+    fleet.append(SHIP, "Soundings.");
+    fleet.run_for(MOMENT);
+    fleet.stop(SHIP);
+    fleet.append(SHORE[0], "Day 2.");
+    fleet.run_for(Duration::from_secs(49 * 3600));
+    SHORE.into_iter().for_each(|peer| fleet.flip_a_bit(peer, "Day 2"));
+    SHORE.into_iter().for_each(|peer| fleet.start(peer));
+    come_home(&mut fleet, MATE);
+    assert_eq!(fleet.text(MATE), "Day 1.");
+
+    fleet.agree(SHORE[0], Order::GiveUp(Fleet::LOG.into()));
+    fleet.settle();
+    assert!(format!("{:?}", fleet.losses(MATE)).contains("Soundings."));
+}

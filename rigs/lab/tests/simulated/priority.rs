@@ -28,7 +28,7 @@ fn import(fleet: &mut Fleet, peer: usize, documents: usize, bytes: usize) {
         fleet.create(peer, &doc);
         let empty = fleet.read(peer, &doc).unwrap();
         fleet.append_to(peer, &empty, &text);
-        // As long as the two syncs take. An import waits for each answer.
+        // The pace of an import, which waits for each answer.
         fleet.run_for(Duration::from_millis(4));
     }
 }

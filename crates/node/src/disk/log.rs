@@ -62,9 +62,8 @@ impl Log {
         self.copy.sync_data().map_err(failure)
     }
 
-    /// Syncs the copy, and compares so many more of its bytes with the log's, on the disk itself. False if they differ.
+    /// Compares so many more of the copy's bytes with the log's, on the disk itself. False if they differ.
     pub fn scrub(&mut self, bytes: usize) -> Result<bool, DiskError> {
-        self.sync_copy()?;
         let start = if self.scrubbed < self.copy_len { self.scrubbed } else { 0 };
         self.scrubbed = self.copy_len.min(start + bytes as u64);
         let [log, copy] = [&self.file, &self.copy].map(|file| {

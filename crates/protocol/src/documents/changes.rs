@@ -84,7 +84,6 @@ impl Documents {
         self.catalog.note_edited(env, doc, env.wall);
         self.announce(env, doc, splices, Some(ids), edit_id);
         self.streams.advance(fate, ids, env.now);
-        env.store.note_irreplaceable();
         let revision = self.catalog[doc].revision;
         if stranded {
             return Ok(Authored { revision, ids, dead: Some(change) });

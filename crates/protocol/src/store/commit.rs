@@ -1,13 +1,12 @@
 //! Commits and flushes.
 //!
-//! A commit is one append to the log and one sync. Once a few megabytes have gathered, a flush moves them to the blobs,
-//! so that neither the log nor the memory grows without bound. Usually nobody waits for that: later commits go to the
-//! other log meanwhile.
+//! A commit is one synced append to the log, and another to its copy. Once a few megabytes have gathered, a flush moves
+//! them to the blobs, so that neither the log nor the memory grows without bound. Usually nobody waits for that: later
+//! commits go to the other log meanwhile.
 
 use super::contents::HEAD;
 use super::disk::DiskError;
 use super::layers::Settle;
-use super::log::Durability;
 use super::{Flush, Store};
 
 impl Store {
@@ -22,9 +21,7 @@ impl Store {
     }
 
     fn sync_frame(&mut self) -> Result<(), DiskError> {
-        let is_only_copy = std::mem::take(&mut self.is_irreplaceable) && self.is_cut_off;
-        self.wal
-            .sync_frame(&mut *self.contents.disk, if is_only_copy { Durability::LogAndCopy } else { Durability::Log })
+        self.wal.sync_frame(&mut *self.contents.disk)
     }
 
     /// The blobs hold this commit, so it needs no frame.
@@ -38,7 +35,7 @@ impl Store {
             self.wal.empty_log(&mut *self.contents.disk, log)?;
         }
         self.wal.frame.clear();
-        (self.flush, self.is_irreplaceable) = (Flush::WhenDue, false);
+        self.flush = Flush::WhenDue;
         Ok(())
     }
 
@@ -50,9 +47,6 @@ impl Store {
         if !self.is_flush_due() {
             return Ok(());
         }
-        // Damage to the last frame would look like a torn write. An empty frame after it says that it was synced, which
-        // frames in the other log cannot do.
-        self.sync_frame()?;
         self.contents.disk.sync_blobs()?;
         if !matches!(self.contents.try_read(HEAD), Ok(Some(_))) {
             // No layer can be read without a head, so the other log must stay until there is a new one.

@@ -54,7 +54,7 @@ pub trait Disk: Send {
     /// Like `read_log`, for its copy.
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError>;
 
-    /// Adds to the copy what the log has just synced. A power cut may lose this.
+    /// Adds to the copy what the log has just synced. Until its next sync, a crash may lose or tear this.
     fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 
     /// Waits until all of the copy is durable.

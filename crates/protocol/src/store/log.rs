@@ -1,7 +1,8 @@
 //! The write-ahead log. Each commit is one checksummed frame, so a crash leaves all of it or none.
 //!
 //! Once a frame is synced it is added to the log's **copy**, at the same offset, where it stands in for the original if
-//! that is damaged. Nobody waits for the copy to be synced, so it costs the disk little, and may be behind after a power cut.
+//! that is damaged. A commit waits for both. They are written in turn, because a power cut may spoil the whole sector that
+//! is being written, and with it earlier frames.
 //!
 //! A torn tail never was confirmed, and may be dropped. Two things tell it from damage to frames that were: the length of
 //! the copy, and that each frame says how much of the log had been synced before it was written. Why the two must not be confused
@@ -28,13 +29,6 @@ pub enum Write {
     AppendPacked,
 }
 
-/// Whether a commit waits for the log's copy too.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Durability {
-    Log,
-    LogAndCopy,
-}
-
 /// The writing end of the two logs.
 pub struct Wal {
     /// Rises with each flush, and marks every frame.
@@ -53,17 +47,14 @@ impl Wal {
     }
 
     /// Appends the frame, and returns once it is durable.
-    pub fn sync_frame(&mut self, disk: &mut dyn Disk, durability: Durability) -> Result<(), DiskError> {
+    pub fn sync_frame(&mut self, disk: &mut dyn Disk) -> Result<(), DiskError> {
         let (start, frame) = (self.bytes, self.frame.finish(self.generation, self.synced_bytes));
         disk.append_log(frame)?;
         self.bytes += frame.len() as u64;
         if Rule::SyncFirst.holds() {
             disk.sync_log()?;
             self.synced_bytes = self.bytes;
-            let mut copied = disk.append_log_copy(frame);
-            if durability == Durability::LogAndCopy {
-                copied = copied.and_then(|()| disk.sync_log_copy());
-            }
+            let copied = disk.append_log_copy(frame).and_then(|()| disk.sync_log_copy());
             // If the copy fails, the caller is told that the commit failed, so it must not turn up after a restart.
             copied.inspect_err(|_| drop(disk.truncate_log(start)))?;
         }
@@ -128,6 +119,17 @@ pub enum Replayed<'a> {
 }
 
 impl LogFiles {
+    /// If the two begin with frames of different generations, the disk has lost a write, or one file has been put back
+    /// from a backup. The older then counts for nothing.
+    pub fn new(mut log: Vec<u8>, mut copy: Vec<u8>) -> LogFiles {
+        match [&log, &copy].map(|file| header(file).map(|header| field(header, 0))) {
+            [Some(of_log), Some(of_copy)] if of_log < of_copy => log.clear(),
+            [Some(of_log), Some(of_copy)] if of_log > of_copy => copy.clear(),
+            _ => {}
+        }
+        LogFiles { log, copy }
+    }
+
     /// Of its frames, if it has any.
     pub fn generation(&self) -> Option<u32> {
         // Only the copy is searched. The log may end in a torn frame, whose text could be made to look like a header.

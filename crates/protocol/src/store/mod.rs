@@ -62,11 +62,8 @@ pub struct Store {
     wal: Wal,
     flush: Flush,
     flush_at_bytes: u64,
-    is_irreplaceable: bool,
     /// Someone is typing here, and would notice a flush. It waits for a pause, until twice as much has gathered.
     pub is_typed_on: bool,
-    /// No neighbour can be reached, so what is saved now will be on this disk alone for some time.
-    pub is_cut_off: bool,
     scrub: Scrub,
     loss: Option<StoreLoss>,
     orphans: Vec<Result<Orphan, Damaged>>,
@@ -81,9 +78,7 @@ impl Store {
             wal,
             flush: if needs_flush { Flush::Now } else { Flush::WhenDue },
             flush_at_bytes: Thresholds::USUAL.flush_bytes,
-            is_irreplaceable: false,
             is_typed_on: false,
-            is_cut_off: false,
             scrub: Scrub::default(),
             loss,
             orphans,
@@ -169,11 +164,6 @@ impl Store {
     /// Like `want_flush`, and leaves nothing on the disk of what has been replaced or deleted.
     pub(crate) fn want_thorough_flush(&mut self) {
         self.flush = Flush::Thorough;
-    }
-
-    /// The next commit holds something that no other peer has yet. If none can be reached, it waits for the log's copy too.
-    pub(crate) fn note_irreplaceable(&mut self) {
-        self.is_irreplaceable = true;
     }
 
     /// Reads a little cold data in search of damage, if that is due.

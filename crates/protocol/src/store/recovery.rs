@@ -54,6 +54,7 @@ impl Recovered {
         }
         // After a kill, the log can hold a frame that was written but never synced, and it is about to be believed.
         recovery.contents.disk.sync_log()?;
+        recovery.contents.disk.sync_log_copy()?;
         recovery.wal.synced_bytes = recovery.wal.bytes;
         Ok(recovery)
     }
@@ -139,6 +140,6 @@ impl Recovered {
 
     fn read_log(&mut self, log: usize) -> Result<LogFiles, DiskError> {
         self.contents.disk.choose_log(log);
-        Ok(LogFiles { log: self.contents.disk.read_log()?, copy: self.contents.disk.read_log_copy()? })
+        Ok(LogFiles::new(self.contents.disk.read_log()?, self.contents.disk.read_log_copy()?))
     }
 }

@@ -72,8 +72,7 @@ impl Fleet {
     /// Harms the disk in each of these places at once. If a log or a name is hit, the peer crashes too: only a start reads
     /// those, and what it wrote until then would be spoilt unknown to the checker.
     ///
-    /// Says whether it did. It leaves the last commit of a log alone, which nothing could tell from a write that was torn.
-    /// Nor does it take every last blob, which would be an empty disk.
+    /// Says whether it did. It does not take every last blob, which would be an empty disk.
     pub fn damage(&mut self, peer: usize, harm: Harm, places: &[Region]) -> bool {
         let disk = &mut self.machines[peer].host.disk.clone();
         let spoil =
@@ -87,9 +86,6 @@ impl Fleet {
             return false;
         }
         let after = Survey::of(&trial);
-        if after.logs != before.logs && (!after.has_loss || before.has_loss) {
-            return false;
-        }
         if after.logs != before.logs || after.names < before.names {
             self.crash(peer, Crash::PowerLoss);
         }
@@ -131,6 +127,15 @@ impl Fleet {
             record.runs_on_damaged(&if after.has_loss { after.named } else { Version::default() });
         }
         true
+    }
+
+    /// Harms a log or its copy, whatever the peer is doing. It runs on, and the checker excuses nothing.
+    pub fn damage_one_log_file(&mut self, peer: usize, harm: Harm) -> bool {
+        let is_done = self.machines[peer].host.disk.damage_one_log_file(harm, &mut self.rng);
+        if is_done {
+            self.say(format_args!("{peer}'s log or its copy is damaged: {harm:?}"));
+        }
+        is_done
     }
 
     /// Before a start: what a hole has spoilt beyond what showed at once, since its peer ran on.
@@ -198,7 +203,7 @@ impl Fleet {
     /// Kills the peer, and spoils the commit in its log that has this text.
     ///
     /// # Panics
-    /// If there is none, or if it is the last.
+    /// If there is none.
     pub fn lose_a_commit(&mut self, peer: usize, text: &str) {
         self.crash(peer, Crash::Kill);
         assert!(self.damage(peer, Harm::FlipBit, &[Region::Text(text.as_bytes())]), "{text:?} is not in the log");

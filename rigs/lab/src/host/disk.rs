@@ -2,7 +2,7 @@
 
 use super::blob_pool::BlobPool;
 use crate::heap::uncharged;
-use driftline_protocol::store::{Blob, Disk, DiskError, MemoryDisk};
+use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth, MemoryDisk};
 use std::sync::Arc;
 
 /// Copies all that passes, as a real disk does. So what the peer allocates the peer frees, and likewise the disk.
@@ -68,6 +68,10 @@ impl Disk for UncountedDisk {
 
     fn sync_blobs(&mut self) -> Result<(), DiskError> {
         uncharged(|| self.0.sync_blobs())
+    }
+
+    fn scrub(&mut self, bytes: usize) -> Result<LogHealth, DiskError> {
+        self.0.scrub(bytes)
     }
 
     fn used_bytes(&self) -> u64 {

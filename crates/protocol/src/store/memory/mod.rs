@@ -1,11 +1,13 @@
 //! A disk in memory that fails the way real ones do, for the simulator.
 
 mod damage;
+mod scar;
 
 pub use damage::{Harm, Region};
 
-use super::disk::{Blob, Disk, DiskError};
+use super::disk::{Blob, Disk, DiskError, LogHealth};
 use rand::Rng;
+use scar::{SECTOR_BYTES, Scar};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -36,9 +38,19 @@ struct DiskState {
 struct LogFile {
     bytes: Vec<u8>,
     synced: usize,
-    /// The copy is so many of the same bytes. Damage to one file alone loses nothing, so it is not modelled.
+    /// The copy is so many of the same bytes.
     copied: usize,
     copy_synced: usize,
+    /// Damage that only one of the two files has.
+    scar: Option<Scar>,
+}
+
+impl LogFile {
+    fn read(&self, is_copy: bool) -> Vec<u8> {
+        let mut bytes = self.bytes[..if is_copy { self.copied } else { self.bytes.len() }].to_vec();
+        self.scar.iter().filter(|scar| scar.is_in_copy == is_copy).for_each(|scar| scar.spoil(&mut bytes));
+        bytes
+    }
 }
 
 /// What a write does to the space in use. Only one that grows it fails on a full disk.
@@ -100,13 +112,19 @@ impl MemoryDisk {
         self.state().lose_power();
     }
 
-    /// Unsynced writes survive in part: cut short, and perhaps with a hole.
+    /// Unsynced writes survive in part: cut short, and perhaps with a hole. The sector that was being written may be
+    /// left blank, with the earlier commits in it.
     pub fn tear(&self, rng: &mut impl Rng) {
         let state = &mut *self.state();
         if !state.undo.0.is_empty() && rng.random() {
             state.lose_blobs();
         }
-        let LogFile { bytes, synced, .. } = state.log();
+        let LogFile { bytes, synced, copied, copy_synced, scar } = state.log();
+        let is_in_copy = *copy_synced < *copied;
+        if scar.is_none() && (is_in_copy || *synced < bytes.len()) && rng.random_ratio(1, 3) {
+            let start = if is_in_copy { *copy_synced } else { *synced } / SECTOR_BYTES * SECTOR_BYTES;
+            *scar = Some(Scar { is_in_copy, bytes: start..start + SECTOR_BYTES, flipped: None });
+        }
         let end = rng.random_range(*synced..=bytes.len());
         bytes.truncate(end);
         if rng.random() {
@@ -164,7 +182,7 @@ impl Disk for MemoryDisk {
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.state().log().bytes.clone())
+        Ok(self.state().log().read(false))
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -184,9 +202,7 @@ impl Disk for MemoryDisk {
     }
 
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        let mut state = self.state();
-        let log = state.log();
-        Ok(log.bytes[..log.copied].to_vec())
+        Ok(self.state().log().read(true))
     }
 
     fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -208,6 +224,7 @@ impl Disk for MemoryDisk {
         log.bytes.shrink_to_fit();
         (log.synced, log.copied) = (log.bytes.len(), log.copied.min(log.bytes.len()));
         log.copy_synced = log.copied;
+        log.scar = log.scar.take().and_then(|scar| scar.before(log.synced));
         Ok(())
     }
 
@@ -241,6 +258,10 @@ impl Disk for MemoryDisk {
         let mut state = self.for_writing(Space::Stays)?;
         state.syncs += u64::from(!std::mem::take(&mut state.undo).0.is_empty());
         Ok(())
+    }
+
+    fn scrub(&mut self, _bytes: usize) -> Result<LogHealth, DiskError> {
+        Ok(if self.state().log().scar.is_some() { LogHealth::Damaged } else { LogHealth::Sound })
     }
 
     fn used_bytes(&self) -> u64 {

@@ -68,15 +68,30 @@ fn a_lost_commit_is_named_until_the_next_and_later_writes_are_handed_over() {
 }
 
 #[test]
-fn a_peer_that_is_cut_off_waits_for_the_copy_of_its_own_edit() {
+fn a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit() {
+    for seed in 0..50 {
+        let disk = logged();
+        disk.lose_power();
+        assert!(disk.damage_one_log_file(HARMS[seed % 2], &mut SmallRng::seed_from_u64(seed as u64)));
+        let mut store = open(&disk).unwrap();
+        assert_eq!((store.loss(), shown(&mut store, JOURNAL)), (None, "wind 40 kn".into()), "{seed}");
+    }
+}
+
+#[test]
+fn of_a_log_and_a_copy_that_are_a_flush_apart_the_newer_wins() {
     let mut disk = logged();
-    let mut store = open(&disk).unwrap();
-    store.is_cut_off = true;
+    let (old, mut store) = (disk.read_log().unwrap(), open(&disk).unwrap());
+    flush(&mut store);
     store.append(JOURNAL, b", rising");
-    store.note_irreplaceable();
     store.commit().unwrap();
-    disk.lose_power();
-    assert_eq!(disk.read_log_copy(), disk.read_log());
+    let new = disk.read_log().unwrap();
+    for found in [LogFiles::new(old.clone(), new.clone()), LogFiles::new(new.clone(), old)] {
+        let len = found.replay(found.generation().unwrap(), |replayed| {
+            assert!(matches!(replayed, Replayed::Write(_, _, b", rising")));
+        });
+        assert_eq!((len, found.agree(len)), (new.len(), false));
+    }
 }
 
 #[test]

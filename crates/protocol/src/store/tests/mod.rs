@@ -32,7 +32,7 @@ fn write_at_random(store: &mut Store, model: &mut Contents, rng: &mut SmallRng) 
     match rng.random_range(0..10) {
         0 if bytes.len() < 4 => store.want_thorough_flush(),
         0 => store.want_flush(),
-        1 => store.note_irreplaceable(),
+        1 => {}
         2 => {
             store.delete(slot);
             model.remove(&slot.number);

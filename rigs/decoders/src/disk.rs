@@ -2,7 +2,7 @@
 
 use crate::fleet::{Machine, PAST};
 use crate::{Target, parts};
-use driftline_node::disk::{FileDisk, findings};
+use driftline_node::disk::{BadPages, FileDisk, findings};
 use driftline_protocol::fuzzing::{Examination, read_every_slot, reseal_blocks, reseal_log};
 use driftline_protocol::store::{Disk, DiskError, MemoryDisk};
 use std::fs;
@@ -96,7 +96,7 @@ fn open_files(input: &[u8]) -> bool {
     let data = folder.path().join("data");
     fs::create_dir(&data).expect("the disk works");
     files.iter().for_each(|(name, bytes)| fs::write(data.join(name), bytes).expect("the disk works"));
-    let _ = findings(&data);
+    let _ = findings(&data, &BadPages::default());
     FileDisk::open(&data).and_then(|disk| read_every_slot(Box::new(disk))).is_ok()
 }
 

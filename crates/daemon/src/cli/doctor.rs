@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use cap_std::fs::{Dir, OpenOptions};
 use clap::Args;
 use driftline_node::Folder;
-use driftline_node::disk::{self, Finding, ScratchDisk};
+use driftline_node::disk::{self, BadPages, Finding, ScratchDisk};
 use driftline_protocol::store::{Kind, StoreLoss};
 use driftline_protocol::{Examination, Salvaged};
 use serde::Serialize;
@@ -32,7 +32,7 @@ pub struct Doctor {
 struct Diagnosis {
     documents: usize,
     damage: Vec<Damage>,
-    /// Damaged tables that earlier starts have kept.
+    /// Damaged tables and logs that earlier starts have kept.
     set_aside: Vec<PathBuf>,
     salvaged_files: Option<usize>,
 }
@@ -66,8 +66,9 @@ impl Doctor {
             diagnosis.damage.extend(mistake.map(|error| Damage { what: format!("{error:#}"), is_mendable: false }));
         }
         if has_data {
-            diagnosis.damage.extend(disk::findings(&data)?.into_iter().map(Damage::from));
-            let mut examination = examine(&data)?;
+            let unreadable = BadPages::find(&data);
+            diagnosis.damage.extend(disk::findings(&data, &unreadable)?.into_iter().map(Damage::from));
+            let mut examination = examine(&data, &unreadable)?;
             diagnosis.documents = examination.documents();
             diagnosis.damage.extend(lost(&examination).map(|what| Damage { what, is_mendable: false }));
             out.as_mut().map_or(Ok(()), |out| out.salvage(&data, &mut examination, ""))?;
@@ -75,7 +76,7 @@ impl Doctor {
         if let Some(out) = &mut out {
             for old in &diagnosis.set_aside {
                 let prefix = format!("{ODDMENTS}/{}/", old.file_name().unwrap_or_default().display());
-                match examine(old) {
+                match examine(old, &BadPages::find(old)) {
                     Ok(mut examination) => out.salvage(old, &mut examination, &prefix)?,
                     Err(_of_another_format) => out.write_fragments_of(old, &prefix)?,
                 }
@@ -107,17 +108,23 @@ impl Doctor {
     }
 }
 
-fn examine(data: &Path) -> Result<Examination> {
-    Ok(Examination::of(Box::new(ScratchDisk::open(data)?))?)
+fn examine(data: &Path, unreadable: &BadPages) -> Result<Examination> {
+    Ok(Examination::of(Box::new(ScratchDisk::open_without(data, unreadable)?))?)
 }
 
 impl From<Finding> for Damage {
     fn from(finding: Finding) -> Damage {
         let what = match &finding {
+            Finding::UnreadablePages(pages) => {
+                format!(
+                    "The disk cannot read {}. If that passes, there may be less damage than it seems.",
+                    count(*pages, "page")
+                )
+            }
             Finding::Format => "The file `format` is damaged or missing.".into(),
             Finding::LogDiffersFromCopy(name) => format!("`{name}` or its copy is damaged."),
             Finding::MendablePages(pages) => format!("`blobs.redb` is damaged in {}.", count(*pages, "page")),
-            Finding::Parity => "`blobs.parity` is damaged, or a crash left it out of date.".into(),
+            Finding::Parity => "`blobs.parity` is damaged or missing, or does not belong with the table.".into(),
             Finding::Table => "`blobs.redb` is damaged beyond what its parity can mend.".into(),
         };
         Damage { what, is_mendable: finding != Finding::Table }
@@ -127,7 +134,9 @@ impl From<Finding> for Damage {
 /// A sentence for each thing that this disk no longer has.
 fn lost(examination: &Examination) -> impl Iterator<Item = String> {
     let loss = examination.loss.map(|loss| match loss {
-        StoreLoss::Commit => "A commit is damaged both in the log and in its copy.".into(),
+        StoreLoss::Commit => {
+            "A commit is lost: it is damaged both in the log and in its copy, or the table is an old one.".into()
+        }
         StoreLoss::Blobs | StoreLoss::Names => "Part of the table is gone, and nothing says which.".into(),
     });
     loss.into_iter().chain(examination.damaged.iter().map(|(slot, name)| {

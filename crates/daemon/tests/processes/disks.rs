@@ -34,9 +34,9 @@ async fn another_format_is_named_and_left_alone() {
     let format = ada.folder.data().join("format");
     let ours = fs::read(&format).unwrap();
     fs::write(&format, "7 bc93e7a5\n").unwrap();
-    ada.refuses("run", "has format 7, and this build reads format 5");
+    ada.refuses("run", "has format 7, and this build reads format 6");
     fs::write(&format, "1 1\n").unwrap();
-    ada.refuses("run", "has format 1, and this build reads format 5");
+    ada.refuses("run", "has format 1, and this build reads format 6");
     fs::write(&format, ours).unwrap();
     ada.start().await;
     assert_eq!(ada.read("log").await.unwrap().text, "one");

@@ -4,7 +4,8 @@
 //! shares a page with other tails. The pieces are as large as can be, since each is one write to the disk.
 
 use super::failure;
-use super::protected::{ProtectedFile, parity_of};
+use super::parity_file::parity_of;
+use super::protected::ProtectedFile;
 use driftline_protocol::store::{Blob, DiskError};
 use redb::{AccessGuard, CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rustc_hash::FxHashSet;
@@ -58,7 +59,8 @@ impl Blobs {
 
     /// None if redb finds any of its pages damaged.
     pub fn open(path: &Path, file: ProtectedFile) -> Result<Option<Blobs>, DiskError> {
-        match Blobs::unchecked(path, file).and_then(Blobs::check) {
+        match Blobs::unchecked(path, file.clone()).and_then(Blobs::check) {
+            Err(DiskError::Damaged(_)) if file.has_failed() => Err(DiskError::Unreadable(super::BLOBS.into())),
             Err(DiskError::Damaged(_)) => Ok(None),
             checked => checked.map(Some),
         }
@@ -84,9 +86,13 @@ impl Blobs {
         Ok(self)
     }
 
-    pub fn commits(&mut self) -> u64 {
-        let count = self.guarded(|database| count_in(&database.begin_read()?.open_table(COMMITS)?));
-        count.unwrap_or(0)
+    pub fn commits(&mut self) -> Result<u64, DiskError> {
+        self.guarded(|database| count_in(&database.begin_read()?.open_table(COMMITS)?))
+    }
+
+    /// Whether its parity knows of commits that it lacks. The next commit ends that.
+    pub fn has_gone_back(&mut self) -> Result<bool, DiskError> {
+        Ok(self.commits()? < self.file.commits())
     }
 
     pub fn scrub(&mut self, bytes: usize) -> Result<(), DiskError> {
@@ -140,7 +146,7 @@ impl Blobs {
         let owned = Arc::new(Batch::from_iter(blobs));
         let (batch, written_bytes) = (Arc::downgrade(&owned), owned.values().flatten().map(|blob| blob.len()).sum());
         let work = move || {
-            let attempt = || whole_or_not_at_all(&file, || commit(&database, &owned));
+            let attempt = || whole_or_not_at_all(&file, || commit(&database, &file, &owned));
             catch_unwind(AssertUnwindSafe(attempt)).unwrap_or_else(|_| Err(damaged())).map_err(|error| (error, owned))
         };
         self.writing =
@@ -203,11 +209,11 @@ pub fn whole_or_not_at_all<T>(
     file: &ProtectedFile,
     commit: impl FnOnce() -> Result<T, redb::Error>,
 ) -> Result<T, DiskError> {
-    let header = file.first_page().map_err(failure)?;
+    let header = file.first_page();
     commit().map_err(translate).inspect_err(|_| file.put_back_first_page(&header))
 }
 
-fn commit(database: &Database, batch: &Batch) -> Result<usize, redb::Error> {
+fn commit(database: &Database, file: &ProtectedFile, batch: &Batch) -> Result<usize, redb::Error> {
     // Without a reader, redb frees the old pages at once, in a further commit that it does not write out. Until the next
     // commit every read of a page then searches its write buffer, which doubles what a read costs.
     let _reader = database.begin_read()?;
@@ -216,9 +222,11 @@ fn commit(database: &Database, batch: &Batch) -> Result<usize, redb::Error> {
     writing.set_quick_repair(true);
     let freed = replace(&writing, batch)?;
     let mut commits = writing.open_table(COMMITS)?;
-    commits.insert((), count_in(&commits)? + 1)?;
+    let count = count_in(&commits)?.max(file.commits()) + 1;
+    commits.insert((), count)?;
     drop(commits);
     writing.commit()?;
+    file.note_commits(count);
     Ok(freed)
 }
 

@@ -1,10 +1,13 @@
 //! What is wrong with the files of a data folder, found without changing them.
 
+use super::bad_pages::BadPages;
+use super::log::Doubt;
 use super::pages::Writes;
-use super::protected::Surveyed;
-use super::sectors::read_what_is_readable;
-use super::{BLOBS, FORMAT_FILE, LOGS, failure, format, log, table};
-use driftline_protocol::store::DiskError;
+use super::sectors::read_all;
+use super::survey::Survey;
+use super::table::Verdict;
+use super::{BLOBS, FORMAT_FILE, LOGS, format, log, table};
+use driftline_protocol::store::{DiskError, LogHealth};
 use std::fs::File;
 use std::path::Path;
 
@@ -13,11 +16,13 @@ use std::path::Path;
 pub enum Finding {
     /// The file `format` is damaged.
     Format,
+    /// So many pages answer with an error. The other findings take them for lost.
+    UnreadablePages(usize),
     /// The store says whether a commit is sound in neither.
     LogDiffersFromCopy(&'static str),
     /// So many pages of the table are damaged, and its parity can mend them.
     MendablePages(usize),
-    /// The table is sound. The parity is damaged, or a crash came between the two.
+    /// The table is sound. The parity is damaged, missing, or of another day.
     Parity,
     /// redb finds damage that the parity cannot mend.
     Table,
@@ -28,20 +33,21 @@ pub fn is_data_folder(path: &Path) -> bool {
     LOGS.into_iter().chain([BLOBS, FORMAT_FILE]).any(|file| path.join(file).is_file())
 }
 
-/// Empty if every file is sound.
-pub fn findings(data: &Path) -> Result<Vec<Finding>, DiskError> {
-    let mut findings = Vec::from_iter((!format::is_sound(data)?).then_some(Finding::Format));
+/// Empty if every file is sound. What a crash leaves half written is no damage.
+pub fn findings(data: &Path, lost: &BadPages) -> Result<Vec<Finding>, DiskError> {
+    let mut findings = Vec::from_iter((lost.count() > 0).then(|| Finding::UnreadablePages(lost.count())));
+    findings.extend((!format::is_sound(data)?).then_some(Finding::Format));
     for name in LOGS {
-        let [log, copy] = log::read_with_copy(&data.join(name))?;
-        // The copy may be behind, and the log may have a torn tail.
-        findings.extend((!log.starts_with(&copy)).then_some(Finding::LogDiffersFromCopy(name)));
+        let [log, copy] = log::read_with_copy(&data.join(name), &mut Doubt::apart_from(lost))?;
+        findings
+            .extend((LogHealth::of(&log, &copy) == LogHealth::Damaged).then_some(Finding::LogDiffersFromCopy(name)));
     }
     let path = data.join(BLOBS);
-    let surveyed = Surveyed::open(&path, Writes::InMemory).map_err(failure)?;
-    findings.extend(match surveyed.survey.mended_pages() {
-        _ if table::open_if_sound(&path, Writes::InMemory)?.is_none() => Some(Finding::Table),
-        _ if table::is_better_as_it_is(&path, &surveyed)? => Some(Finding::Parity),
-        0 => (!surveyed.is_parity_as_it_should_be()).then_some(Finding::Parity),
+    let survey = Survey::of(&path, Writes::InMemory, lost)?;
+    findings.extend(match survey.damaged_pages() {
+        _ if table::open_if_sound(&path, Writes::InMemory, lost)?.is_none() => Some(Finding::Table),
+        _ if table::judge(&path, &survey, lost)? == Verdict::Accept => Some(Finding::Parity),
+        0 => (survey.is_parity_damaged || survey.has_unmended_pages()).then_some(Finding::Parity),
         pages => Some(Finding::MendablePages(pages)),
     });
     Ok(findings)
@@ -51,6 +57,6 @@ pub fn findings(data: &Path) -> Result<Vec<Finding>, DiskError> {
 pub fn raw_contents(data: &Path) -> impl Iterator<Item = (&'static str, Vec<u8>)> {
     LOGS.into_iter().chain([BLOBS]).filter_map(|name| {
         let file = File::open(data.join(name)).ok()?;
-        Some((name, read_what_is_readable(&file, file.metadata().ok()?.len())))
+        Some((name, read_all(&file, file.metadata().ok()?.len()).0))
     })
 }

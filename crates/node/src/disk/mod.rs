@@ -1,12 +1,16 @@
 //! The protocol's [`Disk`] on real files, side by side in one folder: two logs, each with a copy, and a table of blobs
 //! with its parity. So no one damaged sector loses anything, and no damage keeps the disk from opening.
 
+mod aside;
+mod bad_pages;
 mod blobs;
 mod findings;
 mod format;
 mod log;
 mod pages;
 mod parity;
+mod parity_file;
+mod pointers;
 mod protected;
 mod remains;
 mod room;
@@ -15,48 +19,67 @@ mod sectors;
 mod survey;
 mod table;
 
+pub use aside::set_aside_beside;
+pub use bad_pages::BadPages;
+pub(crate) use bad_pages::Patience;
 pub use findings::{Finding, findings, is_data_folder, raw_contents};
 pub(crate) use format::FORMAT_FILE;
 pub use room::{has_room, is_short_of_room, make_room};
 pub use scratch::ScratchDisk;
-pub use table::set_aside_beside;
 
 use blobs::Blobs;
 use driftline_protocol::store::{Blob, Disk, DiskError, LogHealth};
-use log::Log;
-use std::fs::{self, File};
+use log::{Doubt, Log};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
 const LOGS: [&str; 2] = ["log", "other-log"];
 pub(crate) const BLOBS: &str = "blobs.redb";
 
 /// A peer's data folder, open for writing.
 pub struct FileDisk {
+    data: PathBuf,
     logs: [Log; 2],
     chosen: usize,
+    doubt: Doubt,
+    /// They are set aside before either is emptied.
+    are_logs_given_up: bool,
     blobs: Blobs,
 }
 
 impl FileDisk {
     /// Opens the disk in the folder `data`, or makes an empty one if there is none.
     pub fn open(data: &Path) -> Result<FileDisk, DiskError> {
+        FileDisk::open_without(data, &BadPages::default())
+    }
+
+    /// The same, and gives these pages up. Any other that is needed and cannot be read is an error.
+    pub fn open_without(data: &Path, lost: &BadPages) -> Result<FileDisk, DiskError> {
         if fs::read_dir(data).map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut all| all.next().is_none()) {
             create(data)?;
         }
         let is_format_sound = format::is_sound(data)?;
-        let blobs = table::open(data)?;
+        let blobs = table::open(data, lost)?;
         if !is_format_sound {
             tracing::warn!("the file `format` is damaged, and is written again");
             format::write(data)?;
         }
         let [first, second] = LOGS.map(|name| Log::open(&data.join(name)));
-        Ok(FileDisk { logs: [first?, second?], chosen: 0, blobs })
+        let (logs, doubt) = ([first?, second?], Doubt::apart_from(lost));
+        Ok(FileDisk { data: data.into(), logs, chosen: 0, doubt, are_logs_given_up: false, blobs })
     }
 
     /// Cuts off the holes at the end of the file, which a copy would fill.
     pub fn compact(&mut self) -> Result<(), DiskError> {
         self.blobs.compact()
+    }
+
+    fn set_logs_aside(&mut self) -> Result<(), DiskError> {
+        let kept = aside::keep(&self.data, self.logs.each_ref().map(Log::paths).as_flattened()).map_err(failure)?;
+        tracing::error!(kept = %kept.display(), "commits are lost; the logs were set aside");
+        self.logs.iter_mut().try_for_each(Log::begin_anew)
     }
 }
 
@@ -64,7 +87,7 @@ impl FileDisk {
 fn create(data: &Path) -> Result<(), DiskError> {
     let draft = data.with_extension("new");
     let _ = fs::remove_dir_all(&draft);
-    fs::create_dir(&draft).map_err(failure)?;
+    DirBuilder::new().mode(0o700).create(&draft).map_err(failure)?;
     table::create(&draft.join(BLOBS))?;
     let mut logs = LOGS.iter().flat_map(|name| [draft.join(name), log::copy_of(&draft.join(name))]);
     logs.try_for_each(|path| File::create(path)?.sync_all()).map_err(failure)?;
@@ -74,8 +97,9 @@ fn create(data: &Path) -> Result<(), DiskError> {
 
 /// Whether all that can be read there is durable, or can be made so. A process that was killed may have left writes that are not.
 pub fn can_sync(data: &Path) -> bool {
+    let sync = |mut log: Log| log.sync().and_then(|()| log.sync_copy());
     is_data_folder(data)
-        && LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(|mut log| log.sync()).is_ok())
+        && LOGS.into_iter().all(|name| Log::open(&data.join(name)).and_then(sync).is_ok())
         && File::open(data.join(BLOBS)).and_then(|file| file.sync_data()).is_ok()
 }
 
@@ -110,7 +134,7 @@ impl Disk for FileDisk {
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen].read())
+        Ok(self.logs[self.chosen].read(&mut self.doubt))
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -127,7 +151,7 @@ impl Disk for FileDisk {
     }
 
     fn read_log_copy(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen].read_copy())
+        Ok(self.logs[self.chosen].read_copy(&mut self.doubt))
     }
 
     fn append_log_copy(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
@@ -139,7 +163,19 @@ impl Disk for FileDisk {
     }
 
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError> {
+        if std::mem::take(&mut self.are_logs_given_up) {
+            self.set_logs_aside()?;
+        }
         self.logs[self.chosen].truncate(len)
+    }
+
+    fn give_up_logs(&mut self) -> Result<(), DiskError> {
+        self.are_logs_given_up = self.logs.iter().any(|log| log.used_bytes() > 0);
+        self.doubt.check()
+    }
+
+    fn has_gone_back(&mut self) -> Result<bool, DiskError> {
+        self.blobs.has_gone_back()
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {

@@ -1,6 +1,6 @@
 //! A file as pages, which nothing checks. Writes can be kept in memory, to leave the file as it is.
 
-use super::sectors::{forget_cached, read_or_zero};
+use super::sectors::{forget_cached, read_pages};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -55,33 +55,35 @@ impl Pages {
         self.file.as_ref().filter(|_| self.overlay.is_none())
     }
 
-    /// Gives zeros for what cannot be read, and then returns false.
-    pub fn read(&self, first: usize, out: &mut [Page]) -> bool {
+    /// Returns the numbers of the pages that cannot be read, which come as zeros.
+    #[must_use = "what cannot be read is not zeros"]
+    pub fn read(&self, first: usize, out: &mut [Page]) -> Vec<usize> {
         let (offset, bytes) = ((first * PAGE_BYTES) as u64, out.as_flattened_mut());
         let file_len = self.overlay.as_ref().map_or(self.len, |overlay| overlay.file_len);
         let (in_file, beyond) = bytes.split_at_mut((file_len.saturating_sub(offset) as usize).min(bytes.len()));
         beyond.fill(0);
-        let is_readable = self.file.as_ref().is_none_or(|file| read_or_zero(file, offset, in_file));
+        let mut unreadable = self.file.as_ref().map_or(Vec::new(), |file| read_pages(file, first, in_file));
         if let Some(overlay) = &self.overlay {
             overlay.pages.range(first..first + out.len()).for_each(|(number, page)| out[number - first] = *page);
+            unreadable.retain(|number| !overlay.pages.contains_key(number));
         }
-        is_readable
+        unreadable
     }
 
-    pub fn page(&self, number: usize) -> Page {
+    /// None if it cannot be read.
+    pub fn page(&self, number: usize) -> Option<Page> {
         let mut page = [ZEROS];
-        self.read(number, &mut page);
-        page[0]
+        self.read(number, &mut page).is_empty().then_some(page[0])
     }
 
-    /// The last page may be short.
+    /// Only whole pages.
     pub fn write(&mut self, first: usize, bytes: &[u8]) -> io::Result<()> {
         let offset = (first * PAGE_BYTES) as u64;
+        #[cfg(test)]
+        self.written_file().into_iter().for_each(|file| super::tests::drive::before_write(file));
         self.written_file().map_or(Ok(()), |file| file.write_all_at(bytes, offset))?;
         if let Some(overlay) = &mut self.overlay {
-            for (number, page) in (first..).zip(bytes.chunks(PAGE_BYTES)) {
-                overlay.pages.entry(number).or_insert(ZEROS)[..page.len()].copy_from_slice(page);
-            }
+            overlay.pages.extend((first..).zip(bytes.as_chunks().0.iter().copied()));
         }
         self.len = self.len.max(offset + bytes.len() as u64);
         Ok(())

@@ -1,86 +1,73 @@
 //! The file beneath redb, with its parity. Every page is checked as it is read, and mended in place if need be, so redb
 //! never sees a damaged one, whether that holds text, a branch of its tree or its own header.
+//!
+//! Writes wait in memory, and reach the file in **rounds** of three synced steps: parity that leaves those pages out, the
+//! pages, and parity with them. redb overwrites no page that is in use but its header, and the first step has a copy of
+//! that. So a crash at any point leaves every page that is in use mendable.
 
-use super::pages::{PAGE_BYTES, Page, Pages, Writes, ZEROS};
-use super::parity::Parity;
-use super::survey::{Survey, mend_page};
+use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
+use super::parity::{Parity, STRIPES, xor};
+use super::parity_file::{ParityFile, Side};
+use super::pointers;
 use redb::{BackendError, StorageBackend};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
-/// A handle: clones are the same file.
+const MOST_WAITING_PAGES: usize = 512;
+const PAGES_PER_WRITE: usize = 16;
+
+/// A handle: clones are the same file. Only one thread at a time may write.
 #[derive(Clone)]
 pub struct ProtectedFile(Arc<Mutex<Files>>);
 
 struct Files {
     pages: Pages,
     parity: Parity,
-    parity_file: Pages,
+    parity_file: ParityFile,
+    /// For the next round.
+    waiting: BTreeMap<usize, Box<Page>>,
     /// The pages that were zeros at the last sync, and have been written since.
     filled: Vec<usize>,
     /// The next page that the scrub reads.
     scrubbed: usize,
-}
-
-pub fn parity_of(path: &Path) -> PathBuf {
-    path.with_extension("parity")
-}
-
-/// A file that has been compared with its parity, and not yet changed.
-pub struct Surveyed {
-    pub survey: Survey,
-    pages: Pages,
-    parity_file: Pages,
-}
-
-impl Surveyed {
-    pub fn open(path: &Path, writes: Writes) -> io::Result<Surveyed> {
-        let (pages, parity_file) = (Pages::open(path, writes)?, Pages::open(&parity_of(path), writes)?);
-        let survey = Survey::of(&pages, &Parity::from_bytes(read_all(&parity_file)));
-        if survey.is_disk_failing {
-            return Err(io::Error::other(format!("most of {} cannot be read", path.display())));
-        }
-        Ok(Surveyed { survey, pages, parity_file })
-    }
-
-    /// The parity may be of another day than the file. To mend some pages would then spoil a sound file, and to mend all
-    /// would take it back to that day.
-    pub fn is_in_doubt(&self) -> bool {
-        self.survey.looks_like_a_commit() || self.survey.unmended_pages > 0 && self.survey.would_change(&self.pages)
-    }
-
-    pub fn is_parity_as_it_should_be(&self) -> bool {
-        self.survey.parity.bytes() == read_all(&self.parity_file)
-    }
-
-    pub fn mend(self) -> io::Result<ProtectedFile> {
-        let Surveyed { survey, mut pages, parity_file } = self;
-        let parity = survey.mend(&mut pages)?;
-        ProtectedFile::new(pages, parity, parity_file)
-    }
-
-    pub fn accept(mut self) -> io::Result<ProtectedFile> {
-        self.survey.parity.resize(self.pages.count());
-        ProtectedFile::new(self.pages, self.survey.parity, self.parity_file)
-    }
+    has_failed: bool,
 }
 
 impl ProtectedFile {
-    fn new(pages: Pages, parity: Parity, parity_file: Pages) -> io::Result<ProtectedFile> {
-        let file =
-            ProtectedFile(Arc::new(Mutex::new(Files { pages, parity, parity_file, filled: Vec::new(), scrubbed: 0 })));
-        file.renew_parity().map(|()| file)
+    /// `parity` is that of the pages as they are.
+    pub fn new(pages: Pages, mut parity: Parity, parity_file: ParityFile) -> io::Result<ProtectedFile> {
+        parity.label.is_closed = false;
+        let (waiting, filled) = Default::default();
+        let files = Files { pages, parity, parity_file, waiting, filled, scrubbed: 0, has_failed: false };
+        let file = ProtectedFile(Arc::new(Mutex::new(files)));
+        file.sync_pages().and_then(|()| file.renew_parity()).map(|()| file)
     }
 
-    pub fn first_page(&self) -> io::Result<Page> {
-        Ok(self.files().read(0, 1)?[0])
+    /// A read or a write has failed. So whatever redb then found wrong may not be damage.
+    pub fn has_failed(&self) -> bool {
+        self.files().has_failed
     }
 
-    /// As far as a failing disk allows, and without a sync.
+    /// The most commits that the table is known to have made.
+    pub fn commits(&self) -> u64 {
+        self.files().parity.label.commits
+    }
+
+    /// They must be durable. The next round records it.
+    pub fn note_commits(&self, commits: u64) {
+        self.files().parity.label.commits = commits;
+    }
+
+    pub fn first_page(&self) -> Page {
+        *self.files().parity.first_page()
+    }
+
+    /// As far as a failing disk allows.
     pub fn put_back_first_page(&self, page: &Page) {
-        let files = &mut *self.files();
-        let _ = files.write(0, &[*page]).and_then(|()| files.write_parity());
+        self.files().parity.put_in(0, page);
+        let _ = self.begin_round();
+        let _ = self.files().pages.write(0, page);
     }
 
     /// Checks so many more bytes on the disk itself, and the parity after the last. No write may be under way.
@@ -93,32 +80,76 @@ impl ProtectedFile {
             files.pages.forget_cached(first, count);
             return files.read(first, count).map(drop);
         }
-        files.parity_file.forget_cached(0, files.parity.bytes().len().div_ceil(PAGE_BYTES));
         drop(files);
-        self.renew_parity()
+        self.sync().and_then(|()| self.renew_parity())
     }
 
     fn renew_parity(&self) -> io::Result<()> {
-        let mut files = self.files();
-        let found = read_all(&files.parity_file);
-        files.parity.compare_with(&found);
-        drop(files);
-        self.sync()
+        let sides = {
+            let files = &mut *self.files();
+            files.parity_file.compare_with(&mut files.parity)?
+        };
+        sides.into_iter().try_for_each(|side| self.write_parity(side))
+    }
+
+    fn write_pages(&self, first: usize, pages: &[Page]) -> io::Result<()> {
+        for (number, page) in (first..).zip(pages) {
+            if self.files().waiting.len() >= MOST_WAITING_PAGES {
+                self.round()?;
+            }
+            self.files().add_to_round(number, page)?;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let is_idle = self.files().waiting.is_empty();
+        if is_idle { self.sync_pages() } else { self.round() }?;
+        self.files().filled = Vec::new();
+        Ok(())
+    }
+
+    fn round(&self) -> io::Result<()> {
+        let steps = || {
+            self.begin_round()?;
+            self.files().write_waiting()?;
+            self.sync_pages()?;
+            self.files().settle_waiting();
+            self.write_parity(Side::After)
+        };
+        steps().inspect_err(|_| self.abandon_writes())
+    }
+
+    fn begin_round(&self) -> io::Result<()> {
+        self.files().parity.label.round += 1;
+        self.write_parity(Side::Before)
+    }
+
+    /// A commit that has run out of room must not keep what it took, or there would be none to try again with.
+    fn abandon_writes(&self) {
+        let filled = {
+            let files = &mut *self.files();
+            (files.has_failed, files.waiting) = (true, BTreeMap::new());
+            let mut filled = std::mem::take(&mut files.filled);
+            filled.retain(|&number| number > 0 && files.unsettle(number).is_ok());
+            filled
+        };
+        let _ = self.begin_round();
+        filled.into_iter().for_each(|number| drop(self.files().pages.punch_hole(number)));
     }
 
     /// Nothing is locked during a sync, so reads go on.
-    fn sync(&self) -> io::Result<()> {
-        let (file, parity_file) = {
-            let files = self.files();
-            (files.pages.written_file().cloned(), files.parity_file.written_file().cloned())
+    fn write_parity(&self, side: Side) -> io::Result<()> {
+        let written = {
+            let files = &mut *self.files();
+            files.parity_file.write(side, &mut files.parity)?
         };
-        let Some((file, parity_file)) = file.zip(parity_file) else { return Ok(()) };
-        file.sync_data()?;
-        let mut files = self.files();
-        let has_written = files.write_parity().inspect_err(|_| files.give_back_filled())?;
-        files.filled = Vec::new();
-        drop(files);
-        if has_written { parity_file.sync_data() } else { Ok(()) }
+        written.map_or(Ok(()), |file| file.sync_data())
+    }
+
+    fn sync_pages(&self) -> io::Result<()> {
+        let file = self.files().pages.written_file().cloned();
+        file.map_or(Ok(()), |file| file.sync_data())
     }
 
     fn files(&self) -> MutexGuard<'_, Files> {
@@ -132,64 +163,80 @@ impl Files {
         self.read_into(first, &mut pages).map(|()| pages)
     }
 
-    /// A page that cannot be mended is an error. The peer then starts again, and copies out what is left.
+    /// A page that cannot be mended is an error. The peer then starts again.
     fn read_into(&mut self, first: usize, pages: &mut [Page]) -> io::Result<()> {
-        self.pages.read(first, pages);
+        let unreadable = self.pages.read(first, pages);
         for (number, page) in (first..).zip(pages) {
-            if self.parity.matches(number, page) {
-                continue;
+            if let Some(waiting) = self.waiting.get(&number) {
+                *page = **waiting;
+            } else if !self.parity.allows(number, page) {
+                let Some(mended) = self.parity.mend(number, page, || self.stripe_with(number, page)) else {
+                    self.has_failed = true;
+                    let what = if unreadable.contains(&number) { "cannot be read" } else { "is damaged" };
+                    return Err(io::Error::other(format!("page {number} of the table {what}")));
+                };
+                tracing::warn!(page = number, "mended a damaged page of the table; the disk may be wearing out");
+                *page = mended;
+                // If this fails, the page is mended again when it is next read.
+                let _ = self.pages.write(number, page);
             }
-            let mended = mend_page(&self.pages, &self.parity, number, page);
-            *page = mended.ok_or_else(|| io::Error::other(format!("page {number} of the table is damaged")))?;
-            tracing::warn!(page = number, "mended a damaged page of the table; the disk may be wearing out");
-            // If this fails, the page is mended again when it is next read.
-            let _ = self.pages.write(number, page);
         }
         Ok(())
     }
 
-    fn write(&mut self, first: usize, pages: &[Page]) -> io::Result<()> {
-        let old = self.read(first, pages.len())?;
-        self.filled.extend((first..).zip(&old).filter(|(_, old)| **old == ZEROS).map(|(number, _)| number));
-        self.pages.write(first, pages.as_flattened()).inspect_err(|_| self.give_back_filled())?;
-        self.parity.resize(self.pages.count());
-        (first..).zip(old.iter().zip(pages)).for_each(|(number, (old, new))| self.parity.replace(number, old, new));
+    /// The XOR of this page and the other settled ones of its stripe.
+    fn stripe_with(&self, number: usize, page: &Page) -> Option<Page> {
+        let (mut found, stripe) = (*page, (number % STRIPES..self.parity.pages()).step_by(STRIPES));
+        for other in stripe.filter(|&it| it != 0 && it != number && self.parity.sum(it).is_some_and(|sum| sum != 0)) {
+            xor(&mut found, &self.pages.page(other)?);
+        }
+        Some(found)
+    }
+
+    fn add_to_round(&mut self, number: usize, page: &Page) -> io::Result<()> {
+        if number >= self.pages.count() {
+            self.grow(((number + 1) * PAGE_BYTES) as u64)?;
+        }
+        if number == 0 {
+            self.parity.put_in(0, page);
+        } else {
+            self.filled.extend((self.parity.sum(number) == Some(0)).then_some(number));
+            self.unsettle(number)?;
+        }
+        self.waiting.insert(number, Box::new(*page));
         Ok(())
     }
 
-    /// A commit that has run out of room must not keep what it took, or there would be none to try again with.
-    fn give_back_filled(&mut self) {
-        for number in std::mem::take(&mut self.filled) {
-            let written = self.pages.page(number);
-            if self.pages.punch_hole(number).is_ok() && self.parity.sum(number) != 0 {
-                self.parity.replace(number, &written, &ZEROS);
-            }
-        }
+    fn unsettle(&mut self, number: usize) -> io::Result<()> {
+        let old = if self.parity.sum(number).is_some_and(|sum| sum != 0) { self.read(number, 1)?[0] } else { ZEROS };
+        self.parity.take_out(number, &old);
+        Ok(())
     }
 
-    fn set_len(&mut self, len: u64) -> io::Result<()> {
-        for number in len.div_ceil(PAGE_BYTES as u64) as usize..self.pages.count() {
-            if self.parity.sum(number) != 0 {
-                let old = self.read(number, 1)?[0];
-                self.parity.replace(number, &old, &ZEROS);
-            }
+    fn write_waiting(&mut self) -> io::Result<()> {
+        let waiting = Vec::from_iter(self.waiting.iter().map(|(&number, page)| (number, &page[..])));
+        for run in waiting.chunk_by(|one, next| one.0 + 1 == next.0).flat_map(|run| run.chunks(PAGES_PER_WRITE)) {
+            self.pages.write(run[0].0, &Vec::from_iter(run.iter().map(|(_, page)| *page)).concat())?;
         }
+        Ok(())
+    }
+
+    fn settle_waiting(&mut self) {
+        std::mem::take(&mut self.waiting).into_iter().for_each(|(number, page)| self.parity.put_in(number, &page));
+    }
+
+    fn grow(&mut self, len: u64) -> io::Result<()> {
         self.pages.set_len(len)?;
         self.parity.resize(self.pages.count());
         Ok(())
     }
 
-    fn write_parity(&mut self) -> io::Result<bool> {
-        self.parity.write_to(&mut self.parity_file)
+    fn leave_out_from(&mut self, count: usize) -> io::Result<()> {
+        (count..self.parity.pages()).try_for_each(|number| self.unsettle(number))?;
+        self.waiting.split_off(&count);
+        self.parity.resize(count);
+        Ok(())
     }
-}
-
-fn read_all(file: &Pages) -> Vec<u8> {
-    let mut pages = vec![ZEROS; file.count()];
-    file.read(0, &mut pages);
-    let mut bytes = pages.into_flattened();
-    bytes.truncate(file.len() as usize);
-    bytes
 }
 
 /// The first page that these bytes lie in, how many they touch, and where in the first they begin.
@@ -204,6 +251,8 @@ impl StorageBackend for ProtectedFile {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        #[cfg(test)]
+        super::tests::drive::LONGEST_READ.with(|longest| longest.set(longest.get().max(out.len())));
         let (files, (first, count, start)) = (&mut *self.files(), pages_around(offset, out.len()));
         if offset.saturating_add(out.len() as u64) > files.pages.len() {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
@@ -212,11 +261,21 @@ impl StorageBackend for ProtectedFile {
             (pages, []) if start == 0 => files.read_into(first, pages)?,
             _ => out.copy_from_slice(&files.read(first, count)?.as_flattened()[start..start + out.len()]),
         }
+        // A file that may be damaged is never opened for writing.
+        if files.pages.written_file().is_none() {
+            pointers::disarm(out, offset, files.parity.first_page(), files.pages.len());
+        }
         Ok(())
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        Ok(self.files().set_len(len)?)
+        if len >= self.len()? {
+            return Ok(self.files().grow(len)?);
+        }
+        // The parity on the disk must let go of the pages before they are cut off.
+        self.files().leave_out_from(len.div_ceil(PAGE_BYTES as u64) as usize)?;
+        self.round()?;
+        Ok(self.files().pages.set_len(len)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
@@ -224,13 +283,21 @@ impl StorageBackend for ProtectedFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let (files, (first, count, start)) = (&mut *self.files(), pages_around(offset, data.len()));
+        let (first, count, start) = pages_around(offset, data.len());
         if let ((pages, []), 0) = (data.as_chunks(), start) {
-            return Ok(files.write(first, pages)?);
+            return Ok(self.write_pages(first, pages)?);
         }
-        let mut pages = files.read(first, count)?;
+        let mut pages = self.files().read(first, count)?;
         pages.as_flattened_mut()[start..start + data.len()].copy_from_slice(data);
-        Ok(files.write(first, &pages)?)
+        Ok(self.write_pages(first, &pages)?)
+    }
+
+    fn close(&self) -> Result<(), BackendError> {
+        if self.has_failed() || !self.files().waiting.is_empty() {
+            return Ok(());
+        }
+        self.files().parity.label.is_closed = true;
+        Ok([Side::Before, Side::After].into_iter().try_for_each(|side| self.write_parity(side))?)
     }
 }
 

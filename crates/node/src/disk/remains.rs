@@ -5,7 +5,7 @@
 
 use super::blobs::{PIECES, TAILS, open_database, take_length};
 use super::protected::ProtectedFile;
-use driftline_protocol::store::{Blob, Kind};
+use driftline_protocol::store::{Blob, DiskError, Kind};
 use redb::{Database, ReadableDatabase, ReadableTable};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -16,6 +16,7 @@ const LOST: [u8; 1] = [0];
 pub struct Remains {
     /// None if redb cannot even open it.
     database: Option<Database>,
+    file: ProtectedFile,
 }
 
 #[derive(Clone, Copy)]
@@ -27,7 +28,12 @@ enum Direction {
 impl Remains {
     /// The file must keep its writes in memory.
     pub fn of(file: ProtectedFile) -> Remains {
-        Remains { database: open_database(file).ok() }
+        Remains { database: open_database(file.clone()).ok(), file }
+    }
+
+    /// Fails if read errors, and not only damage, have kept something from being read so far.
+    pub fn check(&self) -> Result<(), DiskError> {
+        if self.file.has_failed() { Err(DiskError::Unreadable(super::BLOBS.into())) } else { Ok(()) }
     }
 
     /// The head is always among them, since a table without one would pass for a new one.

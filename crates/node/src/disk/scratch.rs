@@ -4,7 +4,9 @@
 //! Opening a peer writes, and so does opening redb. A peer on this disk saves nothing: its driver must give it no edits
 //! and let no packet in or out.
 
+use super::bad_pages::BadPages;
 use super::blobs::Blobs;
+use super::log::Doubt;
 use super::pages::Writes;
 use super::remains::Remains;
 use super::{BLOBS, LOGS, format, log, table};
@@ -17,6 +19,7 @@ pub struct ScratchDisk {
     /// Each with its copy.
     logs: [[Vec<u8>; 2]; 2],
     chosen: usize,
+    doubt: Doubt,
     table: Table,
     written: BTreeMap<u64, Option<Blob>>,
 }
@@ -29,14 +32,20 @@ enum Table {
 impl ScratchDisk {
     /// The folder must exist.
     pub fn open(data: &Path) -> Result<ScratchDisk, DiskError> {
+        ScratchDisk::open_without(data, &BadPages::default())
+    }
+
+    /// The same, and gives these pages up.
+    pub fn open_without(data: &Path, lost: &BadPages) -> Result<ScratchDisk, DiskError> {
         format::is_sound(data)?;
         let path = data.join(BLOBS);
-        let table = match table::open_if_sound(&path, Writes::InMemory)? {
+        let table = match table::open_if_sound(&path, Writes::InMemory, lost)? {
             Some(blobs) => Table::Sound(blobs),
-            None => Table::Damaged(table::remains(&path)?),
+            None => Table::Damaged(table::remains(&path, lost)?),
         };
-        let [first, second] = LOGS.map(|name| log::read_with_copy(&data.join(name)));
-        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, table, written: BTreeMap::new() })
+        let mut doubt = Doubt::apart_from(lost);
+        let [first, second] = LOGS.map(|name| log::read_with_copy(&data.join(name), &mut doubt));
+        Ok(ScratchDisk { logs: [first?, second?], chosen: 0, doubt, table, written: BTreeMap::new() })
     }
 }
 
@@ -76,11 +85,22 @@ impl Disk for ScratchDisk {
         Ok(())
     }
 
+    fn give_up_logs(&mut self) -> Result<(), DiskError> {
+        self.doubt.check()
+    }
+
+    fn has_gone_back(&mut self) -> Result<bool, DiskError> {
+        if let Table::Sound(blobs) = &mut self.table { blobs.has_gone_back() } else { Ok(false) }
+    }
+
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {
         match (self.written.get(&key), &mut self.table) {
             (Some(blob), _) => Ok(blob.clone()),
             (None, Table::Sound(blobs)) => blobs.read(key),
-            (None, Table::Damaged(remains)) => Ok(Some(remains.read(key))),
+            (None, Table::Damaged(remains)) => {
+                let blob = remains.read(key);
+                remains.check().map(|()| Some(blob))
+            }
         }
     }
 

@@ -1,36 +1,46 @@
 //! Reading from a disk on which some sectors answer with an error.
 
+use super::pages::PAGE_BYTES;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
 pub const SECTOR_BYTES: usize = 512;
-/// A read that fails this often in a row is damage, and no passing trouble.
-const TRIES: usize = 3;
+/// The kernel caches a file in pieces of up to this size, and one bad sector fails a whole piece.
+const LARGEST_FOLIO_BYTES: usize = 2 << 20;
+const TRIES: usize = 2;
 
-/// The first `len` bytes of a file, with zeros for each sector that cannot be read.
-pub fn read_what_is_readable(file: &File, len: u64) -> Vec<u8> {
+/// The bytes of a file, and the numbers of its pages that cannot be read. Those come as zeros.
+pub fn read_all(file: &File, len: u64) -> (Vec<u8>, Vec<usize>) {
     let mut bytes = vec![0; len as usize];
-    read_or_zero(file, 0, &mut bytes);
-    bytes
+    let unreadable = read_pages(file, 0, &mut bytes);
+    (bytes, unreadable)
 }
 
-/// Gives zeros for each sector that cannot be read, and past the file's end. False if there was such a sector.
-pub fn read_or_zero(file: &File, offset: u64, out: &mut [u8]) -> bool {
-    if read_to_the_end(file, offset, out).is_ok() {
-        return true;
+/// Returns the numbers of the pages that cannot be read. They come as zeros, like all that is past the file's end.
+#[must_use = "what cannot be read is not zeros"]
+pub fn read_pages(file: &File, first: usize, out: &mut [u8]) -> Vec<usize> {
+    let offset = first * PAGE_BYTES;
+    if read_to_the_end(file, offset as u64, out).is_ok() {
+        return Vec::new();
     }
-    let mut is_whole = true;
-    for (offset, sector) in (offset..).step_by(SECTOR_BYTES).zip(out.chunks_mut(SECTOR_BYTES)) {
-        if !(0..TRIES).any(|_| read_to_the_end(file, offset, sector).is_ok()) {
-            sector.fill(0);
-            is_whole = false;
+    let start = offset - offset % LARGEST_FOLIO_BYTES;
+    forget_cached(file, start as u64, (offset + out.len()).next_multiple_of(LARGEST_FOLIO_BYTES) - start);
+    read_ahead(file, false);
+    let mut unreadable = Vec::new();
+    for (number, page) in (first..).zip(out.chunks_mut(PAGE_BYTES)) {
+        if !(0..TRIES).any(|_| read_to_the_end(file, (number * PAGE_BYTES) as u64, page).is_ok()) {
+            page.fill(0);
+            unreadable.push(number);
         }
     }
-    is_whole
+    read_ahead(file, true);
+    unreadable
 }
 
 fn read_to_the_end(file: &File, mut offset: u64, mut out: &mut [u8]) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::drive::before_read(file, offset, out.len())?;
     while !out.is_empty() {
         match file.read_at(out, offset) {
             Ok(0) => break,
@@ -49,4 +59,15 @@ pub fn forget_cached(file: &File, offset: u64, len: usize) {
     let _ = rustix::fs::fadvise(file, offset, (len as u64).try_into().ok(), rustix::fs::Advice::DontNeed);
     #[cfg(not(target_os = "linux"))]
     let _ = (file, offset, len);
+}
+
+/// Without it, the kernel asks the disk for just the pages that are read, one by one.
+fn read_ahead(file: &File, is_on: bool) {
+    #[cfg(test)]
+    super::tests::drive::READS_AHEAD.set(is_on);
+    #[cfg(target_os = "linux")]
+    let _ =
+        rustix::fs::fadvise(file, 0, None, if is_on { rustix::fs::Advice::Normal } else { rustix::fs::Advice::Random });
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, is_on);
 }

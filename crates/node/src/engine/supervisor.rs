@@ -4,7 +4,7 @@
 //! stand-in on a scratch disk serves reads. It is given no edits, packets or time, so nothing that it does is ever seen.
 
 use super::clock::Clock;
-use crate::disk::{self, FileDisk, ScratchDisk};
+use crate::disk::{self, BadPages, FileDisk, Patience, ScratchDisk};
 use crate::folder::Folder;
 use crate::observation_log::Writer;
 use crate::problem::{Code, Problem};
@@ -34,6 +34,7 @@ pub struct Supervisor {
     has_synced: bool,
     /// It takes no edits, and keeps the last of the disk for syncing and cleanup.
     is_short_of_room: bool,
+    patience: Patience,
 }
 
 enum Mode {
@@ -61,6 +62,7 @@ impl Supervisor {
             failures: 0,
             has_synced: false,
             is_short_of_room: false,
+            patience: Patience::default(),
         };
         match supervisor.open_for_real(clock) {
             Ok(peer) => supervisor.mode = Mode::Working(peer),
@@ -143,7 +145,7 @@ impl Supervisor {
                 bail!("{error}; nothing was changed, so run the version of Driftline that wrote {}", data.display())
             }
             DiskError::Damaged(_) => tracing::error!(%error, "opening the disk again, to mend it"),
-            DiskError::Full | DiskError::Failed(_) => {
+            DiskError::Full | DiskError::Failed(_) | DiskError::Unreadable(_) => {
                 tracing::error!(%error, "cannot save anything for now");
                 disk::make_room(&data).unwrap_or_else(|error| tracing::warn!(%error, "cannot compact the table"));
                 self.has_synced = self.has_synced || disk::can_sync(&data);
@@ -221,10 +223,16 @@ impl Supervisor {
     fn open_for_real(&mut self, clock: &Clock) -> Result<Peer, DiskError> {
         let failure = |error: anyhow::Error| disk::failure(error.downcast().unwrap_or_else(io::Error::other));
         self.folder.note_start().map_err(failure)?;
-        let disk = FileDisk::open(&self.folder.data())?;
+        let lost = match self.mode {
+            Mode::Troubled { error: DiskError::Unreadable(_), .. } => {
+                self.patience.lost_pages(&self.folder.data(), clock.now())
+            }
+            _ => BadPages::default(),
+        };
+        let disk = FileDisk::open_without(&self.folder.data(), &lost)?;
         self.config.storage_id = self.folder.storage_id().map_err(failure)?;
         let mut peer = self.open_on(disk, clock)?;
-        self.has_synced = true;
+        (self.has_synced, self.patience) = (true, Patience::default());
         if let Some(writer) = self.observation.clone() {
             peer.observe_with(Box::new(move |observation| writer.observe(observation)));
         }

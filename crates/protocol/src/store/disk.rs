@@ -15,7 +15,10 @@ pub enum DiskError {
     /// The system refused a call, for this reason.
     #[error("the disk failed: {0}")]
     Failed(String),
-    /// The thing named here cannot be read.
+    /// Reads of this file fail, and nothing stands in for it. That may pass.
+    #[error("the disk is failing: `{0}` cannot be read")]
+    Unreadable(String),
+    /// The thing named here is not as it was written.
     #[error("{0} is damaged on disk")]
     Damaged(String),
     /// The disk was written by another version of the program.
@@ -42,7 +45,8 @@ pub trait Disk: Send {
     /// Makes this log, 0 or 1, the one that the calls about a log mean.
     fn choose_log(&mut self, which: usize);
 
-    /// Everything in the log, which may end in a torn write. What cannot be read comes as zeros.
+    /// Everything in the log, which may end in a torn write. What cannot be read comes as zeros, for the copy to
+    /// stand in for: see `give_up_logs`.
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError>;
 
     /// Adds to the log. Until the next sync, a crash may lose or tear this.
@@ -62,6 +66,16 @@ pub trait Disk: Send {
 
     /// Shortens the copy and then the log, durably.
     fn truncate_log(&mut self, len: u64) -> Result<(), DiskError>;
+
+    /// A start has found a loss, and its first flush will empty both logs. This fails if read errors may be to blame.
+    fn give_up_logs(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Whether the blobs are known to have been newer once. Only a start asks.
+    fn has_gone_back(&mut self) -> Result<bool, DiskError> {
+        Ok(false)
+    }
 
     /// [`DiskError::Damaged`] from this call means only that this blob cannot be read.
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError>;

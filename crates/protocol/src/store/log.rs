@@ -8,7 +8,7 @@
 //! the copy, and that each frame says how much of the log had been synced before it was written. Why the two must not be confused
 //! is shown by Alagappan and others, "Protocol-Aware Recovered for Consensus-Based Storage" (FAST 2018).
 
-use super::disk::{Disk, DiskError};
+use super::disk::{Disk, DiskError, LogHealth};
 use driftline_rules::Rule;
 use driftline_text::coding::{put_varint, take_varint};
 
@@ -163,6 +163,19 @@ impl LogFiles {
     /// Whether both files have all of the first `len` bytes, and the copy has no more.
     pub fn agree(&self, len: usize) -> bool {
         self.log.get(..len) == Some(&self.copy)
+    }
+}
+
+impl LogHealth {
+    /// Of a log and its copy at rest. A crash may leave the log a torn tail, and the copy without parts of its last frame.
+    pub fn of(log: &[u8], copy: &[u8]) -> LogHealth {
+        let next = |&at: &usize| Some(at + HEADER_BYTES + field(header(log.get(at..)?)?, 4) as usize);
+        let starts = std::iter::successors(Some(0), next).take_while(|&at| at < copy.len());
+        let last = starts.last().filter(|at| next(at).is_some_and(|end| log.get(end..).and_then(header).is_none()));
+        let is_as_it_may_be = |(at, &byte): (usize, &u8)| {
+            log.get(at).is_some_and(|&original| original == byte || byte == 0 && last.is_some_and(|last| at >= last))
+        };
+        if copy.iter().enumerate().all(is_as_it_may_be) { LogHealth::Sound } else { LogHealth::Damaged }
     }
 }
 

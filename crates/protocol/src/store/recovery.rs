@@ -47,6 +47,13 @@ impl Recovered {
         let mut recovery = Recovered { contents, wal: Wal::new(), needs_flush, loss: None, orphans: Vec::new() };
         recovery.read_head()?;
         let is_torn = recovery.replay_logs()?;
+        // Frames in a log show by themselves whether they follow on from the blobs.
+        if recovery.wal.bytes == 0 && recovery.contents.disk.has_gone_back()? {
+            recovery.lose_commit();
+        }
+        if recovery.loss.is_some() {
+            recovery.contents.disk.give_up_logs()?;
+        }
         // The first commit ends the evidence of a loss, together with whatever the caller has written about it.
         recovery.needs_flush |= recovery.loss.is_some();
         if is_torn && !recovery.needs_flush {

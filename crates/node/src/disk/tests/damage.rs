@@ -3,25 +3,26 @@
 use super::*;
 use crate::disk::pages::PAGE_BYTES;
 use crate::disk::parity::STRIPES;
-use crate::disk::protected::parity_of;
+use crate::disk::parity_file::parity_of;
 use driftline_protocol::store::StoreLoss;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// The files of a stopped peer, to be put back before each trial.
-struct Backup(Vec<(PathBuf, Vec<u8>)>);
+#[derive(PartialEq)]
+pub struct Backup(BTreeMap<PathBuf, Vec<u8>>);
 
 impl Backup {
-    fn of(data: &Path) -> Backup {
+    pub fn of(data: &Path) -> Backup {
         let paths = fs::read_dir(data).unwrap().map(|file| file.unwrap().path());
         Backup(paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect())
     }
 
-    fn put_back(&self) {
+    pub fn put_back(&self) {
         self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
 }
 
-fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
+pub fn overwrite(file: &Path, at: usize, bytes: &[u8]) {
     File::options().write(true).open(file).unwrap().write_all_at(bytes, at as u64).unwrap();
 }
 
@@ -32,7 +33,7 @@ fn flip(file: &Path, at: usize) {
 }
 
 /// Where each page that is not all zeros begins.
-fn used_pages(file: &Path) -> Vec<usize> {
+pub fn used_pages(file: &Path) -> Vec<usize> {
     let bytes = fs::read(file).unwrap();
     let pages = (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES));
     pages.filter(|(_, page)| page.iter().any(|&byte| byte != 0)).map(|(at, _)| at).collect()
@@ -127,13 +128,13 @@ fn of_a_table_and_a_parity_that_are_a_small_flush_apart_the_newer_wins() {
         let old = fs::read(&file).unwrap();
         write(b"Day 2.").unwrap();
         fs::write(&file, old).unwrap();
-        assert_eq!(findings(&data).unwrap() == [Finding::Parity], is_parity_old);
+        assert_eq!(findings(&data, &BadPages::default()).unwrap() == [Finding::Parity], is_parity_old);
         assert_eq!(&FileDisk::open(&data).unwrap().read_blob(1).unwrap().unwrap()[..], b"Day 2.", "{file:?}");
     }
 }
 
 /// A store with 300 journals in its table, and an entry more for the first in its log.
-fn stored() -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
+pub fn stored() -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
     let folder = tempfile::tempdir().unwrap();
     let data = folder.path().join("data");
     let mut store = open_store(&data);
@@ -146,12 +147,12 @@ fn stored() -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
     (folder, data, journals)
 }
 
-fn open_store(data: &Path) -> Store {
+pub fn open_store(data: &Path) -> Store {
     Store::open(Box::new(FileDisk::open(data).unwrap())).unwrap()
 }
 
 /// How many are not as they were. Fails if the store passes one of those off as sound.
-fn lost(store: &mut Store, journals: &[Vec<u8>]) -> usize {
+pub fn lost(store: &mut Store, journals: &[Vec<u8>]) -> usize {
     let has_warned = store.loss().is_some();
     let is_lost = |(number, bytes): &(u32, &Vec<u8>)| match store.try_read(Kind::Journal.slot(*number)) {
         Ok(read) if read.as_deref() == Some(bytes) => false,

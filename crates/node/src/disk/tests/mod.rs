@@ -1,6 +1,8 @@
 //! The disk on real files keeps what the protocol asks of a disk.
 
 mod damage;
+pub mod drive;
+mod failing;
 
 use super::*;
 use driftline_protocol::store::{Kind, Store};
@@ -8,7 +10,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::path::PathBuf;
 
 type Model = BTreeMap<u64, Blob>;
 

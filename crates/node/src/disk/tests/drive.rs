@@ -1,0 +1,77 @@
+//! Makes reads fail as they do behind the kernel's cache, and lets a test look at the files before each write.
+
+use crate::disk::pages::PAGE_BYTES;
+use std::cell::Cell;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+/// While the kernel reads ahead, a bad sector fails so many pages.
+const FOLIO_PAGES: usize = 64;
+
+thread_local! {
+    pub static READS_AHEAD: Cell<bool> = const { Cell::new(true) };
+    /// The most that redb has asked for at once.
+    pub static LONGEST_READ: Cell<usize> = const { Cell::new(0) };
+}
+
+static FAULTS: Mutex<Vec<(u64, Effect)>> = Mutex::new(Vec::new());
+
+#[derive(Clone)]
+enum Effect {
+    Unreadable(Range<usize>),
+    BeforeWrite(Arc<dyn Fn() + Send + Sync>),
+}
+
+/// It lasts until it is dropped. The file is held open, so that no other gets its inode.
+pub struct Fault(File);
+
+impl Fault {
+    pub fn unreadable(file: &Path, pages: Range<usize>) -> Fault {
+        Fault::new(file, Effect::Unreadable(pages))
+    }
+
+    pub fn before_each_write(file: &Path, look: impl Fn() + Send + Sync + 'static) -> Fault {
+        Fault::new(file, Effect::BeforeWrite(Arc::new(look)))
+    }
+
+    fn new(file: &Path, effect: Effect) -> Fault {
+        let file = File::open(file).unwrap();
+        FAULTS.lock().unwrap().push((inode(&file), effect));
+        Fault(file)
+    }
+}
+
+impl Drop for Fault {
+    fn drop(&mut self) {
+        FAULTS.lock().unwrap().retain(|(of, _)| *of != inode(&self.0));
+    }
+}
+
+fn inode(file: &File) -> u64 {
+    file.metadata().unwrap().ino()
+}
+
+fn effects(file: &File) -> Vec<Effect> {
+    let inode = inode(file);
+    FAULTS.lock().unwrap().iter().filter(|(of, _)| *of == inode).map(|(_, effect)| effect.clone()).collect()
+}
+
+pub fn before_read(file: &File, offset: u64, len: usize) -> io::Result<()> {
+    let unit = if READS_AHEAD.get() { FOLIO_PAGES } else { 1 };
+    let first = offset as usize / PAGE_BYTES / unit * unit;
+    let end = (offset as usize + len).div_ceil(PAGE_BYTES).next_multiple_of(unit);
+    let is_hit = |effect: &Effect| matches!(effect, Effect::Unreadable(bad) if bad.start < end && first < bad.end);
+    if len > 0 && effects(file).iter().any(is_hit) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
+}
+
+pub fn before_write(file: &File) {
+    for effect in effects(file) {
+        if let Effect::BeforeWrite(look) = effect {
+            look();
+        }
+    }
+}

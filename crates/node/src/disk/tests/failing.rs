@@ -1,0 +1,234 @@
+//! Disks as they really fail: read errors that pass, a power cut that tears what it writes, and files of another day.
+
+use super::damage::{Backup, lost, open_store, overwrite, stored, used_pages};
+use super::drive::Fault;
+use super::*;
+use crate::disk::pages::PAGE_BYTES;
+use crate::disk::parity_file::parity_of;
+use driftline_protocol::store::StoreLoss;
+use rand::seq::IndexedRandom;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex};
+
+const ALL: std::ops::Range<usize> = 0..1 << 30;
+
+fn try_to_open(data: &Path, lost: &BadPages) -> Result<Store, DiskError> {
+    Store::open(Box::new(FileDisk::open_without(data, lost)?))
+}
+
+fn findings(data: &Path) -> Vec<Finding> {
+    crate::disk::findings(data, &BadPages::default()).unwrap()
+}
+
+/// One that is too large for parity to stand in for all of it.
+fn large() -> (tempfile::TempDir, PathBuf, Model) {
+    let (folder, data, mut model) = filled(&mut SmallRng::seed_from_u64(1));
+    let more = Vec::from_iter((100..120).map(|key| (key, Blob::from(format!("<{key}>").repeat(20_000).as_bytes()))));
+    model.extend(more.clone());
+    let mut disk = FileDisk::open(&data).unwrap();
+    disk.blobs.write(more.into_iter().map(|(key, blob)| (key, Some(blob))).collect()).unwrap();
+    (folder, data, model)
+}
+
+#[test]
+fn read_errors_that_pass_leave_the_table_and_its_parity_as_they_were() {
+    let (_folder, data, model) = large();
+    let (before, table) = (Backup::of(&data), data.join(BLOBS));
+    for first in used_pages(&table).into_iter().step_by(100).map(|at| at / PAGE_BYTES) {
+        let fault = Fault::unreadable(&table, first / 2..first / 2 + 300);
+        assert!(matches!(FileDisk::open(&data), Err(DiskError::Unreadable(_))), "from page {first}");
+        drop(fault);
+        assert!(Backup::of(&data) == before && set_aside_beside(&data).is_empty());
+    }
+    assert!(contents(&mut FileDisk::open(&data).unwrap()).unwrap() == model);
+}
+
+#[test]
+fn read_errors_that_pass_do_not_empty_the_logs() {
+    let (_folder, data, journals) = stored();
+    let faults = ["log", "log.copy"].map(|file| Fault::unreadable(&data.join(file), ALL));
+    assert!(matches!(try_to_open(&data, &BadPages::default()), Err(DiskError::Unreadable(_))));
+    drop(faults);
+    let mut store = open_store(&data);
+    assert_eq!((store.loss(), lost(&mut store, &journals)), (None, 0));
+}
+
+#[test]
+fn logs_that_are_given_up_are_set_aside() {
+    let (_folder, data, _) = stored();
+    let log = fs::read(data.join("log")).unwrap();
+    let faults = ["log", "log.copy"].map(|file| Fault::unreadable(&data.join(file), 0..1));
+    let mut store = try_to_open(&data, &BadPages::find(&data)).unwrap();
+    assert_eq!(store.loss(), Some(StoreLoss::Commit));
+    store.commit().unwrap();
+    drop(faults);
+    assert!(fs::read(set_aside_beside(&data)[0].join("log")).unwrap() == log);
+}
+
+#[test]
+fn a_table_whose_bad_pages_are_given_up_opens_and_is_set_aside_untouched() {
+    let (_folder, data, _) = large();
+    let (table, files) = (data.join(BLOBS), [BLOBS, "blobs.parity"]);
+    let before = files.map(|file| fs::read(data.join(file)).unwrap());
+    let fault = Fault::unreadable(&table, 200..600);
+    FileDisk::open_without(&data, &BadPages::find(&data)).unwrap();
+    drop(fault);
+    assert!(files.map(|file| fs::read(set_aside_beside(&data)[0].join(file)).unwrap()) == before);
+}
+
+#[test]
+fn one_unreadable_sector_does_not_take_its_neighbours_with_it() {
+    let (_folder, data, model) = large();
+    for page in used_pages(&data.join(BLOBS)).into_iter().step_by(60).map(|at| at / PAGE_BYTES) {
+        let _fault = Fault::unreadable(&data.join(BLOBS), page..page + 1);
+        assert!(contents(&mut FileDisk::open(&data).unwrap()).unwrap() == model, "page {page}");
+    }
+}
+
+#[test]
+fn a_parity_that_cannot_be_read_is_made_anew_in_whole_pages() {
+    let (_folder, data, model) = large();
+    let parity = parity_of(&data.join(BLOBS));
+    let before = parity.metadata().unwrap();
+    let last = (before.len() as usize - 1) / PAGE_BYTES;
+    let _fault = Fault::unreadable(&parity, last..last + 1);
+    assert!(contents(&mut FileDisk::open(&data).unwrap()).unwrap() == model);
+    let after = parity.metadata().unwrap();
+    assert!(after.ino() != before.ino() && after.len().is_multiple_of(PAGE_BYTES as u64));
+    assert_eq!(findings(&data), []);
+}
+
+/// Does the work, and returns the files as a crash at some of its writes would leave them, and at its end.
+fn crashes_during(data: &Path, work: impl FnOnce(&mut FileDisk)) -> Vec<Backup> {
+    let (crashes, mut disk) = (Arc::new(Mutex::new((0, Vec::new()))), FileDisk::open(data).unwrap());
+    let faults = [(BLOBS, 7), ("blobs.parity", 1)].map(|(file, weight)| {
+        let (crashes, folder) = (crashes.clone(), data.to_owned());
+        Fault::before_each_write(&data.join(file), move || {
+            let (writes, crashes) = &mut *crashes.lock().unwrap();
+            *writes += weight;
+            if *writes >= 20 {
+                *writes = 0;
+                crashes.push(Backup::of(&folder));
+            }
+        })
+    });
+    work(&mut disk);
+    drop(faults);
+    let mut crashes = std::mem::take(&mut crashes.lock().unwrap().1);
+    crashes.push(Backup::of(data));
+    crashes
+}
+
+fn outlives_a_bad_sector(data: &Path, crashes: &[Backup], models: [&Model; 2]) {
+    let (rng, table) = (&mut SmallRng::seed_from_u64(1), data.join(BLOBS));
+    for (number, crash) in crashes.iter().enumerate() {
+        crash.put_back();
+        assert_eq!(findings(data), [], "a crash is no damage");
+        let [page, of_parity] = [&table, &parity_of(&table)].map(|file| *used_pages(file).choose(rng).unwrap());
+        for (file, at) in [(&table, 0), (&table, page), (&parity_of(&table), of_parity)] {
+            crash.put_back();
+            overwrite(file, at, &[0; PAGE_BYTES]);
+            let found = contents(&mut ScratchDisk::open(data).unwrap()).unwrap();
+            assert!(models.contains(&&found), "crash {number}, and then {file:?} at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing() {
+    let rng = &mut SmallRng::seed_from_u64(2);
+    let (_folder, data, before) = filled(rng);
+    let mut after = before.clone();
+    let crashes = crashes_during(&data, |disk| {
+        let blobs = (0..8).map(|key| (key, Blob::from_iter((0..60_000).map(|_| rng.random()))));
+        after.extend(blobs);
+        disk.blobs.write((0..8).map(|key| (key, after.get(&key).cloned())).collect()).unwrap();
+    });
+    assert!(crashes.len() > 10);
+    outlives_a_bad_sector(&data, &crashes, [&before, &after]);
+}
+
+#[test]
+fn parity_stays_true_while_the_table_shrinks() {
+    let (_folder, data, before) = large();
+    let (len, mut after) = (data.join(BLOBS).metadata().unwrap().len(), before.clone());
+    let gone = after.split_off(&100);
+    let crashes = crashes_during(&data, |disk| {
+        disk.blobs.write(gone.into_keys().map(|key| (key, None)).collect()).unwrap();
+        disk.compact().unwrap();
+    });
+    assert!(data.join(BLOBS).metadata().unwrap().len() < len);
+    outlives_a_bad_sector(&data, &crashes, [&before, &after]);
+}
+
+#[test]
+fn an_old_table_among_new_files_is_a_loss_until_the_next_commit() {
+    let (_folder, data, _) = stored();
+    let flush = |bytes: &[u8]| {
+        let mut store = open_store(&data);
+        store.put(Kind::Base.slot(0), bytes);
+        store.want_flush();
+        store.commit().unwrap();
+    };
+    flush(b"Day 1.");
+    let old = fs::read(data.join(BLOBS)).unwrap();
+    flush(&b"Day 2.".repeat(100_000));
+    fs::write(data.join(BLOBS), old).unwrap();
+    (0..2).for_each(|_| assert_eq!(open_store(&data).loss(), Some(StoreLoss::Commit)));
+    flush(b"Day 3.");
+    assert_eq!(open_store(&data).loss(), None);
+}
+
+#[test]
+fn a_copy_without_the_end_of_its_last_frame_is_no_damage_and_any_other_difference_is() {
+    let (_folder, data, _) = stored();
+    let mut store = open_store(&data);
+    store.append(Kind::Journal.slot(0), b"last");
+    store.commit().unwrap();
+    drop(store);
+    let copy = data.join("log.copy");
+    overwrite(&copy, copy.metadata().unwrap().len() as usize - 4, &[0; 4]);
+    assert_eq!(findings(&data), []);
+    overwrite(&copy, 0, &[0; 4]);
+    assert_eq!(findings(&data), [Finding::LogDiffersFromCopy("log")]);
+}
+
+/// The top byte of each word at the start of a page is set in turn, among them those of all pointers.
+#[test]
+fn no_damaged_pointer_has_redb_ask_for_more_than_the_file_has() {
+    let (_folder, data, _) = stored();
+    let table = data.join(BLOBS);
+    fs::remove_file(parity_of(&table)).unwrap();
+    let bytes = fs::read(&table).unwrap();
+    let has = |page: &[u8], name: &[u8]| page.windows(name.len()).any(|window| window == name);
+    let mut tried = 0;
+    for at in used_pages(&table).into_iter().skip(1) {
+        let page = &bytes[at..at + PAGE_BYTES];
+        let count = usize::from(page[2]);
+        let top_bytes = match page[..2] {
+            [2, 0] => vec![8 + 16 * (count + 1) + 7],
+            [1, 0] if has(page, b"piecestails") || has(page, b"allocator_state") => {
+                let end = |ends: usize| usize::from(u16::from_le_bytes([page[4 * ends], page[4 * ends + 1]]));
+                (count..2 * count).map(|ends| end(ends) + 17).collect()
+            }
+            _ => continue,
+        };
+        for top in top_bytes {
+            overwrite(&table, at + top, &[0xa0]);
+            contents(&mut ScratchDisk::open(&data).unwrap()).unwrap();
+            overwrite(&table, at + top, &[page[top]]);
+            tried += 1;
+        }
+    }
+    assert!(tried > 4 && drive::LONGEST_READ.get() <= bytes.len(), "{tried}");
+}
+
+#[test]
+#[should_panic = "one page has cost"]
+fn known_issue_without_parity_one_page_can_cost_the_whole_table() {
+    let (_folder, data, journals) = stored();
+    fs::remove_file(parity_of(&data.join(BLOBS))).unwrap();
+    overwrite(&data.join(BLOBS), 0, &[0; 512]);
+    let lost = lost(&mut open_store(&data), &journals);
+    assert!(lost < 50, "one page has cost {lost} of 300 slots");
+}

@@ -38,8 +38,9 @@ impl Folder {
     /// Makes a new peer here, which joins the fleet that issued `ticket` when it is first run.
     pub fn join(&self, ticket: Ticket, settings: &Settings) -> anyhow::Result<()> {
         ticket.check_site(&settings.site)?;
-        self.create(settings)?;
-        self.save_contacts(&ticket.into())
+        let unfinished = self.begin(settings, &crate::transport::Secret(crate::random()))?;
+        self.save_contacts(&ticket.into())?;
+        unfinished.finish()
     }
 }
 

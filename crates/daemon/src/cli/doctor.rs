@@ -47,6 +47,7 @@ struct Damage {
 impl Doctor {
     pub fn run(&self, folder: &Folder) -> Result<()> {
         let _lock = folder.lock_for_reading()?;
+        folder.require_finished()?;
         let is_peers_folder = folder.data().is_dir() || !disk::is_data_folder(folder.path());
         let data = if is_peers_folder { folder.data() } else { folder.path().into() };
         let set_aside = disk::set_aside_beside(&folder.data());
@@ -61,9 +62,14 @@ impl Doctor {
                 what: format!("The file `{}` is damaged or missing.", file.name),
                 is_mendable: file.spare.is_some(),
             }));
-            let is_named = diagnosis.damage.iter().any(|damage| damage.what.contains("config.toml"));
-            let mistake = folder.settings().err().filter(|_| !is_named);
-            diagnosis.damage.extend(mistake.map(|error| Damage { what: format!("{error:#}"), is_mendable: false }));
+            let mistakes = [("config.toml", folder.settings().err()), ("api-token", folder.token().err())];
+            for (name, error) in mistakes.into_iter().filter_map(|(name, error)| Some((name, error?))) {
+                // A start makes a token that is missing.
+                let stops_a_start = name != "api-token" || folder.path().join(name).exists();
+                if stops_a_start && !diagnosis.damage.iter().any(|damage| damage.what.contains(name)) {
+                    diagnosis.damage.push(Damage { what: format!("{error:#}"), is_mendable: false });
+                }
+            }
         }
         if has_data {
             let unreadable = BadPages::find(&data);
@@ -84,7 +90,7 @@ impl Doctor {
             diagnosis.salvaged_files = Some(out.files);
         }
         self.format.print(&diagnosis, |diagnosis| self.in_words(diagnosis))?;
-        ensure!(diagnosis.damage.is_empty() || out.is_some(), "the folder is damaged");
+        ensure!(diagnosis.damage.is_empty(), "the folder is damaged");
         Ok(())
     }
 

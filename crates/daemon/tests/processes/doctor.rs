@@ -60,6 +60,8 @@ async fn it_is_not_misled_by_a_file_called_log_and_names_settings_that_stop_a_st
     let ada = stopped().await;
     fs::write(ada.folder.path().join("log"), "What `driftline run` printed.").unwrap();
     assert_eq!(ada.says("doctor"), "All is sound: 2 documents.\n");
+    fs::write(ada.folder.path().join("api-token"), "short").unwrap();
+    assert!(diagnosis(&ada).contains("api-token"));
     fs::write(ada.folder.path().join("config.toml"), "name < \"ada\"").unwrap();
     assert!(diagnosis(&ada).contains("config.toml"));
 }
@@ -75,7 +77,7 @@ async fn it_salvages_what_damage_has_left_from_a_folder_with_no_key() {
     assert!(said.contains("recent edits to \"log\"") && said.contains("older text of \"ship/manual\""), "{said}");
     fs::create_dir(ada.path("out")).unwrap();
     fs::write(ada.path("out/log"), "An export.").unwrap();
-    ada.says("doctor --salvage out");
+    ada.refuses("doctor --salvage out", "the folder is damaged");
     assert_eq!(salvaged(&ada, "log"), "An export.");
     assert_eq!(salvaged(&ada, "log (2)"), "Day 1 was calm. Day 3 was calm. ");
     assert!(salvaged(&ada, "lost+found/log.fragments").contains("ay 2 was calm."));
@@ -98,16 +100,7 @@ async fn it_salvages_a_table_that_was_set_aside_and_that_redb_cannot_open() {
     assert!(salvaged(&ada, &kept).contains(MANUAL));
 
     let mut doctor = Command::new(env!("CARGO_BIN_EXE_driftline"));
-    assert!(
-        doctor
-            .args(["doctor", "--salvage"])
-            .arg(ada.path("out"))
-            .arg("--dir")
-            .arg(old)
-            .output()
-            .unwrap()
-            .status
-            .success()
-    );
+    let output = doctor.args(["doctor", "--salvage"]).arg(ada.path("out")).arg("--dir").arg(old).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
     assert!(salvaged(&ada, "lost+found/blobs.redb.fragments").contains(MANUAL));
 }

@@ -8,6 +8,9 @@ use driftline_protocol::ledger::{Ledger, Standing};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 pub struct Directory {
     pub contacts: Contacts,
@@ -20,6 +23,8 @@ pub struct Directory {
     names: FxHashMap<PeerId, String>,
     read: Option<Index>,
     is_unsaved: bool,
+    /// When the last save failed.
+    failed: Option<Instant>,
 }
 
 impl Directory {
@@ -32,6 +37,7 @@ impl Directory {
             names: FxHashMap::default(),
             read: None,
             is_unsaved: false,
+            failed: None,
         }
     }
 
@@ -71,11 +77,12 @@ impl Directory {
         }
     }
 
-    pub fn save(&mut self, folder: &Folder) {
-        if std::mem::take(&mut self.is_unsaved)
-            && let Err(error) = folder.save_contacts(&self.contacts)
-        {
-            tracing::warn!("{error:#}");
+    /// A save that fails is tried again, since a peer that loses its data has only this file to find its fleet by.
+    pub fn save(&mut self, folder: &Folder, now: Instant) {
+        if self.is_unsaved && self.failed.is_none_or(|then| now >= then + PAUSE_AFTER_FAILURE) {
+            self.is_unsaved =
+                folder.save_contacts(&self.contacts).inspect_err(|error| tracing::warn!("{error:#}")).is_err();
+            self.failed = self.is_unsaved.then_some(now);
         }
     }
 
@@ -102,7 +109,7 @@ impl Directory {
             self.is_unsaved = true;
         }
         self.is_unsaved |= contacts.fleet.replace(ledger.fleet()) != contacts.fleet;
-        self.save(folder);
+        self.save(folder, Instant::now());
         true
     }
 }
@@ -110,6 +117,18 @@ impl Directory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn contacts_that_could_not_be_saved_are_saved_later() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, now) = (Folder::new(&home.path().join("peer")), Instant::now());
+        let mut directory = Directory::new(Contacts { as_of: 7, ..Contacts::default() }, BTreeMap::new());
+        directory.is_unsaved = true;
+        directory.save(&folder, now);
+        folder.create(&crate::Settings::new("ada", "base")).unwrap();
+        directory.save(&folder, now + PAUSE_AFTER_FAILURE);
+        assert_eq!(folder.contacts().unwrap().as_of, 7);
+    }
 
     #[test]
     fn a_tunnel_goes_to_a_local_address_only_in_a_fleet_that_has_no_public_one() {

@@ -369,7 +369,7 @@ impl Engine {
                 self.supervisor.working().into_iter().for_each(|peer| peer.handle_move(self.clock.now()));
             }
             self.review_address()?;
-            self.directory.save(&self.folder);
+            self.directory.save(&self.folder, Instant::now());
         }
         let guesses_address = self.supervisor.config.guesses_address;
         let trouble = if self.inspections.is_empty() { None } else { self.trouble(now) };

@@ -1,9 +1,11 @@
 //! Founding a fleet: one first disk is written, and every founding member starts from a copy of it.
 
+use super::unfinished::create_durably;
 use super::{Contacts, Folder, Settings};
 use crate::disk::FileDisk;
 use crate::engine::system_wall;
 use crate::random;
+use crate::transport::Secret;
 use anyhow::{Context, Result};
 use driftline_protocol::ledger::{Founder, Policy};
 use driftline_protocol::{Founding, found};
@@ -21,13 +23,16 @@ pub fn found_fleet(
     policy: Policy,
 ) -> Result<()> {
     let folders: Vec<_> = peers.iter().map(|(path, ..)| Folder::new(path)).collect();
-    let mut members = Vec::new();
+    let (mut members, mut unfinished) = (Vec::new(), Vec::new());
     for (folder, (_, settings, operator)) in folders.iter().zip(peers) {
-        let profile = settings.profile(folder.create(settings)?.key(), settings.listen);
+        let secret = Secret(random());
+        unfinished.push(folder.begin(settings, &secret)?);
+        let profile = settings.profile(secret.key(), settings.listen);
         members.push(Founder { profile, operator: *operator });
     }
     let fleet = u64::from_le_bytes(random());
-    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0 })
+    found_in(&folders, Founding { fleet, members, policy, documents, wall: system_wall(), storage_id: 0 })?;
+    unfinished.into_iter().try_for_each(|folder| folder.finish())
 }
 
 /// Gives some of the founding members, whose folders have been created, their contacts and their first data.
@@ -52,11 +57,11 @@ pub fn found_in(folders: &[Folder], founding: Founding) -> Result<()> {
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir_all(to)?;
+    create_durably(to)?;
     for file in fs::read_dir(from)? {
         let name = file?.file_name();
         fs::copy(from.join(&name), to.join(&name)).with_context(|| format!("cannot write in {}", to.display()))?;
         File::open(to.join(name))?.sync_all()?;
     }
-    Ok(())
+    Ok(File::open(to)?.sync_all()?)
 }

@@ -7,6 +7,7 @@ mod founding;
 mod settings;
 mod spares;
 mod storage_id;
+mod unfinished;
 
 pub(crate) use address::{guess_address, is_local};
 pub use contacts::{Contact, Contacts};
@@ -18,10 +19,10 @@ use crate::transport::Secret;
 use crate::{disk, hex, random};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 const SETTINGS: &str = "config.toml";
@@ -29,7 +30,6 @@ const KEY: &str = "key";
 const TOKEN: &str = "api-token";
 const CONTACTS: &str = "contacts.json";
 const RUNNING: &str = "running.json";
-const LOCK: &str = "lock";
 const LINK: &str = "open.html";
 const PRIVATE: u32 = 0o600;
 const PRIVATE_FOLDER: u32 = 0o700;
@@ -52,8 +52,15 @@ pub struct Running {
 }
 
 /// Keeps other processes out of a folder until it is dropped, or its process dies.
-pub struct Lock {
-    _file: File,
+///
+/// It is on the folder itself, since a restore from a backup replaces any file in it.
+pub struct Lock(File);
+
+impl Drop for Lock {
+    /// A child that another thread is just starting would otherwise hold it for a moment longer.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 impl Folder {
@@ -72,8 +79,12 @@ impl Folder {
         self.path.join("data")
     }
 
-    /// Whether it has settings or a key.
+    /// Whether it has settings or a key, and whatever made those has finished.
     pub fn holds_a_peer(&self) -> bool {
+        self.has_settings_or_key() && !self.is_unfinished()
+    }
+
+    fn has_settings_or_key(&self) -> bool {
         [SETTINGS, KEY].iter().any(|file| self.path.join(file).exists())
     }
 
@@ -84,16 +95,7 @@ impl Folder {
 
     /// The same, with a key that was made elsewhere.
     pub fn create_with(&self, settings: &Settings, secret: Secret) -> Result<Secret> {
-        settings.check()?;
-        let shown = self.path.display();
-        let has_data = fs::read_dir(self.data()).is_ok_and(|mut files| files.next().is_some());
-        ensure!(!self.holds_a_peer() && !has_data, "{shown} already holds a peer; run it, or choose another --dir");
-        let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(&self.path);
-        made.with_context(|| format!("cannot create {shown}"))?;
-        self.write_with_spare(KEY, &format!("{}\n", hex(&secret.0)))?;
-        self.ensure_token()?;
-        self.save_settings(settings)?;
-        Ok(secret)
+        self.begin(settings, &secret)?.finish().map(|()| secret)
     }
 
     /// Takes the lock, and mends the small files and their permissions.
@@ -108,20 +110,19 @@ impl Folder {
 
     /// Fails if a peer is running here.
     pub fn lock(&self) -> Result<Lock> {
+        self.require_finished()?;
         self.require_peer()?;
-        let file = File::create(self.path.join(LOCK));
-        let file = file.with_context(|| format!("cannot write in {}", self.path.display()))?;
-        self.take_lock(file)
+        self.take_lock(File::open(&self.path).with_context(|| format!("cannot open {}", self.path.display()))?)
     }
 
-    /// The same without writing, for a folder that may be on a failing disk, or be no peer's at all.
+    /// The same, for a folder that may be missing, or no peer's at all.
     pub fn lock_for_reading(&self) -> Result<Option<Lock>> {
-        File::open(self.path.join(LOCK)).ok().map(|file| self.take_lock(file)).transpose()
+        File::open(&self.path).ok().map(|file| self.take_lock(file)).transpose()
     }
 
     fn take_lock(&self, file: File) -> Result<Lock> {
         match file.try_lock() {
-            Ok(()) => Ok(Lock { _file: file }),
+            Ok(()) => Ok(Lock(file)),
             Err(TryLockError::WouldBlock) => {
                 let process = self.running().map(|running| format!(" (process {})", running.pid)).unwrap_or_default();
                 bail!("a peer is already running in {}{process}; stop it first", self.path.display())
@@ -211,7 +212,10 @@ impl Folder {
 
     fn require_peer(&self) -> Result<()> {
         let shown = self.path.display();
-        ensure!(self.holds_a_peer(), "there is no peer in {shown}; use `driftline init` or `driftline join`, or --dir");
+        ensure!(
+            self.has_settings_or_key(),
+            "there is no peer in {shown}; use `driftline init` or `driftline join`, or --dir"
+        );
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! A checksummed spare beside each of the small files that a peer cannot start without.
 //!
-//! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is no longer text, or has
-//! changed although nobody has written to it.
+//! People edit these files, so a difference alone is no damage. It is if the file is unreadable, is empty, is no longer
+//! text, or has changed although nobody has written to it.
 
 use super::{CONTACTS, Folder, KEY, SETTINGS, TOKEN};
 use anyhow::Result;
@@ -43,7 +43,7 @@ impl Folder {
             tracing::warn!(file = name, "this file is damaged, and is put back from its spare");
             self.write(name, &text)?;
         }
-        for name in FILES.into_iter().filter(|name| !self.is_damaged(name)) {
+        for name in FILES.into_iter().filter(|name| !self.is_damaged(name) && self.makes_sense(name)) {
             // A full disk must not keep the peer from starting.
             self.renew_spare(name).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
@@ -74,8 +74,18 @@ impl Folder {
             name == KEY && wrong_digits <= MOST_DAMAGED_DIGITS
         };
         let has_rotted = |it: Spare| it.text != now.text && (it.changed == now.changed || is_garbled_key(&it.text));
-        let is_nonsense = name == KEY && self.secret().is_err() || name == CONTACTS && self.contacts().is_err();
-        is_nonsense || self.spare(name).is_some_and(has_rotted)
+        // In the others, it may be a person's mistake, which must not be undone behind their back.
+        let is_nonsense = [KEY, CONTACTS].contains(&name) && !self.makes_sense(name);
+        now.text.is_empty() || is_nonsense || self.spare(name).is_some_and(has_rotted)
+    }
+
+    fn makes_sense(&self, name: &str) -> bool {
+        match name {
+            KEY => self.secret().is_ok(),
+            SETTINGS => self.settings().is_ok(),
+            TOKEN => self.token().is_ok(),
+            _ => self.contacts().is_ok(),
+        }
     }
 
     /// The original as it is now. None if that is not text.
@@ -144,6 +154,19 @@ mod tests {
             fs::write(folder.path.join(CONTACTS), damaged).unwrap();
             folder.restore_from_spares().unwrap();
             assert_eq!(folder.contacts().unwrap(), contacts);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_left_empty_is_put_back_and_a_mistake_does_not_replace_its_spare() {
+        let (_home, folder) = started();
+        for name in [SETTINGS, TOKEN] {
+            let text = folder.read(name).unwrap();
+            for found in ["oops", ""] {
+                fs::write(folder.path.join(name), found).unwrap();
+                folder.restore_from_spares().unwrap();
+            }
+            assert_eq!(folder.read(name).unwrap(), text);
         }
     }
 

@@ -1,4 +1,4 @@
-.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-networks test-page api-types fuzz-page bench-page screenshots chromium page toolchain
+.PHONY: demo check lint fuzz fuzz-decoders test promises promises-short damage damage-short test-drive test-networks test-page api-types fuzz-page bench-page screenshots chromium page toolchain
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 TARGET := $(or $(CARGO_TARGET_DIR),target)
@@ -60,7 +60,14 @@ damage: toolchain
 
 damage-short: toolchain
 	cargo build --workspace --locked
-	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 4 --ships 2 --jobs 2
+	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
+
+# Real peers on the kernel's ext4, over a drive whose sectors fail. It needs Linux and root, /dev/fuse, losetup and mkfs.ext4.
+test-drive: toolchain page
+	cargo build --release --locked -p driftline
+	$$([ $$(id -u) = 0 ] || echo sudo) env DRIFTLINE=$(TARGET)/release/driftline rigs/cases/run --jobs 3 \
+		passing_read_errors passing_read_errors_at_a_start one_unreadable_sector unreadable_end_of_the_parity \
+		power_cut_tears_the_header power_cut_tears_the_log
 
 # Real peers behind the kernel's NAT, in about five minutes: see docs/paths.md. It needs Linux and root, and the
 # programs ip, nft, tinyproxy, wg and wireguard-go. ONLY=hour runs the one case that is left out.

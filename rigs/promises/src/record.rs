@@ -253,6 +253,9 @@ pub enum Event {
         peer: PeerNo,
         #[serde(default)]
         hit: String,
+        /// There was just one harm, which must lose nothing.
+        #[serde(default)]
+        is_single: bool,
     },
     /// Its status has a report of a loss.
     OwnedUp {

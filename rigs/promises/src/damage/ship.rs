@@ -2,10 +2,11 @@
 
 use super::tally::Trial;
 use super::typing::{DOCUMENTS, Typing};
-use crate::fleet::{Harm, Peer, Program, read_files, unused_host, wait_until};
+use crate::fleet::{Aim, Harm, Peer, Program, read_files, unused_host, wait_until};
 use crate::layout::CREW;
 use crate::record::Text;
 use anyhow::{Result, anyhow, ensure};
+use rand::Rng;
 use rand::rngs::SmallRng;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -16,21 +17,25 @@ use std::time::{Duration, Instant};
 
 /// Each keystroke is a commit of its own.
 const COMMIT_BYTES: usize = 128;
+/// So many are still on their way when the power fails on a ship that is in contact.
+const KEYSTROKES_IN_FLIGHT: usize = 10;
 const PREPARING_LIMIT: Duration = Duration::from_secs(120);
 /// On the peers' clocks.
 const RECOVERY_LIMIT_SECONDS: f64 = 900.0;
 
 /// How the ship's last session ended, which decides what is in its logs.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Ending {
     Stop,
     Kill,
     PowerLoss,
+    /// The shore is up until then, but has not got the last keystrokes.
+    PowerLossInContact,
 }
 
 impl Ending {
-    pub const ALL: [Ending; 3] = [Ending::Stop, Ending::Kill, Ending::PowerLoss];
+    pub const ALL: [Ending; 4] = [Ending::Stop, Ending::Kill, Ending::PowerLoss, Ending::PowerLossInContact];
 }
 
 /// The files of a peer's folder, and of its `data`.
@@ -87,7 +92,7 @@ fn is_at_rest(peer: &Peer) -> bool {
 }
 
 impl Ship {
-    /// The shore writes the documents, and is then stopped while the ship types.
+    /// The shore writes the documents, and then the ship types.
     pub fn prepare(
         program: &Program,
         scratch: &Path,
@@ -116,16 +121,25 @@ impl Ship {
         ship.start()?;
         let has_joined = || ship.is_in_good_standing() && is_at_rest(&shore);
         ensure!(wait_until(PREPARING_LIMIT, has_joined), "the ship did not join");
-        ensure!(shore.stop(), "the shore did not stop");
+        let is_in_contact = ending == Ending::PowerLossInContact;
+        ensure!(is_in_contact || shore.stop(), "the shore did not stop");
 
         for (number, key) in typing.keystrokes.iter().enumerate() {
+            if is_in_contact && number == keystrokes.saturating_sub(KEYSTROKES_IN_FLIGHT) {
+                shore.freeze();
+            }
             let edit = json!({"id": format!("key-{number}"), "patches": [key.patch]});
             ship.api.post(&(path(key.doc) + "/edits"), &edit).map_err(failed)?;
         }
         match ending {
             Ending::Stop => ensure!(ship.stop(), "the ship did not stop"),
             Ending::Kill => ship.kill(),
-            Ending::PowerLoss => drop(ship.cut_power()?),
+            Ending::PowerLoss | Ending::PowerLossInContact => drop(ship.cut_power()?),
+        }
+        if is_in_contact {
+            shore.kill();
+            shore.start()?;
+            ensure!(wait_until(PREPARING_LIMIT, || shore.status().is_some()) && shore.stop(), "the shore did not stop");
         }
         [&shore, &ship].iter().try_for_each(|peer| peer.sync_all())?;
         let snapshots = [Snapshot::take(&shore)?, Snapshot::take(&ship)?];
@@ -138,7 +152,9 @@ impl Ship {
         let Ship { shore, ship, typing, .. } = self;
         self.snapshots.iter().zip([shore, ship]).try_for_each(|(snapshot, peer)| snapshot.put_back(peer))?;
         without.iter().try_for_each(|file| fs::remove_file(ship.folder.join("data").join(file)))?;
-        let (damage, began) = (harm.strike(&ship.folder, COMMIT_BYTES, rng)?, Instant::now());
+        let is_aimed = self.ending == Ending::PowerLossInContact && rng.random();
+        let aim = if is_aimed { Aim::LastCommit } else { Aim::Anywhere };
+        let (damage, began) = (harm.strike(&ship.folder, aim, COMMIT_BYTES, rng)?, Instant::now());
         shore.start()?;
         ship.start()?;
 
@@ -157,6 +173,7 @@ impl Ship {
         let trial = Trial {
             harm,
             ending: self.ending,
+            is_single: without.is_empty(),
             file: damage.file.clone(),
             offset: damage.offset,
             lost: lost.len(),

@@ -11,6 +11,8 @@ use std::ops::RangeInclusive;
 pub struct Trial {
     pub harm: Harm,
     pub ending: Ending,
+    /// No file was deleted besides, so nothing may be lost.
+    pub is_single: bool,
     pub file: String,
     pub offset: usize,
     /// The keystrokes that never reached the shore's text, and those of them that the damage did not touch.
@@ -38,6 +40,7 @@ impl Trial {
     pub fn flaw(&self) -> Option<String> {
         let flaws = [
             (!self.has_recovered).then(|| format!("the ship did not recover ({:.160})", self.last_words)),
+            (self.is_single && (self.lost > 0 || self.is_reported)).then(|| "one harm has cost a loss".into()),
             self.has_lost_too_much().then(|| "it lost edits outside the damage".into()),
             self.is_silent().then(|| "no loss is reported".into()),
             (!self.is_in_order).then(|| "the shore's text is wrong".into()),

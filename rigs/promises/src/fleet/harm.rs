@@ -22,6 +22,13 @@ pub enum Harm {
     UnreadableSector,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    Anywhere,
+    /// At the end of the log that has the newest generation, if either has anything.
+    LastCommit,
+}
+
 /// Where a harm struck. An unreadable sector lasts until this is dropped.
 pub struct Damage {
     pub file: String,
@@ -46,13 +53,17 @@ impl Harm {
     /// Strikes a byte that is not zero, since most of the others are unused space. Three times in four any such byte in
     /// `folder/data` is as likely as another. Otherwise any file is, so that small ones are struck too. A commit is taken to
     /// reach `commit_bytes` either way, not counting the heavy document's filler.
-    pub fn strike(self, folder: &Path, commit_bytes: usize, rng: &mut SmallRng) -> Result<Damage> {
+    pub fn strike(self, folder: &Path, aim: Aim, commit_bytes: usize, rng: &mut SmallRng) -> Result<Damage> {
         let used = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
         let mut files = read_files(&folder.join("data"))?;
         files.retain(|(_, bytes)| used(bytes) > 0);
         let by_size = rng.random_ratio(3, 4);
-        let (path, bytes) = files.choose_weighted(rng, |(_, bytes)| if by_size { used(bytes) } else { 1 })?;
-        let nth = rng.random_range(0..used(bytes));
+        let logs = files.iter().filter(|(path, _)| aim == Aim::LastCommit && path.to_string_lossy().ends_with("log"));
+        let last_log = logs.max_by_key(|(_, bytes)| bytes.first_chunk().copied().map(u32::from_le_bytes));
+        let any = files.choose_weighted(rng, |(_, bytes)| if by_size { used(bytes) } else { 1 })?;
+        let (path, bytes) = last_log.unwrap_or(any);
+        let first = if last_log.is_some() { used(bytes).saturating_sub(commit_bytes) } else { 0 };
+        let nth = rng.random_range(first..used(bytes));
         let offset = (0..bytes.len()).filter(|&at| bytes[at] != 0).nth(nth).context("there are that many")?;
         let sector = offset / SECTOR * SECTOR..(offset / SECTOR * SECTOR + SECTOR).min(bytes.len());
 

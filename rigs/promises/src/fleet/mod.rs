@@ -5,7 +5,7 @@ mod harm;
 mod peer;
 mod torn;
 
-pub use harm::{Damage, Harm, read_files};
+pub use harm::{Aim, Damage, Harm, read_files};
 pub use peer::{Backup, Peer, Program};
 
 use crate::layout::{FOUNDERS, INVITED, PEERS, SITES};

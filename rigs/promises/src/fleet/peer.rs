@@ -1,7 +1,7 @@
 //! One `driftline run`, its folder, and the things that can be done to its machine.
 
 use super::api::Api;
-use super::harm::{Damage, Harm};
+use super::harm::{Aim, Damage, Harm};
 use super::torn::Written;
 use crate::layout::{self, PEERS, SITES};
 use crate::record::{Epoch, Event, Moment, PeerNo, Record, Status};
@@ -283,8 +283,12 @@ impl Peer {
     pub fn damage_disk(&self, harms: &[Harm], rng: &mut SmallRng) -> Result<Vec<Damage>> {
         let mut damage = Vec::new();
         self.spoil_disk(|_| {
-            damage = harms.iter().map(|harm| harm.strike(&self.folder, COMMIT_BYTES, rng)).collect::<Result<_>>()?;
-            Ok(Event::DiskDamaged { peer: self.number, hit: damage.iter().map(|it| it.hit.as_str()).collect() })
+            damage = harms
+                .iter()
+                .map(|harm| harm.strike(&self.folder, Aim::Anywhere, COMMIT_BYTES, rng))
+                .collect::<Result<_>>()?;
+            let hit = damage.iter().map(|it| it.hit.as_str()).collect();
+            Ok(Event::DiskDamaged { peer: self.number, hit, is_single: harms.len() == 1 })
         })?;
         Ok(damage)
     }

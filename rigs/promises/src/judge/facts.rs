@@ -183,7 +183,7 @@ impl<'r> Facts<'r> {
             }
             Event::AreOwedReports { peers, since } => self.absences.push((peers, *since..at)),
             Event::DiskLost { peer, back_to } => self.losses.push((*peer, *back_to, at)),
-            Event::DiskDamaged { peer, hit } => self.note_damage(at, *peer, hit, verdict),
+            Event::DiskDamaged { peer, hit, is_single: false } => self.note_damage(at, *peer, hit, verdict),
             Event::Settled => self.settled = Some(at),
             _ => {}
         }
@@ -266,7 +266,8 @@ impl<'r> Facts<'r> {
     /// Whether that peer may have been fetching the document again by then. Bits had flipped, it lists the document as
     /// damaged before the next flip, and it had neither shown it again nor taken it off that list.
     pub fn is_being_repaired(&self, who: PeerNo, which: DocNo, moment: Moment) -> bool {
-        let is_flip = |event: &&Event| matches!(event, Event::DiskDamaged { peer, .. } if *peer == who);
+        let is_flip =
+            |event: &&Event| matches!(event, Event::DiskDamaged { peer, is_single: false, .. } if *peer == who);
         let Some(flip) = self.events[..moment].iter().rposition(is_flip) else { return false };
         let doc_of = |id: &str| self.edits[self.edit_by_id[id]].edit.doc;
         let has_it = |damaged: &[String]| damaged.iter().any(|name| name == DOCS[which].0);
@@ -299,7 +300,7 @@ impl<'r> Facts<'r> {
     }
 
     /// A revoked peer's edit may be taken back everywhere. It must then be refused, if there is anyone left to tell.
-    /// Damage may take an edit too, but only one that it hit.
+    /// Several harms at once may take an edit too, but only one that they hit.
     pub fn may_be_void(&self, fate: &Fate) -> bool {
         let cannot_be_told = fate.saved.is_none() || self.lost_its_disk(fate) || self.settled.is_none();
         fate.was_hit || self.revoked.contains(&fate.edit.peer) && (fate.was("refused") || cannot_be_told)

@@ -64,14 +64,19 @@ impl fmt::Display for Verdict {
 
 pub fn judge(entries: &[Entry]) -> Verdict {
     let events: Vec<&Event> = entries.iter().map(|entry| &entry.event).collect();
-    let was_damaged = |who| events.iter().any(|event| matches!(event, Event::DiskDamaged { peer, .. } if *peer == who));
+    let was_damaged = |who| {
+        events.iter().any(|event| matches!(event, Event::DiskDamaged { peer, is_single: false, .. } if *peer == who))
+    };
     let mut verdict = Verdict::default();
     for event in &events {
         match event {
             Event::Fault { name, .. } => *verdict.faults.entry(name.clone()).or_default() += 1,
             Event::Broke { promise, evidence } => verdict.breach(promise, evidence.clone()),
             Event::OwnedUp { peer } if !was_damaged(*peer) => {
-                verdict.breach("crash-is-no-damage", format!("{} reports a loss, and was not damaged", name(*peer)));
+                verdict.breach(
+                    "crash-is-no-damage",
+                    format!("{} reports a loss, and had at most one harm at a time", name(*peer)),
+                );
             }
             Event::DiskDamaged { .. } => verdict.tally("damaged disks", 1),
             _ => {}

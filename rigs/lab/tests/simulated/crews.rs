@@ -146,11 +146,14 @@ fn a_crew_of_four_hears_of_its_removal_about_as_soon_as_one_peer_would() {
         fleet.agree(base, Order::Remove(crew.clone()));
         lengthen_the_ledger(&mut fleet, base, 1000);
         fleet.settle();
+        // A peer may be a member again within the second, so its standing does not show that it has heard.
+        let read = |fleet: &mut Fleet, peer| fleet.inspect(peer, |it| it.ledger().map(|ledger| ledger.index()));
+        let with_the_removal = read(&mut fleet, base);
         fleet.connect(&Vec::from_iter(0..sites.len()));
         let (mut unaware, mut seconds) = (crew, 0);
         while !unaware.is_empty() && seconds < 3600 {
             fleet.run_for(Duration::from_secs(1));
-            unaware.retain(|&peer| fleet.standing(peer, peer) != Some(Standing::Removed));
+            unaware.retain(|&peer| read(&mut fleet, peer) < with_the_removal);
             seconds += 1;
         }
         seconds

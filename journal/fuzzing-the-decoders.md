@@ -40,7 +40,7 @@ The last column is at 352bd0c, after the coders were merged and the library was 
 2. **A head with the last generation overflowed at the next.** Reading on from there showed four siblings: the layer's
    number, a slot with no pieces, a piece of 4 GiB, and 2^40 sheets to delete. Counters now wrap, and such a head counts
    as damaged.
-3. **Still open: redb can allocate 4 GiB for one page.** A pointer in its tree gives a page's size, and redb fills that much
+3. **[Since mended](bugs/damaged-pointer-asked-for-four-gib.md): redb can allocate 4 GiB for one page.** A pointer in its tree gives a page's size, and redb fills that much
    memory before it asks our file for the bytes. It takes a table whose parity is lost, and damage to the top byte of a
    pointer. With that much memory free, the read fails and the start goes on. Without, the start may be killed, each time.
    The third run passed only because it did not come upon this again.

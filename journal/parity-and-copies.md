@@ -42,8 +42,8 @@ For the log we wrote 500 commits of 1 kB, three times in turns.
 | **And a copy that is not synced** | 6,103 | 0.38, 0.14, 0.17 ms |
 | And a copy that is synced each time | 10,190 | 1.61, 0.42, 0.46 ms |
 
-Small syncs are what [filled the disk at the peak](one-disk-for-600.md), so the copy is synced only every 30 s. The exception is an own edit on a peer that can reach nobody.
-That edit is the irreplaceable one, and that disk is idle. The copy replaced the seal. Its length also says how much was confirmed.
+Small syncs are what [filled the disk at the peak](one-disk-for-600.md), so at first we synced the copy only every 30 s, unless the peer could reach nobody.
+That [lost saved edits](bugs/damage-passed-for-a-torn-write.md), and now every commit waits for it. The copy replaced the seal. Its length also says how much was confirmed.
 
 ## What it costs together
 
@@ -62,12 +62,11 @@ copy of these long edits. Keystrokes should cost less, since their syncs outweig
 
 ## What is left
 
-- **Parity is out of date during a flush.** If a crash falls there and a sector is damaged before the next start, that sector may be past mending.
-  To close the gap, the pages of a flush would have to be known, and synced out of the parity, before the first is written.
+Parity was [out of date during a flush](bugs/parity-was-stale-in-a-flush.md), and is now kept twice, which doubles its size on the disk.
+
 - **Past parity, a few pages cost the whole table.** We deleted the parity and damaged each of 78 pages in turn, in a table of 300 slots. 73 cost at most 41
   slots, and 2 or 3 as a rule. Five were pages without which redb finds nothing, and cost all. The loss is reported, the file is kept, and `doctor --salvage` gives its text as fragments.
   On a real ship without parity or copies, a flipped bit cost at most one keystroke, and 8 of 109 sectors of the table cost 150 to 1,100. A scavenger would do better there.
-- After a power cut, a peer that had a neighbour may lack 30 s of its log's copy.
 
 ## A full disk
 

@@ -1,0 +1,19 @@
+# A power cut and one damaged bit or sector lost saved edits, with no report
+
+- Class: lost
+- State: mended
+- Cases: `one_bit_after_a_power_cut`, `one_sector_after_a_power_cut`, `power_cut_tears_the_log`
+- Test: `a_power_cut_and_then_damage_to_the_log_or_to_its_copy_loses_no_commit` in `crates/protocol/src/store/tests/damage.rs`
+
+**How it showed.** A ship with a link saved ten readings and lost power. With one sector of its log zeroed, seven were gone, and no loss was
+reported. A cut that tore the sector being written did the same by itself.
+
+**Cause.** The log's copy was synced before "saved" only if no link was alive. Damage to commits that the copy lacked looked like a torn
+tail. The fuzzer dropped any damage to a log that the store did not itself report, and `make damage` stopped the shore first.
+
+**Fix.** Every commit is synced in the log, and then in its copy. That goes for others' edits and the council's votes too, since a peer that
+has acknowledged those must not forget them in silence. The fuzzer now keeps all damage to a log, tears the sector being written, and harms
+one of the two files under a running peer. `make damage` has ships that lose power in contact, and neither it nor the judge excuses one
+harm.
+
+**Cost.** Two syncs for each commit, on every peer, where there was one.

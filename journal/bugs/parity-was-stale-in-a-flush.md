@@ -1,0 +1,20 @@
+# A crash in a flush, or after the table had shrunk, left parity that could not mend one sector
+
+- Class: lost
+- State: mended
+- Cases: `power_cut_tears_the_header`, `zeroed_sector_after_the_table_shrank`
+- Test: `a_crash_anywhere_in_a_flush_and_then_a_bad_sector_loses_nothing`, `parity_stays_true_while_the_table_shrinks` in `crates/node/src/disk/tests/failing.rs`
+
+**How it showed.** A power cut that left the table's header blank lost every document. So did a kill of an idle peer and one zeroed sector,
+if a long paste had been cleaned away before.
+
+**Cause.** Parity was written after the pages, so it was wrong for each stripe that a flush had touched. And redb shortens its file after a
+commit's last sync, which changed the parity only in memory.
+
+**Fix.** The parity file has two sides, each with a checksum over all of it and a copy of the header. Writes gather in memory, at most 2 MB.
+Then one side is synced without those pages, then the pages, and then the other side with them. Pages leave the parity in the same way
+before they are cut off. We chose this over a journal of the pages themselves, which would write everything twice and need room on a full
+disk.
+
+**Cost.** A commit of the table takes six syncs in place of four, and three more for each further 2 MB, mostly in the background. The parity
+takes 512 kB of disk in place of 250, and a flush writes it twice. The files' format is 6.

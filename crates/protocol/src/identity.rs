@@ -53,6 +53,11 @@ pub struct Profile {
     pub found_kbit: Option<u32>,
 }
 
+/// No peer may have such a name, since operators give a key in place of one.
+pub fn looks_like_a_key(name: &str) -> bool {
+    name.len() == 2 * size_of::<Key>() && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
 /// The site that was surely meant, if `site` is new and differs from it only in case. The two would share no link.
 pub fn misspelt_site<'a>(site: &str, known: impl Iterator<Item = &'a str>) -> Option<&'a str> {
     let lowercase = site.to_lowercase();

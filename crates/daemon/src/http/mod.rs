@@ -17,6 +17,7 @@ mod socket;
 pub mod status;
 mod unaccented;
 pub mod waits;
+mod whom;
 
 pub use guard::{Guard, admit};
 pub use server::{Limits, serve};

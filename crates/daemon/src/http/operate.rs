@@ -2,19 +2,21 @@
 
 use super::fleet::{Cost, Policy};
 use super::waits::waits;
+use super::whom::{self, Whom};
 use super::{Answer, App, Body, cleanup};
 use axum::Json;
 use axum::extract::{Query, State};
 use driftline_node::engine::NodeView;
-use driftline_node::problem::{Code, Problem};
-use driftline_node::{hex, random};
+use driftline_node::problem::Code;
+use driftline_node::random;
 use driftline_protocol::identity::{Invitation, PeerId};
-use driftline_protocol::ledger::{Ledger, Member, Motion, Standing};
+use driftline_protocol::ledger::{EpochKind, Ledger, Motion};
 use driftline_protocol::wait::{Remedy, Work};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use utoipa::{IntoParams, ToSchema};
 
+const WAIT_SECONDS: u32 = 60;
 /// A restoration first listens for a minute and a half, so the usual wait would always give it up.
 const RESTORE_WAIT_SECONDS: u32 = 180;
 
@@ -29,7 +31,7 @@ pub(super) struct Wait {
 pub struct Agreed {}
 
 pub(super) async fn submit(app: &App, Wait { wait }: Wait, motion: Motion) -> Answer<Agreed> {
-    let seconds = wait.unwrap_or(60);
+    let seconds = wait.unwrap_or(WAIT_SECONDS);
     let mut decision = std::pin::pin!(app.engine.submit(motion));
     if let Ok(decision) = tokio::time::timeout(Duration::from_secs(seconds.into()), &mut decision).await {
         return decision.map(|()| Json(Agreed {}));
@@ -108,7 +110,7 @@ pub(super) async fn remove(
     Query(wait): Query<Wait>,
     Body(it): Body<Expel>,
 ) -> Answer<Expelled> {
-    expel(app, wait, it, |peers, reason| Motion::Remove { peers, reason }).await
+    expel(app, wait, it, EpochKind::Removed).await
 }
 
 /// Free the names of broken or sold laptops. Their keys never return, but their edits are still carried home
@@ -120,7 +122,7 @@ pub(super) async fn retire(
     Query(wait): Query<Wait>,
     Body(it): Body<Expel>,
 ) -> Answer<Expelled> {
-    expel(app, wait, it, |peers, reason| Motion::Retire { peers, reason }).await
+    expel(app, wait, it, EpochKind::Retired).await
 }
 
 /// Shut the keys of stolen laptops out for good, with whatever they wrote that no checkpoint holds
@@ -132,28 +134,36 @@ pub(super) async fn revoke(
     Query(wait): Query<Wait>,
     Body(it): Body<Expel>,
 ) -> Answer<Expelled> {
-    expel(app, wait, it, |peers, reason| Motion::Revoke { peers, reason }).await
+    expel(app, wait, it, EpochKind::Revoked).await
 }
 
-async fn expel(app: App, wait: Wait, it: Expel, motion: fn(Vec<PeerId>, String) -> Motion) -> Answer<Expelled> {
+async fn expel(app: App, wait: Wait, it: Expel, event: EpochKind) -> Answer<Expelled> {
     let Expel { names, sites, reason, preview } = it;
-    let foreseen = app.engine.inspect(move |node| {
-        let is_revoking = matches!(motion(Vec::new(), String::new()), Motion::Revoke { .. });
-        let peers = find(node.ledger()?, &names, &sites, is_revoking)?;
-        if peers.is_empty() {
-            return Err(Code::Malformed.because("name a member or a site"));
-        }
-        let is_revoked = |peer: &&Member| peer.standing == Standing::Revoked && peers.contains(&peer.id);
-        if let Some(peer) = node.ledger()?.roster().iter().find(is_revoked).filter(|_| !is_revoking) {
-            return Err(Code::Denied.because(format!("{} is revoked, which cannot be undone", peer.profile.name)));
-        }
-        Ok((foresee(node, node.ledger()?, &peers), peers))
-    });
-    let (mut expelled, peers) = foreseen.await?;
-    if !preview {
-        let _ = submit(&app, wait, motion(peers, reason)).await?;
-        expelled.epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
+    let whom = Whom { names, sites, event };
+    let look = |whom: Whom, earlier: Option<Vec<PeerId>>| {
+        app.engine.inspect(move |node| {
+            let peers = whom.find(node.ledger()?.roster(), earlier.as_deref())?;
+            Ok((foresee(node, node.ledger()?, &peers), peers))
+        })
+    };
+    let (mut expelled, mut peers) = look(whom.clone(), None).await?;
+    if preview {
+        return Ok(Json(expelled));
     }
+    let (began, mut seconds) = (Instant::now(), wait.wait.unwrap_or(WAIT_SECONDS));
+    if !whom.are_all_keys() {
+        // This peer's roster may be old. Once it has the answer to a motion that changes nothing, it is not.
+        let _ = submit(&app, wait, Motion::Remove { peers: Vec::new(), reason: String::new() }).await?;
+        (expelled, peers) = look(whom, Some(peers)).await?;
+        seconds = seconds.saturating_sub(began.elapsed().as_secs() as u32);
+    }
+    let motion = match event {
+        EpochKind::Revoked => Motion::Revoke { peers, reason },
+        EpochKind::Retired => Motion::Retire { peers, reason },
+        _ => Motion::Remove { peers, reason },
+    };
+    let _ = submit(&app, Wait { wait: Some(seconds) }, motion).await?;
+    expelled.epoch = app.engine.inspect(|node| Ok(node.ledger()?.epoch())).await?;
     Ok(Json(expelled))
 }
 
@@ -174,28 +184,6 @@ fn foresee(node: &NodeView, ledger: &Ledger, peers: &[PeerId]) -> Expelled {
     }
 }
 
-/// A site's retired keys count if `with_retired`. Their tickets work and their edits are carried, until they are revoked.
-fn find(ledger: &Ledger, names: &[String], sites: &[String], with_retired: bool) -> Result<Vec<PeerId>, Problem> {
-    let unknown =
-        |what, name| Code::NoSuchMember.because(format!("there is no {what} {name:?}; see `driftline members`"));
-    let mut peers = Vec::new();
-    for name in names {
-        // Only its key tells a retired laptop from the one that has taken its name.
-        let by_key = || ledger.roster().iter().find(|peer| hex(&peer.profile.key.0) == *name);
-        peers.push(by_key().or(ledger.roster().by_name(name)).ok_or_else(|| unknown("member", name))?.id);
-    }
-    for site in sites {
-        let counts = |standing: Standing| !standing.is_final() || with_retired && standing == Standing::Retired;
-        let there = ledger.roster().iter().filter(|it| it.profile.site == *site && counts(it.standing));
-        let mut there = there.map(|member| member.id).peekable();
-        there.peek().ok_or_else(|| unknown("site", site))?;
-        peers.extend(there);
-    }
-    peers.sort();
-    peers.dedup();
-    Ok(peers)
-}
-
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Voters {
@@ -212,7 +200,10 @@ pub(super) async fn set_voters(
     Query(wait): Query<Wait>,
     Body(it): Body<Voters>,
 ) -> Answer<Agreed> {
-    let voters = app.engine.inspect(move |node| find(node.ledger()?, &it.names, &[], false)).await?;
+    let voters = app
+        .engine
+        .inspect(move |node| it.names.iter().map(|name| whom::named(node.ledger()?.roster(), name)).collect());
+    let voters = voters.await?;
     submit(&app, wait, Motion::SetVoters(voters)).await
 }
 

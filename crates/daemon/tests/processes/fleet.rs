@@ -3,12 +3,15 @@
 use crate::station::{Station, code, fleet, until};
 use driftline::http::documents::{Report, Saved};
 use driftline::http::fleet::Fleet;
+use driftline::http::status::Status;
 use driftline_node::problem::Code;
 use driftline_protocol::api::{Outcome, Reach, State};
+use driftline_protocol::wait::Work;
+use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 fn place(station: &Station) -> String {
     let it = &station.settings;
@@ -272,4 +275,49 @@ async fn a_fleet_of_one_goes_on_from_a_backup_once_its_operator_says_so() {
         ada.stop();
         let _ = fs::remove_dir_all(&data).and(fs::rename(&original, &data));
     }
+}
+
+#[tokio::test]
+async fn a_thief_who_renames_the_laptop_escapes_no_revocation_and_turns_none_on_another() {
+    let [ada, bo, _cy, mut old] = fleet(["ada", "bo", "cy", "old"], "one").await;
+    old.stop();
+    ada.says("retire old");
+    let mut thief = join("old", &ada.says("invite"), "").await;
+    thief.shows("one").await;
+    let key = thief.status().await.key;
+    thief.stop();
+    thief.settings.name = bo.status().await.key;
+    assert!(thief.folder.save_settings(&thief.settings).is_err());
+    (thief.settings.name, thief.settings.site) = ("hut".into(), "cy".into());
+    thief.folder.save_settings(&thief.settings).unwrap();
+    thief.start().await;
+    until("it is renamed", async || ada.says("members").contains("hut").then_some(())).await;
+
+    for command in ["revoke old", "retire old", "remove old", "revoke --site old"] {
+        ada.refuses(command, &key);
+    }
+    assert!(ada.says(&format!("revoke --site old {key}")).contains("has revoked old and hut"));
+}
+
+#[tokio::test]
+async fn an_operator_with_an_old_roster_is_not_told_that_the_wrong_laptop_is_revoked() {
+    let [ada, mut old] = fleet(["ada", "old"], "one").await;
+    ada.says("voters ada");
+    let mut op = join("op", &ada.says("invite --operator"), "").await;
+    op.shows("one").await;
+    ada.says("retire old");
+    op.reaches("it has read of that", |status| status.member_count == 2).await;
+    [&mut op, &mut old].into_iter().for_each(Station::stop);
+    let heir = join("old", &ada.says("invite"), "").await;
+    heir.shows("one").await;
+    let key = heir.status().await.key;
+    [&heir, &ada].into_iter().for_each(|it| rustix::process::kill_process(it.pid(), Signal::STOP).unwrap());
+
+    op.start().await;
+    let asking = op.command("revoke old").stderr(Stdio::piped()).spawn().unwrap();
+    let is_asking = |status: &Status| status.waits.iter().any(|wait| wait.what.contains(&Work::Motion));
+    op.reaches("it waits for the council", is_asking).await;
+    [&heir, &ada].into_iter().for_each(|it| rustix::process::kill_process(it.pid(), Signal::CONT).unwrap());
+    let answer = asking.wait_with_output().unwrap();
+    assert!(!answer.status.success() && String::from_utf8_lossy(&answer.stderr).contains(&key), "{answer:?}");
 }

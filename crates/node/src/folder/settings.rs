@@ -3,7 +3,7 @@
 use super::address::{guess_address, is_local, looks_public};
 use anyhow::{Result, ensure};
 use driftline_protocol::config::Config;
-use driftline_protocol::identity::{Key, Profile};
+use driftline_protocol::identity::{Key, Profile, looks_like_a_key};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -87,6 +87,7 @@ impl Settings {
             let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
             ensure!(fits, "a {what} has 1 to {MAX_NAME_BYTES} bytes and no control characters");
         }
+        ensure!(!looks_like_a_key(&self.name), "a name must not look like a key");
         for address in self.advertise.iter().filter(|address| *address != Settings::NONE).chain(self.addresses.values())
         {
             let fits = |(host, port): (&str, &str)| (1..=200).contains(&host.len()) && port.parse::<u16>().is_ok();

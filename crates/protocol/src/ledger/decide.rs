@@ -57,7 +57,7 @@ impl Transition<'_> {
                 }
             },
             Motion::Return => self.readmit(on_behalf_of),
-            Motion::SetProfile(profile) => self.ledger.roster.change(from, index).profile = profile,
+            Motion::SetProfile(profile) => self.ledger.roster.change(from, index).set_profile(profile),
             Motion::Remove { peers, reason } => self.expel(EpochKind::Removed, &peers, Some(from), reason),
             Motion::Retire { peers, reason } => self.expel(EpochKind::Retired, &peers, Some(from), reason),
             Motion::Revoke { peers, reason } => self.expel(EpochKind::Revoked, &peers, Some(from), reason),

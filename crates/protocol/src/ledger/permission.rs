@@ -7,7 +7,7 @@ use super::motion::{Denial, Motion, MotionBatch};
 use super::roster::{Member, Roster, Standing};
 use super::state::Ledger;
 use crate::change::is_valid_name;
-use crate::identity::{PeerId, Profile, misspelt_site};
+use crate::identity::{PeerId, Profile, looks_like_a_key, misspelt_site};
 
 const MAX_NAME_BYTES: usize = 255;
 const MAX_REASON_BYTES: usize = 1024;
@@ -83,6 +83,7 @@ fn check_profile(roster: &Roster, profile: &Profile) -> Result<(), Denial> {
     let texts = [&profile.name, &profile.site].into_iter().chain(&profile.address).chain(&profile.local_address);
     let mut texts = texts.map(|text| (text.len(), text.chars().any(char::is_control)));
     require(texts.all(|(len, control)| (1..=MAX_NAME_BYTES).contains(&len) && !control), Denial::Invalid)?;
+    require(!looks_like_a_key(&profile.name), Denial::Invalid)?;
     let bearer = roster.by_name(&profile.name).filter(|bearer| !bearer.standing.is_final());
     require(bearer.is_none_or(|bearer| bearer.profile.key == profile.key), Denial::NameTaken)
 }

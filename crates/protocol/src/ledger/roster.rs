@@ -1,10 +1,14 @@
 //! Everyone who has ever been admitted.
 
+use super::epoch::digest;
 use super::position::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+
+/// A peer that has had more names than this, or more sites, may have had any.
+const MAX_ALIASES: usize = 128;
 
 /// How a peer stands with the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +58,49 @@ pub struct Member {
     /// When that epoch began.
     pub(super) since: Age,
     pub(super) changed: Index,
+    /// A thief can change the profile, and must not escape an operator by that.
+    pub(super) former_names: Aliases,
+    pub(super) former_sites: Aliases,
+}
+
+/// Short hashes of what a peer once said of itself. They may have a word that it never used, but lack none that it did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Aliases(Vec<[u8; 4]>);
+
+impl Aliases {
+    fn has(&self, word: &str) -> bool {
+        self.0.len() > MAX_ALIASES || self.0.contains(&digest(word.as_bytes()))
+    }
+
+    fn note_change(&mut self, old: &str, new: &str) {
+        if old != new && !self.has(old) {
+            self.0.push(digest(old.as_bytes()));
+        }
+    }
 }
 
 impl Member {
+    /// Whether it has this name, or ever had.
+    pub fn was_ever_called(&self, name: &str) -> bool {
+        self.profile.name == name || self.former_names.has(name)
+    }
+
+    /// Whether it ever had another name than its present one.
+    pub fn was_renamed(&self) -> bool {
+        !self.former_names.0.is_empty()
+    }
+
+    /// Whether it is at this site, or ever was.
+    pub fn was_ever_at(&self, site: &str) -> bool {
+        self.profile.site == site || self.former_sites.has(site)
+    }
+
+    pub(super) fn set_profile(&mut self, profile: Profile) {
+        self.former_names.note_change(&self.profile.name, &profile.name);
+        self.former_sites.note_change(&self.profile.site, &profile.site);
+        self.profile = profile;
+    }
+
     /// Whether cleanup waits for it.
     pub fn is_member(&self) -> bool {
         self.standing == Standing::Member

@@ -295,3 +295,13 @@ fn a_longer_ledger_whose_cut_lacks_an_edit_is_another_history() {
     (1..4).for_each(|len| theirs.record(0, theirs.all_in(&ids(1, len))));
     assert_eq!(ours.learn(&theirs.update_since(ours.index())), Err(BadUpdate::Fork));
 }
+
+#[test]
+fn no_run_of_renamings_hides_a_name_and_none_is_a_key() {
+    let mut ledger = found(3);
+    let mut rename = |name: String| ledger.ask(1, 1, Motion::SetProfile(Profile { name, ..profile(1) }));
+    assert_eq!(rename("0f".repeat(32)), Some(Err(Denial::Invalid)));
+    (0..300).for_each(|number| assert_eq!(rename(number.to_string()), Some(Ok(()))));
+    let thief = ledger.roster().get(PeerId(1)).unwrap();
+    assert!(["peer 1", "7", "250"].iter().all(|name| thief.was_ever_called(name)) && encode(thief).len() < 1000);
+}

@@ -30,6 +30,8 @@ impl Transition<'_> {
             epoch: 0,
             since,
             changed: index,
+            former_names: Default::default(),
+            former_sites: Default::default(),
         });
         id
     }

@@ -103,7 +103,7 @@ impl Node {
     /// and the answer waits for the fleet's council, however long that takes.
     pub async fn invite(&self, expires: Duration) -> Result<Ticket, Problem> {
         let invitation = Invitation(random());
-        self.engine.submit(Motion::Invite { invitation, uses: 1, expires, operator: false }).await?;
+        self.engine.submit(Motion::Invite { ticket: invitation.into(), uses: 1, expires, operator: false }).await?;
         self.engine.inspect(move |node| node.ticket(invitation)).await
     }
 

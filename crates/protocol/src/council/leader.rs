@@ -138,7 +138,8 @@ impl Leader {
             self.propose(turn, consensus, Subject::Checkpoint, checkpoint);
         }
         let is_held_up = turn.ledger.stable().index < turn.ledger.news();
-        if is_held_up && self.undecided.is_empty() && turn.age.since(turn.ledger.age()) >= TICK {
+        let is_age_stale = is_held_up && turn.age.since(turn.ledger.age()) >= TICK;
+        if self.undecided.is_empty() && (is_age_stale || turn.ledger.has_expired_ticket(turn.cx.wall, turn.age)) {
             self.propose(turn, consensus, Subject::Review, Record::Tick);
         }
     }

@@ -87,6 +87,7 @@ impl Ledger {
 
 impl Transition<'_> {
     fn apply(&mut self, leader: PeerId, record: Record) {
+        self.drop_expired_tickets();
         match record {
             Record::Tick => {}
             Record::Checkpoint(proposal) => checkpoint(self.ledger, proposal).unwrap_or_default(),
@@ -99,6 +100,14 @@ impl Transition<'_> {
         let warnings = self.ledger.silence().standing_warnings();
         if warnings.len() < self.ledger.settings.value.warnings.len() {
             self.ledger.settings.change(self.ledger.head.position.index).warnings = warnings;
+        }
+    }
+
+    /// Once it is gone, no clock can bring it back.
+    fn drop_expired_tickets(&mut self) {
+        let (index, wall, age) = (self.ledger.index(), self.ledger.wall(), self.ledger.age());
+        if self.ledger.has_expired_ticket(wall, age) {
+            self.ledger.settings.change(index).tickets.retain(|ticket| !ticket.has_expired(wall, age));
         }
     }
 

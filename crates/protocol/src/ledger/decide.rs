@@ -1,13 +1,13 @@
 //! What each motion does to the ledger, once `permission` has let it pass.
 
 use super::claim::Claim;
-use super::epoch::{EpochKind, digest};
+use super::epoch::EpochKind;
 use super::motion::{Decision, Denial, Motion, MotionBatch};
 use super::roster::Standing;
 use super::state::Ledger;
-use super::ticket::Ticket;
+use super::ticket::{Ticket, TicketProof};
 use super::transition::Transition;
-use crate::identity::{Invitation, PeerId};
+use crate::identity::PeerId;
 use crate::time::Wall;
 use driftline_rules::Rule;
 use std::time::Duration;
@@ -40,17 +40,18 @@ impl Transition<'_> {
     fn enact(&mut self, from: PeerId, on_behalf_of: PeerId, motion: Motion) -> Result<(), Denial> {
         let (index, wall) = (self.ledger.index(), self.ledger.wall());
         match motion {
-            Motion::Invite { invitation, uses, expires, operator } => {
-                let expires = Wall { unix_seconds: wall.unix_seconds.saturating_add(expires.as_secs()) };
-                let (hash, tickets) = (digest(&invitation.0), &mut self.ledger.settings.change(index).tickets);
+            Motion::Invite { ticket: id, uses, expires, operator } => {
+                let wall = Wall { unix_seconds: wall.unix_seconds.saturating_add(expires.as_secs()) };
+                let expires = (wall, self.ledger.age().after(expires));
+                let tickets = &mut self.ledger.settings.change(index).tickets;
                 // Another operator's record of it stays, or revoking this one would take back what the other gave.
-                tickets.retain(|ticket| ticket.expires >= wall && (ticket.hash, ticket.by) != (hash, from));
-                tickets.push(Ticket { hash, by: from, uses, expires, operator });
+                tickets.retain(|ticket| (ticket.id, ticket.by) != (id, from));
+                tickets.push(Ticket { id, by: from, uses, expires, operator });
             }
-            Motion::Join { profile, invitation } => match self.ledger.roster.by_key(&profile.key) {
+            Motion::Join { profile, proof } => match self.ledger.roster.by_key(&profile.key) {
                 Some(known) => self.readmit(known.id),
                 None => {
-                    let ticket = self.use_ticket(&invitation)?;
+                    let ticket = self.use_ticket(proof)?;
                     let peer = self.enrol(profile, ticket.operator);
                     self.inherit_seat(peer);
                     self.begin_epoch(EpochKind::Joined, vec![peer], Some(ticket.by), String::new());
@@ -76,14 +77,11 @@ impl Transition<'_> {
         Ok(())
     }
 
-    fn use_ticket(&mut self, invitation: &Invitation) -> Result<Ticket, Denial> {
-        let at = self.ledger.ticket(invitation).ok_or(Denial::BadTicket)?;
+    fn use_ticket(&mut self, proof: TicketProof) -> Result<Ticket, Denial> {
+        let at = self.ledger.ticket(proof).ok_or(Denial::BadTicket)?;
         let ticket = self.ledger.settings.value.tickets[at].clone();
-        if self.ledger.wall() > ticket.expires {
-            return Err(Denial::BadTicket);
-        }
         let tickets = &mut self.ledger.settings.change(self.ledger.head.position.index).tickets;
-        for record in tickets.iter_mut().filter(|record| record.hash == ticket.hash) {
+        for record in tickets.iter_mut().filter(|record| record.id == ticket.id) {
             record.uses = record.uses.saturating_sub(1);
         }
         tickets.retain(|ticket| ticket.uses > 0);

@@ -4,18 +4,20 @@
 
 use super::claim::Claim;
 use super::policy::Policy;
+use super::ticket::{TicketId, TicketProof};
 use crate::change::Index;
-use crate::identity::{Invitation, PeerId, Profile};
+use crate::identity::{PeerId, Profile};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A request to change the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Motion {
-    /// Operators only. The ticket admits `uses` peers, until `expires` has passed by the leader's wall clock.
+    /// Operators only. The ticket admits `uses` peers, until `expires` has passed by the leader's wall clock or by the
+    /// fleet's age.
     Invite {
-        /// The secret that newcomers will show.
-        invitation: Invitation,
+        /// Made from the secret that newcomers will show.
+        ticket: TicketId,
         /// How many of them.
         uses: u32,
         /// From when the council decides this.
@@ -27,8 +29,8 @@ pub enum Motion {
     Join {
         /// The stranger's.
         profile: Profile,
-        /// What it showed.
-        invitation: Invitation,
+        /// Made from the secret that it showed.
+        proof: TicketProof,
     },
     /// Any member may pass this on for a removed peer.
     Return,

@@ -23,10 +23,10 @@ impl Ledger {
         let operator = require(sender.operator && on_behalf_of == from, Denial::NotOperator);
         match motion {
             Motion::Invite { uses, .. } => operator.and(require(*uses > 0, Denial::Invalid)),
-            Motion::Join { profile, invitation } => match self.roster.by_key(&profile.key) {
+            Motion::Join { profile, proof } => match self.roster.by_key(&profile.key) {
                 Some(known) => require(!known.standing.is_final(), Denial::Revoked),
                 None => {
-                    self.ticket(invitation).ok_or(Denial::BadTicket)?;
+                    self.ticket(*proof).ok_or(Denial::BadTicket)?;
                     require(self.roster.len() < usize::from(u16::MAX), Denial::Invalid)?;
                     let peers = self.roster.iter().filter(|peer| !peer.standing.is_final());
                     let sites = peers.map(|peer| peer.profile.site.as_str());

@@ -2,15 +2,15 @@
 
 use super::checkpoint::{Checkpoint, Row};
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, EpochKind, WriteOff, digest};
+use super::epoch::{Epoch, EpochKind, WriteOff};
 use super::motion::{Decision, Denial};
 use super::policy::Policy;
 use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
 use super::table::AckTable;
-use super::ticket::{Ticket, Tickets};
+use super::ticket::{Ticket, TicketId, TicketProof, Tickets};
 use crate::change::Index;
-use crate::identity::{Invitation, PeerId};
+use crate::identity::PeerId;
 use crate::time::Wall;
 use driftline_text::StreamId;
 use serde::{Deserialize, Serialize};
@@ -284,8 +284,13 @@ impl Ledger {
 
     /// The tickets that are still good.
     pub(crate) fn tickets(&self) -> Tickets {
-        let is_good = |ticket: &&Ticket| self.wall() <= ticket.expires && self.stands_behind(ticket);
-        Tickets(self.settings.value.tickets.iter().filter(is_good).map(|ticket| ticket.hash).collect())
+        let good = self.settings.value.tickets.iter().filter(|ticket| self.stands_behind(ticket));
+        Tickets(good.map(|ticket| ticket.id).collect())
+    }
+
+    /// Whether an entry that is made at this time would drop a ticket.
+    pub(crate) fn has_expired_ticket(&self, wall: Wall, age: Age) -> bool {
+        self.settings.value.tickets.iter().any(|ticket| ticket.has_expired(wall, age))
     }
 
     /// An index since which no ticket has been issued or used.
@@ -293,14 +298,14 @@ impl Ledger {
         self.settings.changed
     }
 
-    pub(crate) fn has_ticket(&self, invitation: &Invitation) -> bool {
-        self.ticket(invitation).is_some()
+    pub(crate) fn has_ticket(&self, proof: TicketProof) -> bool {
+        self.ticket(proof).is_some()
     }
 
     /// If several operators issued it, the newest record that still has one behind it.
-    pub(super) fn ticket(&self, invitation: &Invitation) -> Option<usize> {
-        let hash = digest(&invitation.0);
-        self.settings.value.tickets.iter().rposition(|ticket| ticket.hash == hash && self.stands_behind(ticket))
+    pub(super) fn ticket(&self, proof: TicketProof) -> Option<usize> {
+        let id = TicketId::from(proof);
+        self.settings.value.tickets.iter().rposition(|ticket| ticket.id == id && self.stands_behind(ticket))
     }
 
     /// A ticket is only as good as the operator who issued it.

@@ -54,7 +54,7 @@ impl Ledger {
     }
 
     fn join(&mut self, number: u16) -> Option<Result<(), Denial>> {
-        self.ask(1, 1, Motion::Join { profile: profile(number), invitation: TICKET })
+        self.ask(1, 1, Motion::Join { profile: profile(number), proof: TICKET.into() })
     }
 
     /// A checkpoint in which everyone has acknowledged the last.
@@ -65,7 +65,7 @@ impl Ledger {
 }
 
 fn invite(uses: u32) -> Motion {
-    Motion::Invite { invitation: TICKET, uses, expires: Duration::from_secs(100), operator: false }
+    Motion::Invite { ticket: TICKET.into(), uses, expires: Duration::from_secs(100), operator: false }
 }
 
 pub(crate) fn remove(peer: u16) -> Motion {
@@ -103,7 +103,7 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
     assert!(!ledger.update_since(Index(0)).rest.windows(16).any(|bytes| bytes == TICKET.0));
     assert_eq!([3, 3, 4, 5].map(|peer| ledger.join(peer).unwrap()), [Ok(()), Ok(()), Ok(()), Err(Denial::BadTicket)]);
     ledger.ask(0, 0, invite(2));
-    let namesake = Motion::Join { profile: Profile { name: profile(0).name, ..profile(5) }, invitation: TICKET };
+    let namesake = Motion::Join { profile: Profile { name: profile(0).name, ..profile(5) }, proof: TICKET.into() };
     assert_eq!(ledger.ask(0, 0, namesake), Some(Err(Denial::NameTaken)));
     ledger.record(101, Record::Tick);
     assert_eq!(ledger.join(5), Some(Err(Denial::BadTicket)));
@@ -113,7 +113,7 @@ fn a_ticket_runs_out_expires_and_is_not_kept() {
 fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() {
     for (issuers, is_revoked) in [([0, 3], true), ([3, 0], true), ([0, 3], false)] {
         let mut ledger = found(3);
-        ledger.ask(0, 0, Motion::Invite { invitation: TICKET, uses: 1, expires: Duration::ZERO, operator: true });
+        ledger.ask(0, 0, Motion::Invite { ticket: TICKET.into(), uses: 1, expires: Duration::ZERO, operator: true });
         assert_eq!(ledger.join(3), Some(Ok(())));
         assert_eq!(issuers.map(|by| ledger.ask(by, by, invite(1))), [Some(Ok(())); 2]);
         if is_revoked {
@@ -127,7 +127,7 @@ fn a_ticket_that_two_operators_issued_outlives_either_and_is_used_up_for_both() 
 fn a_newcomer_is_refused_whose_site_differs_from_another_only_in_case() {
     let mut ledger = found(3);
     ledger.ask(0, 0, invite(1));
-    let join = |site| Motion::Join { profile: Profile { site, ..profile(3) }, invitation: TICKET };
+    let join = |site| Motion::Join { profile: Profile { site, ..profile(3) }, proof: TICKET.into() };
     assert_eq!(ledger.ask(0, 0, join(profile(0).site.to_uppercase())), Some(Err(Denial::SiteMisspelt)));
     assert_eq!(ledger.ask(0, 0, join(profile(0).site)), Some(Ok(())));
 }
@@ -304,4 +304,24 @@ fn no_run_of_renamings_hides_a_name_and_none_is_a_key() {
     (0..300).for_each(|number| assert_eq!(rename(number.to_string()), Some(Ok(()))));
     let thief = ledger.roster().get(PeerId(1)).unwrap();
     assert!(["peer 1", "7", "250"].iter().all(|name| thief.was_ever_called(name)) && encode(thief).len() < 1000);
+}
+
+#[test]
+fn no_entry_holds_the_secret_of_a_ticket() {
+    for motion in [invite(1), Motion::Join { profile: profile(3), proof: TICKET.into() }] {
+        assert!(!encode(&motion).windows(16).any(|bytes| bytes == TICKET.0));
+    }
+}
+
+#[test]
+fn a_ticket_expires_by_either_clock_and_stays_dead() {
+    for (wall_seconds, age_seconds) in [(101, 0), (0, 101)] {
+        let mut ledger = found(3);
+        ledger.ask(0, 0, invite(1));
+        let (wall, age) = (Wall { unix_seconds: wall_seconds }, Age { seconds: age_seconds });
+        let position = Position { index: Index(ledger.index().0 + 1), ..ledger.position() };
+        ledger.apply(position, Some(Entry { leader: PeerId(0), age, wall, record: Record::Tick }));
+        assert!(!ledger.has_ticket(TICKET.into()), "a host would still ask the council");
+        assert_eq!(ledger.join(3), Some(Err(Denial::BadTicket)));
+    }
 }

@@ -53,7 +53,7 @@ impl Peer {
                     );
                 }
                 // A stranger must not be able to fill the council's log.
-                (Motion::Join { invitation, .. }, None) if !ledger.has_ticket(invitation) => {
+                (Motion::Join { proof, .. }, None) if !ledger.has_ticket(*proof) => {
                     self.deny(link, Denial::BadTicket);
                 }
                 (Motion::Join { .. }, None)

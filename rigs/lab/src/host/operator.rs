@@ -45,7 +45,7 @@ impl Order {
             Order::GiveUp(doc) => Motion::GiveUp { doc: doc.clone() },
             Order::Invite(peer) => {
                 let expires = Duration::from_secs(365 * 86_400);
-                Motion::Invite { invitation: setup.invitation(*peer), uses: 1, expires, operator: true }
+                Motion::Invite { ticket: setup.invitation(*peer).into(), uses: 1, expires, operator: true }
             }
         })
     }

@@ -16,9 +16,9 @@ fn restore() -> Motion {
 #[test]
 fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
     let mut fleet = Fleet::found(1, &[1]);
-    assert_eq!(fleet.ask(0, Motion::Invite { invitation: TICKET, uses: 9, expires: HOUR, operator: false }), Ok(()));
+    assert_eq!(fleet.ask(0, Motion::Invite { ticket: TICKET.into(), uses: 9, expires: HOUR, operator: false }), Ok(()));
     for (number, site) in (1..).zip([0, 0, 0, 0, 1, 2, 3, 4]) {
-        assert_eq!(fleet.ask(0, Motion::Join { profile: profile(number, site), invitation: TICKET }), Ok(()));
+        assert_eq!(fleet.ask(0, Motion::Join { profile: profile(number, site), proof: TICKET.into() }), Ok(()));
         fleet.peers.push(Peer::new(profile(number, site), MemoryDisk::new()));
         fleet.start(number);
         fleet.edit(0);
@@ -31,9 +31,9 @@ fn a_fleet_grows_from_one_peer_and_spreads_its_council_over_the_sites() {
 #[test]
 fn a_founder_restored_to_when_it_voted_alone_decides_nothing_until_it_has_caught_up() {
     let mut fleet = Fleet::found(8, &[1]);
-    assert_eq!(fleet.ask(0, Motion::Invite { invitation: TICKET, uses: 1, expires: HOUR, operator: false }), Ok(()));
+    assert_eq!(fleet.ask(0, Motion::Invite { ticket: TICKET.into(), uses: 1, expires: HOUR, operator: false }), Ok(()));
     let before_joining = fleet.back_up(0);
-    assert_eq!(fleet.ask(0, Motion::Join { profile: profile(1, 1), invitation: TICKET }), Ok(()));
+    assert_eq!(fleet.ask(0, Motion::Join { profile: profile(1, 1), proof: TICKET.into() }), Ok(()));
     let before_seating = fleet.back_up(0);
     fleet.peers.push(Peer::new(profile(1, 1), MemoryDisk::new()));
     fleet.start(1);

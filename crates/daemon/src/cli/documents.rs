@@ -1,6 +1,6 @@
 //! `ls`, `cat`, `search` and `reports`.
 
-use super::words::{date, table};
+use super::words::{date, harmless_lines, table};
 use super::{Format, losses, print};
 use crate::client::{Client, document_path};
 use crate::http::documents::{Document, Listed, Report};
@@ -9,6 +9,7 @@ use crate::http::search::Found;
 use anyhow::{Context, Result};
 use driftline_protocol::api::Outcome;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use std::io::IsTerminal;
 
 pub async fn list(peer: &Client, format: Format) -> Result<()> {
     format.print(&peer.get::<Vec<Listed>>("/v1/docs").await?, |all| {
@@ -22,7 +23,7 @@ pub async fn cat(peer: &Client, doc: &str) -> Result<()> {
     if !document.confirmed {
         eprintln!("note: this peer has not caught up with another since its start, so the text may be old");
     }
-    print(&document.text)
+    print(&if std::io::stdout().is_terminal() { harmless_lines(&document.text) } else { document.text })
 }
 
 pub async fn search(peer: &Client, words: &str, format: Format) -> Result<()> {

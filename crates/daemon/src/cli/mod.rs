@@ -23,6 +23,7 @@ use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::{ExitCode, Stdio};
 use std::time::{Duration, Instant};
+use words::{harmless_json, harmless_lines};
 
 /// A script may start a peer and use it in its next line.
 const TIME_TO_START: Duration = Duration::from_secs(2);
@@ -108,7 +109,7 @@ struct Format {
 
 impl Format {
     fn print<T: Serialize>(self, value: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
-        say(if self.json { serde_json::to_string_pretty(value)? } else { in_words(value) })
+        say(if self.json { harmless_json(&serde_json::to_string_pretty(value)?) } else { in_words(value) })
     }
 }
 
@@ -120,7 +121,7 @@ pub fn main() -> ExitCode {
     match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(execute(line))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            let _ = writeln!(std::io::stderr(), "error: {error:#}");
+            let _ = writeln!(std::io::stderr(), "error: {}", harmless_lines(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }
@@ -188,9 +189,9 @@ async fn open(folder: &Folder, peer: &Client, only_print: bool) -> Result<()> {
     say(link)
 }
 
-/// Prints whole lines.
+/// Prints whole lines, which may quote other people.
 fn say(text: impl AsRef<str>) -> Result<()> {
-    print(&format!("{}\n", text.as_ref().trim_end_matches('\n')))
+    print(&format!("{}\n", harmless_lines(text.as_ref().trim_end_matches('\n'))))
 }
 
 /// A reader that has seen enough, like `head`, is no error.

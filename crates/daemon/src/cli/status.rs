@@ -60,7 +60,7 @@ async fn wait(peer: &Client) -> Result<()> {
             }
             (None, _, problem) => {
                 let reason = status.waits.first().map(|wait| wait.reason.clone());
-                bar.set_message(problem.clone().or(reason).unwrap_or("Waiting for contact".into()));
+                bar.set_message(harmless(&problem.clone().or(reason).unwrap_or("Waiting for contact".into())));
             }
         }
         tokio::time::sleep(Duration::from_millis(200)).await;

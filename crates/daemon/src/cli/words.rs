@@ -51,6 +51,18 @@ pub fn harmless(text: &str) -> String {
     text.chars().flat_map(|c| if c.is_control() { c.escape_default().collect() } else { vec![c] }).collect()
 }
 
+/// The same for text of many lines, whose tabs and line ends stay.
+pub fn harmless_lines(text: &str) -> String {
+    let line = |line: &str| Vec::from_iter(line.split('\t').map(harmless)).join("\t");
+    Vec::from_iter(text.replace("\r\n", "\n").split('\n').map(line)).join("\n")
+}
+
+/// JSON escapes only the control characters that come before the space.
+pub fn harmless_json(json: &str) -> String {
+    let escape = |c: char| if c > ' ' && c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
+    json.chars().map(escape).collect()
+}
+
 pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows = rows.into_iter().map(|row| row.map(|cell| harmless(&cell)));
     let rows: Vec<_> = [header.map(str::to_uppercase)].into_iter().chain(rows).collect();

@@ -1,6 +1,7 @@
 //! What another user of the same machine can get.
 
 use crate::station::{Station, fleet, until};
+use driftline::http::fleet::Fleet;
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -88,4 +89,29 @@ async fn a_folder_that_others_can_enter_shows_them_nothing() {
 
 fn is_private(path: &Path) -> bool {
     path.metadata().unwrap().permissions().mode() & 0o077 == 0
+}
+
+#[tokio::test]
+async fn a_start_makes_the_settings_private_again_for_the_sake_of_a_proxy_s_password() {
+    let [mut ada] = fleet(["ada"], "one").await;
+    ada.stop();
+    let settings = ada.folder.path().join("config.toml");
+    fs::set_permissions(&settings, Permissions::from_mode(0o644)).unwrap();
+    ada.start().await;
+    assert!(is_private(&settings));
+}
+
+#[tokio::test]
+async fn nobody_s_text_commands_the_terminal() {
+    let [ada, bo] = fleet(["ada", "bo"], "one").await;
+    ada.says("voters ada");
+    ada.says("retire bo --reason \x1b]52;c;\x07\u{9b}2J");
+    bo.reaches("it knows", |status| status.removal.is_some()).await;
+    for command in ["status", "status --wait", "status --json", "members", "members --json"] {
+        let output = bo.output(command, "");
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains("]52;c;") && !said.contains(['\x1b', '\x07', '\u{9b}']), "{command}: {said:?}");
+    }
+    let Fleet { history, .. } = serde_json::from_str(&bo.says("members --json")).unwrap();
+    assert!(history.last().unwrap().reason.ends_with("\u{9b}2J"));
 }

@@ -166,7 +166,7 @@ impl Folder {
 
     /// Copying a folder tends to open its secrets to other users.
     fn keep_secrets_private(&self) -> Result<()> {
-        let files = [KEY, TOKEN, CONTACTS].map(String::from).into_iter().chain(spares::spares());
+        let files = [KEY, TOKEN, CONTACTS, SETTINGS, LINK].map(String::from).into_iter().chain(spares::spares());
         for (path, mode) in files.map(|file| (self.path.join(file), PRIVATE)).chain([(self.data(), PRIVATE_FOLDER)]) {
             if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
                 tracing::warn!(file = %path.display(), "other users could read this; it is private from now on");

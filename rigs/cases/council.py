@@ -256,7 +256,13 @@ def thief_takes_a_key_for_its_name(renamed=True):
     with fleet(*SHORE, "thief", voters=SHORE, operators=("b",)) as (a, b, c, thief):
         key, victim = thief.status()["key"], b.status()["key"]
         if renamed:
-            configure(thief, name=victim)
+            try:
+                configure(thief, name=victim)
+            except TimeoutError:
+                # To refuse such a name is a fix too, but no other failure to start is.
+                said = subprocess.run([PROGRAM, "run", "--dir", thief.dir], capture_output=True, text=True, timeout=30).stderr
+                if "must not look like a key" not in said:
+                    raise
             soon(lambda: line_of(a, key)["name"] == victim, 30)
         agrees(a, "revoke", line_of(a, key)["name"])
         expect(line_of(a, victim)["standing"] == "member",

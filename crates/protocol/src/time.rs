@@ -40,3 +40,11 @@ pub struct Wall {
     /// Since the start of 1970, in UTC.
     pub unix_seconds: u64,
 }
+
+/// A peer that has a link is polled more often than this, to keep that alive.
+const LONGEST_IDLE: Duration = Duration::from_secs(45);
+
+/// Whether such a gap between turns was a sleep, and not the slowness of a peer with this lag.
+pub fn is_sleep(gap: Duration, lag: Duration) -> bool {
+    gap > LONGEST_IDLE + 2 * lag
+}

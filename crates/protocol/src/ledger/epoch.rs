@@ -2,6 +2,7 @@
 //!
 //! Each epoch is sealed with a hash of all before it, so two ledgers can tell whether they share a history.
 
+use super::position::Age;
 use super::roster::Standing;
 use crate::change::Index;
 use crate::identity::PeerId;
@@ -53,6 +54,8 @@ pub struct Epoch {
     pub index: Index,
     /// When that was, by the leader's clock.
     pub wall: Wall,
+    /// The same by the fleet's age, which no wall clock touches.
+    pub(super) age: Age,
     /// What happened.
     pub event: EpochKind,
     /// To whom. For a restoration, the voters that were given up.

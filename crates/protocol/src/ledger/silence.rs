@@ -2,6 +2,7 @@
 //!
 //! Silence means not acknowledging. It is measured in the fleet's [`Age`], so no wall clock can get anyone removed.
 
+use super::epoch::EpochKind;
 use super::policy::Policy;
 use super::position::Age;
 use super::roster::{Member, Standing};
@@ -9,6 +10,7 @@ use super::state::{Ledger, Warning};
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::time::Wall;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A member is named as holding up cleanup once it has had this long to acknowledge.
@@ -59,7 +61,8 @@ impl<'a> Silence<'a> {
         });
         let mut blockers: Vec<Blocker> = blockers.collect();
         blockers.sort_by_key(|blocker| blocker.since);
-        for blocker in blockers.iter_mut().take(self.room_for_removals(self.ledger.age())) {
+        let mut has_room = self.room_for_removals(self.ledger.age());
+        for blocker in blockers.iter_mut().filter(|blocker| has_room(blocker.peer)) {
             let after = |limit: Duration| blocker.since.unix_seconds.saturating_add(limit.as_secs());
             blocker.removal_at = self.ledger.policy().remove_after.map(|limit| Wall { unix_seconds: after(limit) });
         }
@@ -120,20 +123,20 @@ impl<'a> Silence<'a> {
             return Vec::new();
         }
         overdue.sort_by_key(|&(_, since)| since);
-        overdue.into_iter().take(self.room_for_removals(age)).map(|(peer, _)| peer).collect()
+        let mut has_room = self.room_for_removals(age);
+        overdue.into_iter().map(|(peer, _)| peer).filter(|&peer| has_room(peer)).collect()
     }
 
-    /// How many more members the policy may remove at `age`. When much of the fleet falls silent, the fault is more
-    /// likely with those who are counting, so it stops at a quarter. Laptops that died long ago say nothing about that.
-    fn room_for_removals(self, age: Age) -> usize {
-        let Some(remove_after) = self.ledger.policy().remove_after else { return 0 };
-        let counts = |peer: &&Member| {
-            peer.standing == Standing::Removed
-                && self.ledger.epoch_of(peer.id).is_some_and(|epoch| epoch.by.is_none())
-                && age.since(peer.since) < remove_after.saturating_mul(REMOVAL_COUNTS_FOR)
-        };
-        let removed = self.ledger.roster.iter().filter(counts).count();
-        ((self.ledger.roster.members().count() + removed) / 4).saturating_sub(removed)
+    /// Says of each member in turn whether the policy may remove it too at `age`. When much of the fleet falls silent, the
+    /// fault is more likely with those who are counting, so it stops at a quarter, however many of them have returned.
+    /// Laptops that died long ago say nothing about that.
+    fn room_for_removals(self, age: Age) -> impl FnMut(PeerId) -> bool {
+        let window = self.ledger.policy().remove_after.unwrap_or_default().saturating_mul(REMOVAL_COUNTS_FOR);
+        let recent = self.ledger.history().iter().rev().take_while(|epoch| age.since(epoch.age) < window);
+        let by_policy = recent.filter(|epoch| epoch.event == EpochKind::Removed && epoch.by.is_none());
+        let mut removed = BTreeSet::from_iter(by_policy.flat_map(|epoch| epoch.peers.iter().copied()));
+        let fleet = self.ledger.roster.iter().filter(|peer| peer.is_member() || removed.contains(&peer.id)).count();
+        move |peer| removed.contains(&peer) || (removed.len() < fleet / 4 && removed.insert(peer))
     }
 
     fn warning(self, peer: PeerId) -> Option<&'a Warning> {

@@ -67,6 +67,7 @@ impl Transition<'_> {
             number,
             index,
             wall: self.ledger.wall(),
+            age,
             event,
             peers,
             by,

@@ -3,7 +3,7 @@
 //! From outside, a slow peer looks like a failed link. Only the peer itself can tell the difference, so it measures its
 //! own turns and tells its neighbours, and both ends of each link wait that much longer before they take it for dead.
 
-use crate::time::Time;
+use crate::time::{Time, is_sleep};
 use std::time::Duration;
 
 /// Any peer may take this long over a turn.
@@ -36,7 +36,9 @@ impl Lag {
     pub fn end_turn(&mut self, now: Time) -> Duration {
         let due_at = std::mem::replace(&mut self.due_at, Time::NEVER);
         let turn = now - due_at.max(self.doubled_at);
-        if turn > self.longest_turn {
+        if is_sleep(turn, self.allowance()) {
+            return turn;
+        } else if turn > self.longest_turn {
             (self.longest_turn, self.doubled_at) = ((2 * self.longest_turn).min(LONGEST_LAG), now);
         } else if turn <= self.longest_turn / 2 {
             if now < self.halves_at {

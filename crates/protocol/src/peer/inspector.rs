@@ -225,7 +225,10 @@ impl Inspector<'_> {
     /// Whether a neighbour that can be heard has nothing more of this document to send, and a read shows all of it.
     /// Shipmates that are cut off together cannot vouch for each other.
     pub fn is_fresh(&self, doc: &str) -> bool {
-        let caught_up = |doc| self.0.is_fresh(doc) && !self.0.replica.documents.shows_old_copy(doc);
+        let (peer, documents) = (&*self.0, &self.0.replica.documents);
+        let shows_all = |doc| !documents.shows_old_copy(doc) && !documents.previews.hiding().any(|it| it == doc);
+        let is_awaited = |doc| peer.links.may_be_bringing(doc, documents.views.is_watched(doc), &peer.network);
+        let caught_up = |doc| peer.is_fresh(doc) && shows_all(doc) && !is_awaited(doc);
         self.0.replica.documents.catalog.find(doc).is_some_and(caught_up) && !self.is_site_cut_off()
     }
 

@@ -1,10 +1,7 @@
 //! Noticing that this peer has been asleep, so that what its neighbours last said is old.
 
-use crate::time::{Time, Wall};
+use crate::time::{Time, Wall, is_sleep};
 use std::time::Duration;
-
-/// A peer that has a link is polled more often than this, to keep that alive.
-const LONGEST_IDLE: Duration = Duration::from_secs(45);
 
 /// Both clocks, as of the last poll.
 pub struct LastPoll(pub Time, pub Wall);
@@ -14,6 +11,6 @@ impl LastPoll {
     pub fn has_slept(&mut self, now: Time, wall: Wall, lag: Duration) -> bool {
         let LastPoll(then, wall_then) = std::mem::replace(self, LastPoll(now, wall));
         let by_the_wall = Duration::from_secs(wall.unix_seconds.saturating_sub(wall_then.unix_seconds));
-        (now - then).max(by_the_wall) > LONGEST_IDLE + 2 * lag
+        is_sleep((now - then).max(by_the_wall), lag)
     }
 }

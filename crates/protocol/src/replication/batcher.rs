@@ -18,7 +18,7 @@ use crate::ledger::Checkpoint;
 use crate::network::{Channel, LinkId, MAX_PACKET_BYTES, Network};
 use crate::store;
 use crate::time::Time;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// Each end remembers more shared checkpoints than it mentions, because updates can cross on the way.
@@ -213,11 +213,27 @@ impl Batcher {
     fn warn_if_behind(&mut self, network: &mut Network) {
         let waiting_bytes = self.batch_bytes() + self.deferred_bytes();
         if waiting_bytes > self.full_batch() && waiting_bytes > self.capacity(network) + self.full_batch() {
-            self.warning.until = self.low_priority.end();
-            if self.warning.queued == 0 {
-                self.warning.queued = self.low_priority.in_transit().len().max(1) as u32;
-                self.warn(network);
-            }
+            self.warning.has_wanted |= self.batch_bytes() > self.full_batch();
+            self.begin_warning(network);
+        }
+    }
+
+    fn begin_warning(&mut self, network: &mut Network) {
+        self.warning.until = self.low_priority.end();
+        if self.warning.queued == 0 {
+            self.warning.queued = self.low_priority.in_transit().len().max(1) as u32;
+            self.warn(network);
+        }
+    }
+
+    /// Warns of what has been in transit for long, and says whether any of the `wanted` documents is.
+    pub fn warn_if_late(&mut self, now: Time, wanted: &BTreeSet<DocId>, network: &mut Network) {
+        self.warning.has_wanted = self.low_priority.in_transit().any(|doc| wanted.contains(&doc));
+        if self.warning.is_late(now, &self.low_priority) {
+            self.begin_warning(network);
+        }
+        if self.warning.queued > 0 && network.is_alive(self.link) {
+            self.warn(network);
         }
     }
 

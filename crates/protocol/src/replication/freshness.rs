@@ -43,6 +43,11 @@ impl Freshness {
         self.most_owed.max(self.behind())
     }
 
+    /// Whether the neighbour has said that it is sending documents, and not that this one is spared.
+    pub fn is_coming(&self, doc: DocId) -> bool {
+        self.owed.is_some() && !self.is_stuck && !self.is_fresh(doc)
+    }
+
     pub fn is_fresh(&self, doc: DocId) -> bool {
         self.behind() == 0 || self.fresh.contains(&doc)
     }

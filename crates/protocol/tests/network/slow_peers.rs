@@ -71,6 +71,18 @@ fn one_pause_does_not_pass_for_slowness() {
 }
 
 #[test]
+fn naps_do_not_pass_for_slowness() {
+    let mut fleet = Fleet::formed(1, &small(), PEAK);
+    for _ in 0..9 {
+        fleet.set_paused(5, true);
+        fleet.run(secs(70));
+        fleet.set_paused(5, false);
+        fleet.run(secs(20));
+    }
+    assert_eq!(count(&fleet, "lag grew"), 0);
+}
+
+#[test]
 fn a_hub_that_is_slow_alone_is_left_until_it_keeps_time_again() {
     let mut fleet = Fleet::formed(1, &small(), PEAK);
     fleet.run(secs(180));

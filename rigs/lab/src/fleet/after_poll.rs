@@ -41,9 +41,14 @@ impl Fleet {
             let confirms = !client.was_confirmed && inspector.is_confirmed();
             client.was_confirmed |= confirms;
             let may_hide = inspector.state() != State::Member && !*is_damaged;
-            let mut docs = self.changes.iter().filter(|(doc, _)| may_hide && !inspector.is_preview(doc));
+            let mut docs =
+                self.changes.iter().filter(|(doc, _)| may_hide || (inspector.is_preview(doc) && !*is_damaged));
             docs.find_map(|(doc, changes)| {
-                let word = if confirms { "confirmed" } else { inspector.is_fresh(doc).then_some("fresh")? };
+                let word = if confirms && !inspector.is_preview(doc) {
+                    "confirmed"
+                } else {
+                    inspector.is_fresh(doc).then_some("fresh")?
+                };
                 let unseen = changes.iter().find(|&&ids| inspector.have().covers(ids) && !inspector.shows(doc, ids))?;
                 Some((word, doc, unseen))
             })

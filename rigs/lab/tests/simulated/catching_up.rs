@@ -1,9 +1,10 @@
 //! What a peer shows while it is cut off, behind, or damaged.
 
-use driftline_lab::fleet::{Crash, Fleet, Plan};
+use driftline_lab::fleet::{Crash, Crowding, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
+use driftline_text::Splice;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
@@ -152,6 +153,37 @@ fn a_joiner_that_loses_contact_still_answers_the_retry_of_an_edit_that_it_saved(
     fleet.run_for(MINUTE);
     assert_eq!(fleet.state(joiner), Some(State::Joining));
     fleet.retry(joiner);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_preview_that_hides_an_edit_is_not_fresh() {
+    let (station, camp, ship) = (0, 3, 4);
+    let thresholds = Thresholds { preview_markers: 0, ..Thresholds::USUAL };
+    let mut fleet = Fleet::new(Plan { thresholds, audit_chance: 0.0, ..Plan::new(&[0, 1, 2, 3, 4], "ice ") });
+    fleet.crowd(ship, Crowding { kbit: 4, queue: Duration::from_secs(2), transfers: [false; 2] });
+    fleet.settle();
+    fleet.stop(ship);
+    let mut rng = SmallRng::seed_from_u64(1);
+    let draft =
+        (0..10_000).map(|at| Splice { position: 4 + rng.random_range(0..=at), deleted: 0, inserted: "x".into() });
+    let empty = fleet.read(station, Fleet::LOG).unwrap();
+    fleet.edit(station, &empty, draft.collect());
+    fleet.settle();
+    fleet.isolate(&[camp]);
+    fleet.insert_after(camp, &"x".repeat(5000), "Crevasse!");
+    fleet.delete(station, &"x".repeat(10_000));
+    fleet.append(station, "Final.");
+    fleet.settle();
+
+    fleet.start(ship);
+    fleet.run_to_the_moment(|fleet| fleet.text(ship).contains("Final."));
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| fleet.text(station).contains("Crevasse!"));
+    fleet.run_for(Duration::from_secs(15));
+    assert!(!fleet.text(ship).contains("Crevasse!") && !is_fresh(&mut fleet, ship));
+    fleet.settle();
+    assert!(fleet.text(ship).contains("Crevasse!") && is_fresh(&mut fleet, ship));
     fleet.assert_promises_kept();
 }
 

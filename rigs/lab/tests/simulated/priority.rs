@@ -1,6 +1,7 @@
 //! What someone is waiting for passes whatever else a link has to carry.
 
 use driftline_lab::fleet::{Crowding, Fleet, Plan};
+use driftline_lab::host::Order;
 use driftline_protocol::config::Thresholds;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::time::Duration;
@@ -101,4 +102,52 @@ fn a_paste_that_goes_as_bulk_does_not_pass_the_keystroke_that_it_follows() {
     }
     fleet.settle();
     fleet.assert_promises_kept();
+}
+
+/// After a moment for the word to come, the log is not called fresh until it has these words.
+#[track_caller]
+fn assert_stale_without(fleet: &mut Fleet, reader: usize, words: &str) {
+    fleet.run_for(Duration::from_secs(20));
+    assert!(!fleet.text(reader).contains(words), "they came too soon");
+    assert!(fleet.run_until(|fleet| {
+        let (is_fresh, has_come) = (is_fresh(fleet, reader), fleet.text(reader).contains(words));
+        assert!(has_come || !is_fresh, "fresh at {:?}", fleet.elapsed());
+        has_come && is_fresh
+    }));
+}
+
+fn is_fresh(fleet: &mut Fleet, reader: usize) -> bool {
+    fleet.inspect(reader, |inspector| inspector.is_fresh(Fleet::LOG)).unwrap()
+}
+
+#[test]
+fn a_document_is_not_fresh_while_a_paste_is_on_its_way() {
+    for (kbit, bytes, is_open) in [(88, 600_000, false), (88, 600_000, true), (4, 20_000, false)] {
+        let mut fleet = fleet();
+        set_rate(&mut fleet, kbit);
+        is_open.then(|| fleet.toggle_watch(SHIP, Fleet::LOG, true));
+        fleet.run_for(Duration::from_secs(60));
+        let mut rng = SmallRng::seed_from_u64(1);
+        let paste = String::from_iter((0..bytes).map(|_| rng.random_range('!'..='~')));
+        fleet.append(SHORE, &paste);
+        assert_stale_without(&mut fleet, SHIP, &paste);
+    }
+}
+
+#[test]
+fn an_open_document_stays_fresh_beside_a_paste_until_its_edits_wait_for_the_ledger() {
+    let thief = 2;
+    let mut fleet = Fleet::new(Plan { audit_chance: 0.0, ..Plan::new(&[0, 0, 0, 3], "Day 1.") });
+    fleet.agree(SHORE, Order::SetVoters(vec![SHORE]));
+    set_rate(&mut fleet, 88);
+    fleet.settle();
+    fleet.toggle_watch(SHIP, Fleet::LOG, true);
+    fleet.run_for(Duration::from_secs(60));
+    import(&mut fleet, SHORE, 1, 1_500_000);
+    fleet.run_for(Duration::from_secs(20));
+    assert!(is_fresh(&mut fleet, SHIP));
+    fleet.order(SHORE, Order::Revoke(vec![thief]));
+    fleet.run_for(Duration::from_secs(20));
+    fleet.append(SHORE, " Ice ahead.");
+    assert_stale_without(&mut fleet, SHIP, " Ice ahead.");
 }

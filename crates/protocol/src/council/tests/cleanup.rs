@@ -133,6 +133,39 @@ fn the_policy_warns_then_removes_by_steady_time_and_never_more_than_a_quarter() 
     assert!(fleet.ledger().silence().blockers().is_empty());
 }
 
+/// A fleet of six, of which two are silent on an edit.
+fn two_silent_under_a_short_policy() -> Fleet {
+    let mut fleet = Fleet::led(7, &[1; 6]);
+    let policy = Policy { warn_after: HOUR, remove_after: Some(HOUR * 4), ..Policy::default() };
+    assert_eq!(fleet.ask(0, Motion::SetPolicy(policy)), Ok(()));
+    (4..6).for_each(|peer| fleet.stop(peer));
+    fleet.edit(0);
+    fleet
+}
+
+#[test]
+fn a_return_makes_no_room_for_the_policy_to_remove_another() {
+    let mut fleet = two_silent_under_a_short_policy();
+    let is_member = |fleet: &Fleet, peer| fleet.ledger().roster().is_member(id(peer));
+    fleet.within(HOUR * 5, |fleet| !is_member(fleet, 4));
+    fleet.start(4);
+    fleet.submit(0, 4, Motion::Return);
+    fleet.within(HOUR, |fleet| is_member(fleet, 4));
+    fleet.run(HOUR * 14);
+    assert!(is_member(&fleet, 5));
+    fleet.within(HOUR * 3, |fleet| !is_member(fleet, 5));
+}
+
+#[test]
+fn time_in_which_all_voters_slept_is_no_silence() {
+    let mut fleet = two_silent_under_a_short_policy();
+    fleet.run(HOUR * 2);
+    fleet.now = fleet.now + HOUR * 10;
+    fleet.run(HOUR);
+    assert_eq!(fleet.ledger().epoch(), 1);
+    fleet.within(HOUR * 2, |fleet| fleet.ledger().epoch() == 2);
+}
+
 #[test]
 fn the_policy_spares_a_member_whose_row_only_waits_for_a_checkpoint() {
     let mut fleet = Fleet::led(9, &[1; 8]);

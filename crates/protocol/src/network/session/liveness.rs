@@ -29,6 +29,8 @@ const STEADY_PROBE: Duration = Duration::from_secs(1);
 /// link for as long as probes are brisk, and otherwise for a stall's length. Then it only checks that it is still wanted.
 const ACCEPTOR_PROBES_FOR: Duration = Duration::from_secs(90);
 const RARE_PROBE: Duration = Duration::from_secs(30);
+/// A link that has acknowledged nothing for this long is stalled, whatever its round trip and the lags are thought to be.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -63,6 +65,8 @@ pub struct Liveness {
     /// A steady flow of packets has stopped. That is known a round trip before any acknowledgement is late.
     is_hushed: bool,
     overdue_at: Time,
+    /// Since when an acknowledgement has been awaited, and none has come.
+    awaited_since: Time,
     probe_at: Time,
     /// Whether a packet that acknowledges nothing new may end a stall. It must not keep doing so if only one way works.
     may_resume_on_trust: bool,
@@ -81,6 +85,7 @@ impl Liveness {
             mean_gap_micros: BUSY_GAP_MICROS / 2,
             is_hushed: false,
             overdue_at: Time::NEVER,
+            awaited_since: Time::NEVER,
             probe_at: Time::NEVER,
             may_resume_on_trust: true,
         }
@@ -140,20 +145,22 @@ impl Liveness {
         let longest_between_probes = if self.dials { RARE_PROBE } else { STEADY_PROBE };
         let resumes = self.is_stalled() && (self.may_resume_on_trust || gap > 3 * longest_between_probes);
         if resumes {
-            self.confirm(Time::NEVER);
+            self.confirm(now, Time::NEVER);
             self.may_resume_on_trust = false;
         }
         resumes
     }
 
     /// A new packet of ours has been acknowledged. The next acknowledgement is late at `overdue_at`.
-    pub fn confirm(&mut self, overdue_at: Time) {
+    pub fn confirm(&mut self, now: Time, overdue_at: Time) {
+        self.awaited_since = if overdue_at == Time::NEVER { Time::NEVER } else { now };
         (self.state, self.may_resume_on_trust) = (State::Alive, true);
         (self.overdue_at, self.probe_at) = (overdue_at, Time::NEVER);
     }
 
     /// We sent a packet that should be acknowledged by then.
-    pub fn expect(&mut self, overdue_at: Time) {
+    pub fn expect(&mut self, now: Time, overdue_at: Time) {
+        self.awaited_since = self.awaited_since.min(now);
         if self.state == State::Alive {
             self.overdue_at = self.overdue_at.min(overdue_at);
         }
@@ -161,7 +168,7 @@ impl Liveness {
 
     /// A stall is over, and all that was in flight goes again, so nothing is late yet.
     pub fn start_afresh(&mut self, now: Time) {
-        (self.overdue_at, self.probe_at) = (Time::NEVER, now);
+        (self.overdue_at, self.awaited_since, self.probe_at) = (Time::NEVER, Time::NEVER, now);
     }
 
     /// Asks now, unless an answer is on its way already.
@@ -187,9 +194,18 @@ impl Liveness {
         rtt.longest() + self.lag + 2 * self.probe_interval(now)
     }
 
+    /// The keepalive counts as asked for even if this peer slept through its time.
+    fn gives_up_at(&self) -> Time {
+        if self.is_stalled() {
+            Time::NEVER
+        } else {
+            self.awaited_since.min(self.heard_at + self.keepalive) + LONGEST_WAIT
+        }
+    }
+
     /// When [`Self::advance`] has work.
     pub fn deadline(&self) -> Time {
-        self.quiet_at().min(match self.state {
+        self.quiet_at().min(self.gives_up_at()).min(match self.state {
             State::Alive => self.overdue_at + self.lag,
             State::Overdue { stalls_at } => stalls_at,
             State::Stalled { .. } => Time::NEVER,
@@ -202,6 +218,10 @@ impl Liveness {
             self.probe_at = now;
         }
         match self.state {
+            _ if now >= self.gives_up_at() => {
+                (self.state, self.probe_at) = (State::Stalled { since: now }, now);
+                Lapse::Stalled
+            }
             State::Alive if now >= self.overdue_at + self.lag => {
                 self.state = State::Overdue { stalls_at: now + self.patience(now, rtt) };
                 self.probe_at = now;
@@ -242,5 +262,22 @@ impl Liveness {
         let keeps_probing = self.is_hushed || self.is_overdue();
         self.probe_at = if keeps_probing { now + self.probe_interval(now) } else { Time::NEVER };
         if self.is_stalled() { Urgency::Stalled } else { Urgency::Probe }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_link_is_stalled_within_a_fixed_time_whatever_its_round_trip_and_lag() {
+        let (mut now, rtt) = (Time::default(), Rtt::new(Duration::from_secs(250)));
+        let mut liveness = Liveness::new(now, true, false);
+        liveness.allow_for(Duration::from_secs(128));
+        liveness.expect(now, now + rtt.longest());
+        while liveness.advance(now, &rtt) != Lapse::Stalled {
+            now = liveness.deadline();
+        }
+        assert!(now - Time::default() <= LONGEST_WAIT);
     }
 }

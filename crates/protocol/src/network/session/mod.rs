@@ -324,7 +324,7 @@ impl Session {
             // An acknowledgement that sat out an outage says nothing about the round trip.
             let sent_at = feedback.sent_at.filter(|_| !was_stalled || segment.ack.delay_micros == 0);
             let rtt = sent_at.map(|at| (now - at).saturating_sub(Duration::from_micros(segment.ack.delay_micros)));
-            rtt.into_iter().for_each(|rtt| self.rtt.sample(rtt));
+            rtt.into_iter().for_each(|rtt| self.rtt.sample(now, rtt));
             // Nor does what the outage swallowed say anything about the link's rate.
             let measured = if was_stalled { Feedback { lost_packets: 0, ..feedback } } else { feedback };
             self.congestion.observe(now, &measured, segment.ack.arrival, rtt, self.outbox.flight_bytes());
@@ -334,7 +334,7 @@ impl Session {
             self.guard.observe(feedback.delivered_packets, feedback.lost_packets);
             self.size_window(feedback.delivered_bytes);
             let overdue_at = self.outbox.oldest_in_flight().map_or(Time::NEVER, |sent_at| sent_at + self.rtt.longest());
-            self.liveness.confirm(overdue_at.max(now) + ack_delay(self.local));
+            self.liveness.confirm(now, overdue_at.max(now) + ack_delay(self.local));
         }
         if was_stalled && (resumes || !self.liveness.is_stalled()) {
             self.outbox.presume_lost(u64::MAX);
@@ -484,7 +484,7 @@ impl Session {
         if is_numbered {
             let held_for = if urgency == Urgency::Ordinary { ack_delay(self.local) } else { Duration::ZERO };
             let crossing = self.congestion.pacer.time_for((packet.len() + OVERHEAD_BYTES) as u64);
-            self.liveness.expect(now + (self.rtt.longest() + held_for + crossing));
+            self.liveness.expect(now, now + (self.rtt.longest() + held_for + crossing));
         }
         Some(packet)
     }

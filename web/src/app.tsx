@@ -72,7 +72,8 @@ function Page() {
   if (state === undefined) {
     return isSignedOut ? (
       <Empty title="Sign in to this laptop’s Driftline">
-        Run <code>driftline open</code> once. It opens this page signed in, and the browser remembers it from then on.
+        Run <code>driftline open</code>. It opens this page signed in, and the browser remembers that until Driftline
+        stops.
       </Empty>
     ) : null;
   }

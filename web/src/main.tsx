@@ -11,5 +11,5 @@ const arrive = () => signIn().then(followRoute);
 addEventListener("hashchange", arrive);
 await arrive();
 followStatus();
-lookAfterTyping();
+await lookAfterTyping();
 render(<App />, document.body);

@@ -14,9 +14,9 @@ export function followRoute(): void {
   route.value = { path: path || "/", query: new URLSearchParams(query) };
 }
 
-/** `position` and `length` select a stretch of the text, in code points. */
-export function docLink(name: string, position?: number, length = 0): string {
-  const selection = position === undefined ? "" : `&at=${position}&length=${length}`;
+/** `text` is to be selected where it stands nearest to `position`, which counts code points. */
+export function docLink(name: string, position?: number, text = ""): string {
+  const selection = position === undefined ? "" : `&${new URLSearchParams({ at: `${position}`, text })}`;
   return `#/doc?name=${encodeURIComponent(name)}${selection}`;
 }
 

@@ -1,8 +1,11 @@
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
-import { comesToSay, isUsable, newProfile, visit } from "./support/browser";
-import { lonePeer } from "./support/fleet";
+import { askAt } from "../src/peer/api";
+import { comesToSay, isUsable, newProfile, openDoc, visit } from "./support/browser";
+import { lonePeer, Peer } from "./support/fleet";
 
 /** Presses Tab until the control with this text has the focus, and then Enter. */
 async function tabTo(page: Page, text: string) {
@@ -87,4 +90,56 @@ test("a search that finds the peer down is answered once it is back", async () =
   await comesToSay(page, "Cannot search just now");
   await peer.start();
   await comesToSay(page, "Dense swarm");
+});
+
+test("a link with a bad token signs nobody out", async () => {
+  const peer = await lonePeer();
+  await peer.create("krill.md", "");
+  const profile = await newProfile();
+  await comesToSay(await visit(peer, "#/", profile), "krill.md");
+  const page = await profile.newPage();
+  await page.goto(`${peer.url}/#token=x`);
+  await comesToSay(page, "krill.md");
+});
+
+test("nothing that the browser sends or stores while the peer is stopped is of use later", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "");
+  const page = await openDoc(peer, "log.md");
+  const stored = () => page.evaluate(() => JSON.stringify([localStorage, sessionStorage]).match(/[0-9a-f]{32,}/g)!);
+  for (const token of await stored())
+    await expect(askAt({ ...peer, token }, "POST", "/sign-in-codes")).rejects.toThrow();
+  await peer.kill();
+
+  const heard = new Set(await stored());
+  let challenges = 0;
+  const impostor = createServer(({ headers, url }, response) => {
+    heard.add(headers.authorization?.replace("Bearer ", "") ?? "");
+    if (url === "/v1") challenges++;
+    response.writeHead(401, { "Driftline-Run": "guessed" }).end('{"code": "unauthorized"}');
+  });
+  await once(impostor.listen(Number(new URL(peer.url).port), "127.0.0.1"), "listening");
+  await expect.poll(() => challenges).toBeGreaterThan(1);
+  impostor.close().closeAllConnections();
+
+  await peer.start();
+  for (const token of heard) await expect(askAt({ ...peer, token }, "GET", "/status")).rejects.toThrow();
+  await page.keyboard.type("Still signed in.");
+  await peer.comesToShow("log.md", "Still signed in.");
+});
+
+test("typing is not sent to another peer that has taken the address", async () => {
+  const peer = await lonePeer();
+  await peer.create("log.md", "");
+  const page = await openDoc(peer, "log.md");
+  await peer.kill();
+  await comesToSay(page, "This browser keeps your typing");
+  await page.keyboard.insertText("For the first fleet.");
+  const other = await new Peer("cy", "halley").setUp("init", "--listen", "127.0.0.1:0");
+  await other.create("log.md", "");
+  const [ownUrl, address] = [other.url, new URL(peer.url).host];
+  other.url = peer.url;
+  await other.restartWith((settings) => settings.replace(new URL(ownUrl).host, address));
+  await comesToSay(await visit(other, "#/", page.context()), "before Driftline was set up anew");
+  expect(await other.text("log.md")).toBe("");
 });

@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { becomesSaved, comesToSay, comesToShow, newProfile, openDoc, visit } from "./support/browser";
 import { Chance } from "./support/chance";
-import { lonePeer } from "./support/fleet";
+import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
 
@@ -98,4 +98,25 @@ test("typing is kept when its user leaves the document, and no other tab takes i
   await peer.start();
   await becomesSaved(page);
   expect(await peer.text(DOC)).toBe("Seals on the floe.");
+});
+
+test("a peer that hangs is noticed, and so is its recovery", async () => {
+  const { ship } = await stationAndShip();
+  await ship.create(DOC, "Runway open.");
+  const page = await openDoc(ship, DOC);
+  const warning = page.getByText("May be out of date");
+  await warning.waitFor({ state: "detached" });
+  ship.freeze();
+  await warning.waitFor();
+  await comesToSay(page, "not answering");
+  ship.thaw();
+  await warning.waitFor({ state: "detached" });
+});
+
+test("an edit that only one laptop has is not said to be held by everyone", async () => {
+  const peer = await lonePeer();
+  await peer.create(DOC, "Calm.");
+  expect((await peer.status()).reach).toBe("everyone");
+  const page = await visit(peer);
+  expect(await page.locator(".save-state").textContent()).toBe("Saved on this laptop");
 });

@@ -1,9 +1,8 @@
-import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
+import type { Fleet, Report, Status } from "../src/peer/types";
 import { comesToSay, comesToShow, newProfile, openDoc, visit } from "./support/browser";
-import { stationAndShip } from "./support/fleet";
+import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "plan.md";
 const PLAN = "Tide gauge at 08:00.\nGlider at 14:00.\nRadio at 20:00.";
@@ -47,8 +46,11 @@ test("an operator removes a ship, which returns and is told where its edits went
   expect(await marked(page, "kept")).toEqual([" Bring tea."]);
 
   await page.getByRole("button", { name: "Mark as read" }).click();
+  await ship.edit(DOC, [0, 0, "Wind 40 kn.\n"]);
   await page.locator(".passage.moved").getByRole("link", { name: "Go there" }).click();
   await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe(" Battery flat.");
+  await ship.edit(DOC, [0, 12, ""]);
+  await comesToShow(page, merged);
   expect(await page.locator(".notice").count()).toBe(0);
   await page.keyboard.press("Delete");
   for (const peer of [ship, station]) await peer.comesToShow(DOC, merged.replace(" Battery flat.", ""));
@@ -95,11 +97,88 @@ test("an operator retires a laptop from its site's list, and its user is told", 
 
 test("a wait that needs a person is said above every page, with what to do", async () => {
   const { ship } = await stationAndShip();
-  await ship.kill();
-  const settings = join(ship.dir, "config.toml");
-  writeFileSync(settings, readFileSync(settings, "utf8").replace('name = "bo"', 'name = "ada"'));
-  await ship.start();
+  await ship.restartWith((settings) => settings.replace('name = "bo"', 'name = "ada"'));
   const page = await visit(ship);
   await comesToSay(page, "another peer is called ada");
   await page.locator(".notice code", { hasText: "driftline retire" }).waitFor();
+});
+
+test("the page names a member by its key, which no renaming changes", async () => {
+  const { station, ship } = await stationAndShip();
+  const { key } = await ship.status();
+  const operator = await visit(station, "#/fleet");
+  await operator.locator("button.site", { hasText: "aurora" }).click();
+  await operator.getByRole("button", { name: "Revoke bo" }).click();
+  await comesToSay(operator, "This frees");
+  await ship.restartWith((settings) => settings.replace('name = "bo"', 'name = "thief"'));
+  const member = async () => (await station.ask<Fleet>("GET", "/fleet")).members.find((it) => it.key === key)!;
+  await expect.poll(async () => (await member()).name).toBe("thief");
+  await operator.getByRole("button", { name: "Revoke", exact: true }).click();
+  await expect.poll(async () => (await member()).standing).toBe("revoked");
+});
+
+/** A page whose peer seems to have one report, which the test can change. `rewrite` changes the fleet's history. */
+async function withReport(rewrite = (fleet: Fleet) => fleet) {
+  const peer = await lonePeer();
+  await peer.create(DOC, "");
+  const { ids } = await peer.ask<Report>("POST", `/docs/${DOC}/append`, { id: "one", text: "Calm." });
+  const place = { position: 0, after: null, stretches: [[0, 5]] };
+  const report = {
+    id: "one",
+    ids,
+    doc: DOC,
+    author: null,
+    text: "Calm.",
+    outcome: "exact",
+    provisional: false,
+    ...place,
+  };
+  const [status, fleet] = [await peer.status(), rewrite(await peer.ask<Fleet>("GET", "/fleet"))];
+  const profile = await newProfile();
+  const statusNow = (): Status => ({
+    ...status,
+    reports: 1,
+    reports_digest: report.outcome,
+    uptime_seconds: Date.now() / 1000,
+  });
+  await profile.route("**/v1/status*", (route) => route.fulfill({ json: statusNow() }));
+  await profile.route("**/v1/reports", (route) => route.fulfill({ json: [report] }));
+  await profile.route("**/v1/fleet", (route) => route.fulfill({ json: fleet }));
+  return { peer, report, open: (link: string) => visit(peer, link, profile) };
+}
+
+test("a provisional report is shown as such until it is settled", async () => {
+  const { report, open } = await withReport();
+  report.provisional = true;
+  const tag = (await open("#/report")).getByText("Provisional", { exact: true });
+  await tag.waitFor();
+  report.provisional = false;
+  await tag.waitFor({ state: "detached" });
+});
+
+test("a report is announced though there are no more than have been read", async () => {
+  const { report, open } = await withReport();
+  const page = await open("#/report");
+  await page.getByRole("button", { name: "Mark as read" }).click();
+  await page.getByRole("link", { name: "Documents" }).click();
+  await page.locator("#search").waitFor();
+  expect(await page.locator(".notice").count()).toBe(0);
+  report.outcome = "moved";
+  await comesToSay(page, "See what became of");
+});
+
+test("a report does not tell of the revocation of an earlier laptop with the same name", async () => {
+  const namesake = { epoch: 9, event: "revoked", names: ["ada"], keys: ["00"], by: "cy", reason: "stolen", at: 0 };
+  const { open } = await withReport((fleet) => ({ ...fleet, history: [namesake] }) as Fleet);
+  expect(await (await open("#/report")).locator(".story").textContent()).toContain("restored from an older copy");
+});
+
+test("refused text that was added at the end and deleted can be added again", async () => {
+  const { peer, report, open } = await withReport();
+  report.outcome = "refused";
+  for (const _ of ["once", "again"]) {
+    await (await open("#/report")).getByRole("button", { name: "Add at the end" }).click();
+    await peer.comesToShow(DOC, "Calm.\nCalm.\n");
+    await peer.edit(DOC, [5, 7, ""]);
+  }
 });

@@ -171,7 +171,15 @@ test("600 members, made up from a real peer's answer", async () => {
       return { ...fleet.members[0], name: `${site}.${index % 5}`, site, voter, in_contact, last_contact: since };
     });
     const late = fleet.members.filter(({ in_contact }, index) => !in_contact && index % 150 < 5);
-    fleet.blockers = late.map(({ name, site }) => ({ name, site, since, removal_at: null, acked: 0, warned: false }));
+    fleet.blockers = late.map(({ name, key, site }) => ({
+      name,
+      key,
+      site,
+      since,
+      removal_at: null,
+      acked: 0,
+      warned: false,
+    }));
     fleet.council.voters = fleet.members.filter(({ voter }) => voter).map(({ name }) => name);
     await route.fulfill({ json: { ...fleet, cost: { markers: 2_400_000, bytes: 28_800_000 } } });
   });

@@ -18,3 +18,14 @@ test("search finds a phrase, needs no accents, and selects the words as they wer
   await page.locator(".hit").click();
   await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("Ade\u0301lie colony");
 });
+
+test("a hit selects its words, though the text has changed since the search", async () => {
+  const peer = await lonePeer();
+  await peer.create("krill.md", "Dense swarm at 40 m.");
+  const page = await visit(peer);
+  await page.locator("#search").fill("swarm");
+  await page.locator(".hit").waitFor();
+  await peer.edit("krill.md", [0, 0, "Noon. "]);
+  await page.locator(".hit").click();
+  await expect.poll(() => page.evaluate(() => getSelection()!.toString())).toBe("swarm");
+});

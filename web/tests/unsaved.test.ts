@@ -123,7 +123,7 @@ test("typing whose line is gone is listed in every tab, until its user discards 
   expect(await tabs[1].evaluate(() => navigator.clipboard.readText())).toBe("OPEN");
   await tabs[1].getByRole("button", { name: "Discard" }).click();
   await tabs[1].getByRole("button", { name: "Discard for good" }).click();
-  for (const tab of tabs) await comesToSay(tab, "Held by everyone");
+  for (const tab of tabs) await comesToSay(tab, "Saved on this laptop");
 });
 
 test("a delete of text that an old disk lacks is listed, and one of text that a colleague has deleted is not", async () => {
@@ -165,7 +165,7 @@ test("a draft that its tab went on to save, as a crash of the browser can bring 
   const page = await openDoc(peer, DOC, profile);
   await takeDown(peer, page);
   await page.keyboard.type(" 40 kn");
-  const stored = await page.evaluate(() => Object.entries(localStorage));
+  const stored = await page.evaluate(() => Object.entries(localStorage).filter(([key]) => key.includes("draft")));
   await peer.start();
   await becomesSaved(page);
   await page.close();
@@ -250,4 +250,25 @@ test("the editor of a retired laptop takes no more", async () => {
   await comesToSay(page, "Read only");
   await press(page, "x", "F2");
   expect([await shown(page), await listed(page)]).toEqual(["Day 1.\n", []]);
+});
+
+test("a waiting delete finds its text, though damage to an earlier edit has had that renamed", async () => {
+  const { station, ship, link } = await stationAndShip();
+  await station.create(DOC, "Day 1.\n");
+  await expect.poll(async () => (await station.status()).reach).toBe("everyone");
+  link.isCut = true;
+  await ship.edit(DOC, [7, 0, "Calm at first.\n"]);
+  await ship.edit(DOC, [22, 0, "The ice is safe."]);
+  const page = await openDoc(ship, DOC);
+  await ship.kill("SIGTERM");
+  await comesToSay(page, "This browser keeps your typing");
+  await press(page, "Shift+Home", "Backspace");
+  await page.close();
+  ship.destroy("Calm at first");
+  await ship.start();
+  link.isCut = false;
+  await expect.poll(() => station.text(DOC)).toContain("The ice is safe.");
+  await expect.poll(async () => (await ship.status()).reach).toBe("everyone");
+  await visit(ship, "#/", page.context());
+  await expect.poll(() => station.text(DOC)).not.toContain("The ice");
 });

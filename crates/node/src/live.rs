@@ -33,6 +33,8 @@ pub enum LiveRequest {
     },
     /// Ends a watch.
     Unwatch,
+    /// Asks for a watched document's `state` again, which shows that the peer and the socket still work.
+    Ping,
     /// Applies patches, all or none.
     Edit {
         /// A retry with the same id takes effect once.

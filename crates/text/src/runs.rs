@@ -4,9 +4,9 @@ use crate::{Document, Span, Splice, utf8};
 use std::ops::Range;
 
 impl Document {
-    /// The ids of the whole text, from left to right, in as few spans as can be.
-    pub fn runs(&self) -> Vec<Span> {
-        runs_in(self, std::iter::once(0..self.len()))
+    /// The ids of as much of `range` as there is, from left to right, in as few spans as can be.
+    pub fn runs(&self, range: Range<usize>) -> Vec<Span> {
+        runs_in(self, std::iter::once(range.start.min(self.len())..range.end.min(self.len())))
     }
 
     /// The ids of the characters that `splices`, which led to this text, have added to it, from left to right.
@@ -63,7 +63,7 @@ mod tests {
         }
         let spans = |ranges: &[Range<u64>]| Vec::from_iter(ranges.iter().map(|range| Span::new(STREAM, range.clone())));
         assert_eq!(document.text(), "🐧ce f-e");
-        assert_eq!(document.runs(), spans(&[8..9, 1..5, 11..12, 7..8]));
+        assert_eq!(document.runs(0..document.len()), spans(&[8..9, 1..5, 11..12, 7..8]));
         assert_eq!(document.runs_added_by(&splices[1..]), spans(&[8..9, 3..5, 11..12, 7..8]));
     }
 }

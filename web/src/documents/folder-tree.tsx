@@ -4,10 +4,10 @@ import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { number, splitName } from "../format";
 import type { Listed } from "../peer/types";
 import { folderLink } from "../route";
-import { Shelf } from "../sync/shelf";
+import { browserStore, Shelf } from "../storage";
 import { type Folder, foldersAround, rootFolder } from "./folders";
 
-const remembered = new Shelf<string[]>(localStorage, "driftline.folders.");
+const remembered = new Shelf<string[]>(browserStore(), "driftline.folders.");
 
 export function FolderTree({ listings, chosen }: { listings: Listed[]; chosen: string }) {
   const root = useMemo(() => rootFolder(listings.map(({ name }) => name)), [listings]);

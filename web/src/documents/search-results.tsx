@@ -57,7 +57,7 @@ export function SearchResults({ words }: { words: string }) {
               <small>{matches === 0 ? "in its name" : count(matches, "match", "matches")}</small>
             </a>
             {hits.map(({ position, before, text, after }) => (
-              <a class="hit" href={docLink(name, position, countCodePoints(text))}>
+              <a class="hit" href={docLink(name, position, text)}>
                 {ellipsis(before) + before}
                 <mark>{text}</mark>
                 {after + ellipsis(after)}

@@ -4,12 +4,13 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { number, splitName } from "../format";
 import { Empty } from "../parts/empty";
 import { MODIFIER, useShortcut, useTitle } from "../parts/hooks";
-import { isFinal, isCutOff, status } from "../peer/status";
+import { contact, isFinal, isCutOff, status } from "../peer/status";
 import { docLink, folderLink, previewLink, replaceRoute, route } from "../route";
 import type { Session } from "../sync/session";
 import { thisTab } from "../sync/this-tab";
 import { hue, showAuthors } from "./authors";
 import { createEditor, makeReadOnly, reveal } from "./editor";
+import { linkedRange } from "./linked";
 import { addLogEntry } from "./log-entry";
 import { Preview } from "./preview";
 import { PrintedText, PrintedWhen } from "./printed";
@@ -45,7 +46,8 @@ export function EditorPage({ name }: { name: string }) {
   }, []);
 
   useLayoutEffect(() => {
-    if (view && query.has("at")) reveal(view, Number(query.get("at")) || 0, Number(query.get("length")) || 0);
+    const range = view && linkedRange(query, session.replica);
+    if (range) reveal(view, range);
   }, [view, query]);
 
   useLayoutEffect(() => {
@@ -64,7 +66,7 @@ export function EditorPage({ name }: { name: string }) {
           {folder && <a href={folderLink(folder)}>{folder}/</a>}
           {file}
         </h1>
-        {view && (!session.isFresh.value || isCutOff.value) && (
+        {view && (!session.isFresh.value || isCutOff.value || contact.value !== "answering") && (
           <span class="tag stale" title="Others may have made changes that have not reached this laptop yet.">
             May be out of date
           </span>

@@ -4,13 +4,15 @@ import { historyKeymap, insertNewline, standardKeymap } from "@codemirror/comman
 import { search, searchKeymap } from "@codemirror/search";
 import { type ChangeDesc, Compartment, EditorSelection, EditorState, Transaction } from "@codemirror/state";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
-import { toOffset } from "../sync/positions";
+import type { Range } from "../sync/runs";
 import type { Session } from "../sync/session";
 import { authorColours, writtenBy } from "./authors";
+import { controlCharacters } from "./control-characters";
 import { lineEnds } from "./line-ends";
 import { addLogEntry } from "./log-entry";
 import { markdown } from "./markdown";
 import { fromPeer, ownHistory } from "./undo";
+import { wholeCharacters } from "./whole-characters";
 
 const FIND_LABELS = {
   next: "Next",
@@ -36,6 +38,8 @@ export function createEditor(parent: HTMLElement, session: Session, me: string):
       access.of([]),
       follower.of([]),
       lineEnds,
+      controlCharacters,
+      wholeCharacters(),
       markdown,
       authorColours,
       search({ top: true }),
@@ -75,9 +79,10 @@ export function followChanges(view: EditorView, listener: (changes: ChangeDesc) 
   return () => view.dispatch({ effects: follower.reconfigure([]) });
 }
 
-/** Selects a stretch given in code points, and brings it to the middle of the screen. */
-export function reveal(view: EditorView, position: number, length: number): void {
-  const { doc } = view.state;
-  const range = EditorSelection.range(toOffset(doc, position), toOffset(doc, position + length));
-  view.dispatch({ selection: range, effects: EditorView.scrollIntoView(range.from, { y: "center" }) });
+/** Selects a stretch, and brings it to the middle of the screen. */
+export function reveal(view: EditorView, { from, to }: Range): void {
+  view.dispatch({
+    selection: EditorSelection.range(from, to),
+    effects: EditorView.scrollIntoView(from, { y: "center" }),
+  });
 }

@@ -3,23 +3,26 @@
 // other is drawn in a box, like all control characters.
 
 import { type ChangeSpec, EditorSelection, EditorState, Prec, type Text, type Transaction } from "@codemirror/state";
-import {
-  Decoration,
-  highlightSpecialChars,
-  keymap,
-  MatchDecorator,
-  ViewPlugin,
-  type ViewUpdate,
-} from "@codemirror/view";
+import { Decoration, keymap, MatchDecorator, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 
-function splitsLineEnd(text: Text, offset: number): boolean {
+export function splitsLineEnd(text: Text, offset: number): boolean {
   return offset > 0 && text.sliceString(offset - 1, offset + 1) === "\r\n";
 }
 
-function repairs({ changes, startState: { doc: before }, newDoc: after }: Transaction): ChangeSpec[] {
+function repairs(transaction: Transaction): ChangeSpec[] {
+  const {
+    changes,
+    startState: { doc: before },
+    newDoc: after,
+  } = transaction;
   const usesCrlf = splitsLineEnd(before, before.line(1).to);
   const list: ChangeSpec[] = [];
   changes.iterChanges((fromBefore, toBefore, from, to, inserted) => {
+    if (fromBefore === toBefore && splitsLineEnd(before, fromBefore)) {
+      // A pattern's ^ and $ match there as well as at the line's true start or end. Anything else goes before the pair.
+      const text = transaction.isUserEvent("input.replace") ? "" : inserted.toString().replace(/\r?\n/g, "\r\n");
+      return void list.push({ from: from - 1, insert: text }, { from, to });
+    }
     if (fromBefore < toBefore && splitsLineEnd(before, fromBefore) && !splitsLineEnd(after, from)) {
       list.push({ from: from - 1, to: from });
     }
@@ -70,13 +73,4 @@ export const lineEnds = [
   keepPairsWhole,
   Prec.high(keymap.of([{ key: "End", run: isAtLineEnd, shift: isAtLineEnd }])),
   Prec.high(hideReturnsOfPairs),
-  highlightSpecialChars({
-    // Few fonts have the symbol for a carriage return.
-    render: (code, description, symbol) =>
-      Object.assign(document.createElement("span"), {
-        className: "cm-specialChar",
-        title: description ?? "",
-        textContent: code === 13 ? "CR" : symbol,
-      }),
-  }),
 ];

@@ -20,9 +20,15 @@ const highlighter = tagHighlighter([
 /** How far above the screen to look for the start of a code block. */
 const LOOK_BACK = 8000;
 
+/** The parser can take the square of a paragraph's length. Longer lines stay plain, and so does a screen of more text. */
+const LONGEST_LINE = 3000;
+const MOST_PARSED = 30_000;
+
+const blankIfLong = (line: string) => (line.length > LONGEST_LINE ? " ".repeat(line.length) : line);
+
 /** A fence that names a language opens a block, and a bare one is taken to do the opposite of the one before it. */
 function blockStart({ state: { doc } }: EditorView, offset: number): number {
-  const from = doc.lineAt(Math.max(0, offset - LOOK_BACK)).from;
+  const from = offset <= LOOK_BACK ? 0 : Math.min(offset, doc.lineAt(offset - LOOK_BACK).to + 1);
   let opened: number | undefined;
   for (const fence of doc.sliceString(from, offset).matchAll(/^ {0,3}(?:`{3,}|~{3,})(\S?)/gm)) {
     opened = fence[1] || opened === undefined ? from + fence.index : undefined;
@@ -34,7 +40,8 @@ function highlight(view: EditorView): DecorationSet {
   const marks = new RangeSetBuilder<Decoration>();
   for (const { from, to } of view.visibleRanges) {
     const start = blockStart(view, from);
-    const tree = parser.parse(view.state.sliceDoc(start, to));
+    if (to - start > MOST_PARSED) continue;
+    const tree = parser.parse(view.state.sliceDoc(start, to).split("\n").map(blankIfLong).join("\n"));
     const add = (first: number, last: number, classes: string) =>
       marks.add(start + first, start + last, Decoration.mark({ class: classes }));
     highlightTree(tree, highlighter, add, from - start);

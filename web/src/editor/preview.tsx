@@ -4,31 +4,30 @@
 import { isolateHistory } from "@codemirror/commands";
 import { type ChangeDesc, ChangeSet, MapMode } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
-import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { followRoute, route } from "../route";
 import { boxEdit } from "./checkboxes";
 import { followChanges } from "./editor";
+import { FAILED, Renderer } from "./renderer";
 
 const PAUSE_MS = 200;
 
 export function Preview({ view, name }: { view: EditorView; name: string }) {
   const article = useRef<HTMLElement>(null);
-  const [render, setRender] = useState<(text: string) => string>();
+  const [isDrawn, setDrawn] = useState(false);
   const { query } = route.value;
 
-  useEffect(() => {
+  useLayoutEffect(() => {
     article.current!.focus();
-    void import("./render").then(({ renderMarkdown }) => setRender(() => (text: string) => renderMarkdown(text, name)));
-  }, [name]);
-
-  useLayoutEffect(() => render && keepDrawn(article.current!, view, render), [view, render]);
+    return keepDrawn(article.current!, view, new Renderer(name), setDrawn);
+  }, [view, name]);
 
   useLayoutEffect(() => {
     const anchor = CSS.escape(query.get("preview") ?? "");
     const heading = anchor && article.current!.querySelector(`[data-anchor="${anchor}"]`);
     if (heading) heading.scrollIntoView();
     else article.current!.scrollTo(0, 0);
-  }, [query, render]);
+  }, [query, isDrawn]);
 
   return <article class="preview" ref={article} tabIndex={0} aria-label="Preview" onClick={followAgain} />;
 }
@@ -39,28 +38,50 @@ function followAgain({ target }: MouseEvent) {
 }
 
 /** Returns how to stop. */
-function keepDrawn(article: HTMLElement, view: EditorView, render: (text: string) => string): () => void {
-  let undrawn: ChangeDesc;
-  let timer: ReturnType<typeof setTimeout>;
+function keepDrawn(
+  article: HTMLElement,
+  view: EditorView,
+  renderer: Renderer,
+  onDrawn: (isDrawn: boolean) => void,
+): () => void {
+  const none = () => ChangeSet.empty(view.state.doc.length).desc;
+  /** The changes since the text that is on the screen, and since the one that was last given to the renderer. */
+  let [undrawn, unrendered]: ChangeDesc[] = [none(), none()];
+  let isDue = true;
+  let ticks = 0;
+  let isStopped = false;
   const offsetNow = (box: HTMLElement) => undrawn.mapPos(Number(box.dataset.offset), 1, MapMode.TrackAfter);
+  const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
-  function draw() {
+  async function follow() {
+    while (!isStopped) {
+      const ms = isDue || !undrawn.empty ? await draw() : 0;
+      await pause(Math.max(PAUSE_MS, 10 * ms));
+    }
+  }
+
+  /** Returns how long it held up the tab. */
+  async function draw(): Promise<number> {
+    const ticksBefore = ticks;
+    unrendered = none();
+    const html = await renderer.render(view.state.doc.toString());
+    // A link or a box that is replaced while the button is down gets no click.
+    while (article.querySelector("a:active, input:active")) await pause(PAUSE_MS);
+    // It would show a box as it was before its click.
+    if (isStopped || ticks !== ticksBefore) return 0;
     const start = performance.now();
     const focused = article.querySelector<HTMLElement>(":focus");
     const focusedOffset = focused?.matches("input") ? offsetNow(focused) : null;
-    article.innerHTML = render(view.state.doc.toString());
-    undrawn = ChangeSet.empty(view.state.doc.length).desc;
-    if (view.state.readOnly) for (const box of article.querySelectorAll("input")) box.disabled = true;
-    const successor = article.querySelector<HTMLElement>(`[data-offset="${focusedOffset}"]`) ?? article;
-    if (focused) successor.focus({ preventScroll: true });
-    drawLater(10 * (performance.now() - start));
-  }
-
-  function drawLater(ms = 0) {
-    clearTimeout(timer);
-    // A link or a box that is replaced while the button is down gets no click.
-    const drawIfDue = () => (undrawn.empty || article.querySelector("a:active, input:active") ? drawLater() : draw());
-    timer = setTimeout(drawIfDue, Math.max(PAUSE_MS, ms));
+    article.innerHTML = html ?? FAILED;
+    [undrawn, isDue] = [unrendered, html === undefined];
+    const boxes = [...article.querySelectorAll("input")];
+    if (view.state.readOnly) for (const box of boxes) box.disabled = true;
+    const successor = focusedOffset === null ? undefined : boxes.find((box) => offsetNow(box) === focusedOffset);
+    if (focused) (successor ?? article).focus({ preventScroll: true });
+    onDrawn(!isDue);
+    // Laying it out is most of the work.
+    void article.scrollHeight;
+    return isDue ? PAUSE_MS : performance.now() - start;
   }
 
   function tick({ target }: Event) {
@@ -68,14 +89,17 @@ function keepDrawn(article: HTMLElement, view: EditorView, render: (text: string
     const offset = offsetNow(box);
     const changes = offset !== null && boxEdit(view.state.doc, offset, box.checked);
     if (changes && !view.state.readOnly) view.dispatch({ changes, annotations: isolateHistory.of("full") });
-    draw();
+    [ticks, isDue] = [ticks + 1, true];
   }
 
-  draw();
-  const stopFollowing = followChanges(view, (changes) => (undrawn = undrawn.composeDesc(changes)));
+  const stopFollowing = followChanges(view, (changes) => {
+    [undrawn, unrendered] = [undrawn.composeDesc(changes), unrendered.composeDesc(changes)];
+  });
   article.addEventListener("change", tick);
+  void follow();
   return () => {
-    clearTimeout(timer);
+    isStopped = true;
+    renderer.stop();
     stopFollowing();
     article.removeEventListener("change", tick);
   };

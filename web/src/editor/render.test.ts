@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { renderMarkdown } from "./render";
+import { renderBounded, renderMarkdown } from "./render";
 
 test.each([
   "<script>alert(1)</script>",
@@ -56,4 +56,15 @@ test("a checkbox knows where it is in the text, whatever the line ends", () => {
 
 test("a checkbox's label cannot leave its attribute", () => {
   expect(renderMarkdown('- [ ] " onfocus="alert(1)')).toContain('aria-label="&quot; onfocus=&quot;alert(1)"');
+});
+
+test("a line of a log is not taken for the definition of a link", () => {
+  expect(renderMarkdown("[14:00]: Calm")).toContain("[14:00]: Calm");
+  expect(renderMarkdown("[Cargo][1]\n\n[1]: cargo.md")).toContain(">Cargo</a>");
+});
+
+test("a little text that makes a million cells is cut short", () => {
+  const table = `${"|a".repeat(250)}|\n${"|-".repeat(250)}|\n${"|a|\n".repeat(250)}\n`;
+  const { html, isCutShort } = renderBounded(table.repeat(16), "log.md", true);
+  expect([isCutShort, html.split("<td").length < 300_000]).toEqual([true, true]);
 });

@@ -7,18 +7,64 @@ import { previewLink } from "../route";
 import { BOX } from "./checkboxes";
 import { isOutside, linkWithin } from "./links";
 
-/** `name` is the document's own, from which its links start. */
-export function renderMarkdown(text: string, name = ""): string {
+/** A table with more columns is squeezed to fit on paper. */
+const ROOMY_COLUMNS = 12;
+
+/** For a text that is too slow to parse in one go. */
+const PIECE_LENGTH = 8000;
+
+/** More would hold up the tab that draws it. A little text can make a lot: tables fill in their missing cells. */
+const MOST_TAGS = 300_000;
+const MOST_HTML = 30_000_000;
+
+export interface Rendered {
+  html: string;
+  isCutShort: boolean;
+}
+
+/** As much of the text as a tab can draw. */
+export function renderBounded(text: string, name: string, isInPieces: boolean): Rendered {
+  const slugger = new Slugger();
+  let [html, tags] = ["", 0];
+  for (let from = 0, to; from < text.length; from = to) {
+    to = (isInPieces && text.indexOf("\n", from + PIECE_LENGTH) + 1) || text.length;
+    const piece = renderMarkdown(text.slice(from, to), name, from, slugger);
+    for (const { index } of piece.matchAll(/<(?!\/)/g)) {
+      const isTooMuch = ++tags > MOST_TAGS || html.length + index > MOST_HTML;
+      if (isTooMuch) return { html: html + piece.slice(0, index), isCutShort: true };
+    }
+    html += piece;
+  }
+  return { html, isCutShort: false };
+}
+
+/** `name` is the document's own, from which its links start. `text` begins at `offset` in it. */
+export function renderMarkdown(text: string, name = "", offset = 0, slugger = new Slugger()): string {
   const renderer = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
-  renderer.validateLink = (url) => isOutside(url) || linkWithin(url, name) !== undefined;
-  renderer.core.ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, text));
+  const isLink = (url: string) => isOutside(url) || linkWithin(url, name) !== undefined;
+  // A line that defines a link is not shown, and "[14:00]: Calm" is not meant as one.
+  renderer.validateLink = (url) => isLink(url) && (isOutside(url) || /^#|\.md(#|$)/.test(url));
+  renderer.core.ruler.after("block", "any-link", () => void (renderer.validateLink = isLink));
+  renderer.core.ruler.before("inline", "checkboxes", (state) => addCheckboxes(state, text, offset));
   renderer.core.ruler.push("links", (state) => directLinks(state, name));
-  renderer.core.ruler.push("anchors", (state) => addAnchors(state, name));
+  renderer.core.ruler.push("anchors", (state) => addAnchors(state, name, slugger));
+  renderer.core.ruler.push("tables", markWideTables);
   return renderer.render(text);
 }
 
+function markWideTables({ tokens }: StateCore): void {
+  let [table, columns] = [tokens[0], 0];
+  for (const token of tokens) {
+    if (token.type === "table_open") [table, columns] = [token, 0];
+    if (token.type === "th_open" && ++columns > ROOMY_COLUMNS) {
+      table.attrSet("class", "wide");
+      table.attrSet("style", `--columns: ${columns}`);
+    }
+  }
+}
+
 /** Each box knows its offset in `text`. The parser's own copy will not do for that, since it has lost every "\r". */
-function addCheckboxes({ tokens, Token }: StateCore, text: string): void {
+function addCheckboxes({ tokens, Token }: StateCore, text: string, offset: number): void {
   const lineStarts = [0, ...Array.from(text.matchAll(/\r\n?|\n/g), (end) => end.index + end[0].length)];
   tokens.forEach((inline, index) => {
     const beginsItem = tokens[index - 1]?.type === "paragraph_open" && tokens[index - 2]?.type === "list_item_open";
@@ -28,7 +74,7 @@ function addCheckboxes({ tokens, Token }: StateCore, text: string): void {
     const box = new Token("checkbox", "input", 0);
     box.attrSet("type", "checkbox");
     box.attrSet("aria-label", inline.content || "Done");
-    box.attrSet("data-offset", String(text.indexOf("[", lineStarts[inline.map![0]])));
+    box.attrSet("data-offset", String(offset + text.indexOf("[", lineStarts[inline.map![0]])));
     if (/x/i.test(match[1])) box.attrSet("checked", "");
     inline.children!.push(box);
     tokens[index - 2].attrSet("class", "task");
@@ -49,8 +95,7 @@ function directLinks({ tokens }: StateCore, name: string): void {
 }
 
 /** An anchor is not an `id`, with which a heading could pass for a part of the page. */
-function addAnchors({ tokens, Token }: StateCore, name: string): void {
-  const slugger = new Slugger();
+function addAnchors({ tokens, Token }: StateCore, name: string, slugger: Slugger): void {
   tokens.forEach((heading, index) => {
     if (heading.type !== "heading_open") return;
     const children = tokens[index + 1].children!;

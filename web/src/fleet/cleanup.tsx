@@ -1,10 +1,10 @@
 import { bytes, count, duration, names, utc } from "../format";
 import { Some } from "../parts/some";
 import { secondsSince, status } from "../peer/status";
-import type { Fleet } from "../peer/types";
+import type { Blocker, Fleet } from "../peer/types";
 
 /** Who holds up cleanup, since when, and at what cost. */
-export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: string[]) => void }) {
+export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (who: Blocker[]) => void }) {
   const { blockers, cost } = fleet;
   const waits = status.value?.waits ?? [];
   const isCouncilStuck = waits.some(({ what }) => what.includes("council"));
@@ -62,7 +62,7 @@ export function Cleanup({ fleet, onRemove }: { fleet: Fleet; onRemove?: (names: 
                     </span>
                   </span>
                   {onRemove && (
-                    <button aria-label={`Remove ${site}`} onClick={() => onRemove(who)}>
+                    <button aria-label={`Remove ${site}`} onClick={() => onRemove(group)}>
                       Remove…
                     </button>
                   )}

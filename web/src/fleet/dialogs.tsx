@@ -5,7 +5,7 @@ import { bytes, count, names, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Dialog } from "../parts/dialog";
 import { ask, explain } from "../peer/api";
-import type { Expelled } from "../peer/types";
+import type { Expelled, Member } from "../peer/types";
 
 const WAITING = "Waiting for the council…";
 
@@ -70,22 +70,26 @@ export const WAYS_OUT = {
 
 export interface Leaving {
   way: keyof typeof WAYS_OUT;
-  who: string[];
+  /** Only the keys say who is meant: any member can change its name. */
+  who: Pick<Member, "name" | "key">[];
 }
 
 export function LeaveDialog({ way, who, onClose }: Leaving & { onClose: () => void }) {
   const { label, about } = WAYS_OUT[way];
+  const keys = who.map(({ key }) => key);
   const [preview, setPreview] = useState("Working out what this would free…");
   useEffect(() => {
-    void ask<Expelled>("POST", `/fleet/${way}`, { names: who, preview: true }).then(describe, explain).then(setPreview);
+    void ask<Expelled>("POST", `/fleet/${way}`, { names: keys, preview: true })
+      .then(describe, explain)
+      .then(setPreview);
   }, [way, who]);
   async function run(form: FormData) {
-    await ask("POST", `/fleet/${way}`, { names: who, reason: form.get("reason") });
+    await ask("POST", `/fleet/${way}`, { names: keys, reason: form.get("reason") });
     onClose();
   }
   const submit = { label, busyLabel: WAITING, isGrave: true, run };
   return (
-    <Dialog title={`${label} ${names(who)}?`} submit={submit} onClose={onClose}>
+    <Dialog title={`${label} ${names(who.map(({ name }) => name))}?`} submit={submit} onClose={onClose}>
       <p class="notice calm" role="status">
         {preview}
       </p>

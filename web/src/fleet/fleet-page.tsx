@@ -27,7 +27,7 @@ export function FleetPage() {
   const present = members.filter(({ in_contact }) => in_contact);
   const siteCount = (list: typeof members) => number(new Set(list.map(({ site }) => site)).size);
   const onLeave = peer.operator ? setLeaving : undefined;
-  const onRemove = onLeave && ((who: string[]) => onLeave({ way: "remove", who }));
+  const onRemove = onLeave && ((who: Leaving["who"]) => onLeave({ way: "remove", who }));
   const tile = (label: string, value: string, rest: string) => (
     <div class="card">
       <dt>{label}</dt>

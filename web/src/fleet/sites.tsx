@@ -21,9 +21,9 @@ interface Props {
 export function Sites({ fleet, onLeave }: Props) {
   const [filter, setFilter] = useState("");
   const [opened, setOpened] = useState<string>();
-  const blockers = new Set(fleet.blockers.map(({ name }) => name));
-  const condition = ({ name, standing, in_contact }: Member): Condition =>
-    standing !== "member" ? "out" : blockers.has(name) ? "waiting" : in_contact ? "well" : "away";
+  const blockers = new Set(fleet.blockers.map(({ key }) => key));
+  const condition = ({ key, standing, in_contact }: Member): Condition =>
+    standing !== "member" ? "out" : blockers.has(key) ? "waiting" : in_contact ? "well" : "away";
   // One closed laptop does not put its site out of contact.
   const siteCondition = (members: Member[]) =>
     (["waiting", "well", "away", "out"] as const).find((each) => members.map(condition).includes(each))!;
@@ -73,7 +73,7 @@ export function Sites({ fleet, onLeave }: Props) {
         <Dialog title={opened} onClose={() => setOpened(undefined)}>
           <ul class="members">
             {bySite.get(opened)?.map((member) => (
-              <li>
+              <li key={member.key}>
                 <span class={`dot ${condition(member)}`} />
                 <span>
                   <b>{member.name}</b> {member.operator && <span class="tag">operator</span>}{" "}
@@ -85,7 +85,7 @@ export function Sites({ fleet, onLeave }: Props) {
                     <button
                       type="button"
                       aria-label={`${WAYS_OUT[way].label} ${member.name}`}
-                      onClick={() => onLeave({ way, who: [member.name] })}
+                      onClick={() => onLeave({ way, who: [member] })}
                     >
                       {WAYS_OUT[way].label}…
                     </button>
@@ -99,8 +99,8 @@ export function Sites({ fleet, onLeave }: Props) {
   );
 }
 
-function waysOut({ name, standing }: Member): Leaving["way"][] {
-  if (name === status.peek()!.name || isFinal(standing)) return [];
+function waysOut({ key, standing }: Member): Leaving["way"][] {
+  if (key === status.peek()!.key || isFinal(standing)) return [];
   return standing === "member" ? ["remove", "retire", "revoke"] : ["retire", "revoke"];
 }
 

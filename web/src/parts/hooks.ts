@@ -1,6 +1,8 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { explain } from "../peer/api";
 
+const RETRY_MS = 1500;
+
 export const MODIFIER = /Mac/.test(navigator.userAgent) ? "⌘" : "Ctrl";
 
 /** Ctrl, or ⌘, with `key`. */
@@ -35,4 +37,25 @@ export function useAction() {
     setBusy(false);
   }
   return { isBusy, error, run };
+}
+
+/** What `load` gave last. It runs again whenever `version` has changed, and until it succeeds, but never twice at once. */
+export function useLoaded<T>(load: () => Promise<T>, version: unknown): { value?: T; error?: string } {
+  const [loaded, setLoaded] = useState<{ value?: T; error?: string; version?: unknown }>({});
+  const isLoading = useRef(false);
+  useEffect(() => {
+    if (isLoading.current || loaded.version === version) return;
+    const run = async () => {
+      isLoading.current = true;
+      const next = await load().then(
+        (value) => ({ value, version }),
+        (error) => ({ value: loaded.value, error: explain(error) }),
+      );
+      isLoading.current = false;
+      setLoaded(next);
+    };
+    const timer = setTimeout(run, loaded.error ? RETRY_MS : 0);
+    return () => clearTimeout(timer);
+  }, [version, loaded]);
+  return loaded;
 }

@@ -1,6 +1,6 @@
 // Requests to the peer that served the page, and signing in to it.
 
-const TOKEN = "driftline.token";
+import { currentToken, renewToken, signInWith } from "./tokens";
 
 /** The peer answered, and said no. Any other error means that it did not answer. */
 export class Problem extends Error {
@@ -21,8 +21,14 @@ export interface Address {
   token: string | null;
 }
 
-export function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
-  return askAt({ url: "", token: localStorage.getItem(TOKEN) }, method, path, body);
+export async function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
+  const attempt = () => askAt<T>({ url: "", token: currentToken() }, method, path, body);
+  try {
+    return await attempt();
+  } catch (error) {
+    if (error instanceof Problem && error.code === "unauthorized" && (await renewToken())) return attempt();
+    throw error;
+  }
 }
 
 export async function askAt<T>({ url, token }: Address, method: string, path: string, body?: unknown): Promise<T> {
@@ -42,7 +48,7 @@ export function docPath(name: string): string {
 
 export function openSocket(): WebSocket {
   const url = `${location.origin.replace(/^http/, "ws")}/v1/live`;
-  return new WebSocket(url, ["driftline", `bearer.${localStorage.getItem(TOKEN)}`]);
+  return new WebSocket(url, ["driftline", `bearer.${currentToken()}`]);
 }
 
 /** Takes `#code=…` or `#token=…` out of the address bar. `&to=…` says where to go next. */
@@ -51,9 +57,10 @@ export async function signIn(): Promise<void> {
   const code = fragment.get("code");
   if (location.hash.startsWith("#/") || (code === null && !fragment.has("token"))) return;
   history.replaceState(null, "", `#${fragment.get("to") ?? "/"}`);
-  const reply = code === null ? null : await ask<{ token: string }>("POST", "/sign-in", { code }).catch(() => null);
+  const trade = () => askAt<{ token: string }>({ url: "", token: null }, "POST", "/sign-in", { code });
+  const reply = code === null ? null : await trade().catch(() => null);
   const token = reply?.token ?? fragment.get("token");
-  if (token !== null) localStorage.setItem(TOKEN, token);
+  if (token !== null) await signInWith(token).catch(() => {});
 }
 
 export function freshId(): string {

@@ -113,6 +113,7 @@ export interface Authors {
 
 export interface Blocker {
   acked: number;
+  key: string;
   name: string;
   removal_at: number | null;
   since: number;
@@ -171,6 +172,7 @@ export interface Epoch {
   by: string | null;
   epoch: number;
   event: "founded" | "joined" | "returned" | "removed" | "retired" | "revoked" | "restored" | "lost";
+  keys: string[];
   names: string[];
   reason: string;
 }
@@ -328,6 +330,7 @@ export interface Removal {
 }
 
 export interface Report {
+  after: Ids | null;
   author: string | null;
   doc: string;
   id: string;
@@ -388,6 +391,7 @@ export interface Status {
   refused: boolean;
   removal: Removal | null;
   reports: number;
+  reports_digest: string;
   site: string;
   stable: number;
   state: "joining" | "member" | "removed" | "rejoining" | "retired" | "revoked";

@@ -5,6 +5,9 @@ import { ask, Problem } from "./api";
 import { repeat } from "./polling";
 import type { Reach, Status } from "./types";
 
+/** A peer that hangs neither answers nor refuses. */
+const PATIENCE_MS = 5000;
+
 export const status = signal<Status>();
 export const contact = signal<"waiting" | "answering" | "silent" | "signed-out">("waiting");
 
@@ -14,10 +17,13 @@ export const isCutOff = computed(() => !!status.value && 2 * status.value.in_con
 const saves = signal(0);
 const savesInStatus = signal(0);
 
-/** A status that was asked for before the last save says nothing about that save. */
-export const reach = computed<Reach>(() =>
-  status.value && savesInStatus.value === saves.value ? status.value.reach : "this-peer",
-);
+export const reach = computed<Reach>(() => {
+  const peer = status.value;
+  // A status that was asked for before the last save says nothing about that save.
+  if (!peer || savesInStatus.value !== saves.value) return "this-peer";
+  // Where this laptop is everyone, an edit is still on one disk.
+  return peer.member_count > 1 ? peer.reach : "this-peer";
+});
 
 /** By the peer's clock, which may differ from the browser's. */
 export function secondsSince(moment: number): number {
@@ -31,6 +37,7 @@ export function noteSaved(): void {
 export function followStatus(): void {
   repeat(async () => {
     const savesBefore = saves.value;
+    const timer = setTimeout(() => (contact.value = "silent"), PATIENCE_MS);
     try {
       status.value = await ask<Status>("GET", "/status?members=false");
       savesInStatus.value = savesBefore;
@@ -38,6 +45,7 @@ export function followStatus(): void {
     } catch (error) {
       contact.value = error instanceof Problem && error.code === "unauthorized" ? "signed-out" : "silent";
     }
+    clearTimeout(timer);
   }, 700);
 }
 

@@ -1,12 +1,12 @@
 // What damage to a disk has cost this laptop. It stays until its user dismisses it.
 
 import { useComputed } from "@preact/signals";
-import { useEffect, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import { count, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Empty } from "../parts/empty";
-import { useAction, useTitle } from "../parts/hooks";
-import { Some } from "../parts/some";
+import { useAction, useLoaded, useTitle } from "../parts/hooks";
+import { useSome } from "../parts/some";
 import { ask } from "../peer/api";
 import { status } from "../peer/status";
 import type { Loss } from "../peer/types";
@@ -15,31 +15,38 @@ import "./report.css";
 
 export function LossesPage() {
   const lossCount = useComputed(() => status.value!.losses).value;
-  const [losses, setLosses] = useState<Loss[]>();
+  const [dismissed, setDismissed] = useState(0);
+  const [askedThrough, setAskedThrough] = useState<number>();
+  const { value: losses, error } = useLoaded(() => ask<Loss[]>("GET", "/losses"), `${lossCount} ${dismissed}`);
+  const { shown, more } = useSome(grouped(losses ?? []), 8);
   const action = useAction();
   useTitle("Losses");
-  const load = async () => setLosses(await ask<Loss[]>("GET", "/losses"));
-  useEffect(() => void action.run(load), [lossCount]);
 
-  if (!losses) return action.error ? <Empty title="The losses cannot be read">{action.error}</Empty> : null;
-  const last = losses.at(-1);
-  if (!last)
+  if (!losses) return error ? <Empty title="The losses cannot be read">{error}</Empty> : null;
+  // They are in the order of their numbers, so this takes none that is not drawn.
+  const through = shown.at(-1)?.at(-1)?.number;
+  if (through === undefined)
     return <Empty title="Nothing is lost">If damage to a disk ever costs an edit, this page will say so.</Empty>;
+  const isAsking = askedThrough === through;
   async function dismiss() {
-    await ask("POST", "/losses/dismiss", { through: last!.number });
-    await load();
+    if (!isAsking && shown.some(([{ text }]) => text)) return setAskedThrough(through);
+    await ask("POST", "/losses/dismiss", { through });
+    setDismissed(dismissed + 1);
   }
   return (
     <div class="page report">
       <div class="heading">
         <h1>What a damaged disk has cost</h1>
-        <button onClick={() => action.run(dismiss)}>Dismiss</button>
+        <button onClick={({ detail }) => detail > 1 || action.run(dismiss)} onBlur={() => setAskedThrough(undefined)}>
+          {isAsking ? "Dismiss, and drop the text for good" : more ? `Dismiss these ${shown.length}` : "Dismiss"}
+        </button>
       </div>
       <p class="story">Copy any text that you still need. Dismissing these reports drops it for good.</p>
       {action.error && <p class="error">{action.error}</p>}
-      <Some of={grouped(losses)} first={8}>
-        {(shown) => shown.map((group) => <LossCard key={group[0]!.number} group={group} />)}
-      </Some>
+      {shown.map((group) => (
+        <LossCard key={group[0]!.number} group={group} />
+      ))}
+      {more}
     </div>
   );
 }

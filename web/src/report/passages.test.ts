@@ -13,6 +13,7 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
     outcome: index === 0 ? first : rest,
     text,
     position: position + index,
+    after: null,
     provisional: false,
     stretches: [[position + index, position + index + 1]],
   }));
@@ -20,8 +21,8 @@ function typed(position: number, text: string, first: Report["outcome"], rest = 
 
 test("a sentence whose first letter moved has moved as a whole", () => {
   const [{ kept, moved }] = summarise([...typed(500, "calm 🐧", "exact"), ...typed(10, "gale", "moved", "exact")]);
-  expect(moved).toEqual([{ edits: 4, stretches: [[10, 14]] }]);
-  expect(kept).toEqual([{ edits: 6, stretches: [[500, 506]] }]);
+  expect(moved).toEqual([{ edits: 4, stretches: [[10, 14]], isProvisional: false }]);
+  expect(kept).toEqual([{ edits: 6, stretches: [[500, 506]], isProvisional: false }]);
 });
 
 test("ten thousand scattered edits are a few passages, and each is counted once", () => {

@@ -15,6 +15,8 @@ export interface Passage {
   edits: number;
   /** The text that they inserted, in order. A deletion is an empty stretch. */
   stretches: Stretch[];
+  /** The peer may yet correct what it says of some of them. */
+  isProvisional: boolean;
 }
 
 /** Edits that are not. */
@@ -77,7 +79,11 @@ function runs(placed: Report[]): { kept: Passage[]; moved: Passage[] } {
   for (const { report, stretch, index } of parts.sort((a, b) => a.stretch[0] - b.stretch[0])) {
     const hasMoved = report.outcome === "moved" || stretch[0] <= movedUntil;
     if (hasMoved) movedUntil = Math.max(movedUntil, stretch[1]);
-    (hasMoved ? moved : kept).push({ edits: index === 0 ? 1 : 0, stretches: [stretch] });
+    (hasMoved ? moved : kept).push({
+      edits: index === 0 ? 1 : 0,
+      stretches: [stretch],
+      isProvisional: report.provisional,
+    });
   }
   return { kept, moved };
 }
@@ -90,12 +96,13 @@ function gapThatLeaves(passages: Passage[], most: number): number {
 
 function join(passages: Passage[], widestGap: number): Passage[] {
   const joined: Passage[] = [];
-  for (const { edits, stretches } of passages) {
+  for (const { edits, stretches, isProvisional } of passages) {
     if (joined.length === 0 || stretches[0][0] - end(joined.at(-1)!) > widestGap) {
-      joined.push({ edits: 0, stretches: [] });
+      joined.push({ edits: 0, stretches: [], isProvisional: false });
     }
     const passage = joined.at(-1)!;
     passage.edits += edits;
+    passage.isProvisional ||= isProvisional;
     for (const [from, to] of stretches) {
       const last = passage.stretches.at(-1);
       if (last && from <= last[1]) last[1] = Math.max(last[1], to);

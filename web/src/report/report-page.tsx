@@ -1,40 +1,46 @@
 // Tells a returning user what happened, and what became of each thing that they wrote.
 
-import type { Text } from "@codemirror/state";
 import { useComputed } from "@preact/signals";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import { count, names, number, utc } from "../format";
 import { CopyButton } from "../parts/copy-button";
 import { Empty } from "../parts/empty";
-import { useAction, useTitle } from "../parts/hooks";
-import { Some } from "../parts/some";
-import { ask, docPath } from "../peer/api";
+import { useAction, useLoaded, useTitle } from "../parts/hooks";
+import { Some, useSome } from "../parts/some";
+import { ask, docPath, freshId } from "../peer/api";
 import { isFinal, noteSaved, status } from "../peer/status";
-import type { Fleet, Report, Snapshot } from "../peer/types";
+import type { Fleet, Report, Status } from "../peer/types";
 import { docLink } from "../route";
-import { textOf } from "../sync/positions";
 import { Excerpt } from "./excerpt";
-import { end, type Passage, type Refused, start, type Summary, summarise } from "./passages";
-import { markRead, reportsRead } from "./reading";
+import { type Passage, type Refused, type Summary, summarise } from "./passages";
+import { linkTo, placedIn, readCopy } from "./places";
+import { hasNewReports, markRead, reportsRead } from "./reading";
 import "./report.css";
 
+const RELOAD_SECONDS = 5;
+
 export function ReportPage() {
-  const reportCount = useComputed(() => status.value!.reports).value;
-  const [known, setKnown] = useState<{ reports: Report[]; fleet: Fleet }>();
-  const loading = useAction();
+  // Settling a provisional report leaves the digest as it is, so then the clock says when to look again.
+  const [isProvisional, setProvisional] = useState(false);
+  const digest = useComputed(() => status.value!.reports_digest).value;
+  const moment = useComputed(() => Math.floor(status.value!.uptime_seconds / RELOAD_SECONDS)).value;
+  const load = async () => {
+    // Asked first, so that it never covers a report that has not been shown.
+    const { reports_digest: digest } = await ask<Status>("GET", "/status?members=false");
+    const [reports, fleet] = await Promise.all([ask<Report[]>("GET", "/reports"), ask<Fleet>("GET", "/fleet")]);
+    setProvisional(reports.some(({ provisional }) => provisional));
+    return { reports, fleet, digest };
+  };
+  const { value: known, error } = useLoaded(load, `${digest} ${isProvisional && moment}`);
   useTitle("Report");
-  useEffect(() => {
-    void loading.run(async () => {
-      const [reports, fleet] = await Promise.all([ask<Report[]>("GET", "/reports"), ask<Fleet>("GET", "/fleet")]);
-      setKnown({ reports, fleet });
-    });
-  }, [reportCount]);
 
   const read = reportsRead.value;
   const unread = useMemo(() => known?.reports.filter((report) => !read.has(report)) ?? [], [known, read]);
   const reports = unread.length > 0 ? unread : known?.reports;
   const summaries = useMemo(() => summarise(reports ?? []), [reports]);
-  if (!known) return loading.error ? <Empty title="The report cannot be read">{loading.error}</Empty> : null;
+  const byDoc = useMemo(() => Map.groupBy(reports ?? [], ({ doc }) => doc), [reports]);
+  const { shown, more } = useSome(summaries, 8);
+  if (!known) return error ? <Empty title="The report cannot be read">{error}</Empty> : null;
   if (summaries.length === 0) {
     return (
       <Empty title="Nothing to report">
@@ -43,6 +49,12 @@ export function ReportPage() {
     );
   }
   const revoked = [...new Set(reports!.flatMap(({ author }) => author ?? []))];
+  const provisional = reports!.filter(({ provisional }) => provisional).length;
+  const markShown = () => {
+    const docs = new Set(shown.map(({ doc }) => doc));
+    const seen = known.reports.filter((report) => docs.has(report.doc) || read.has(report));
+    markRead(seen, seen.length === known.reports.length ? known.digest : undefined);
+  };
   const total = (edits: (summary: Summary) => number) => summaries.reduce((sum, each) => sum + edits(each), 0);
   const editsIn = (passages: { edits: number }[]) => passages.reduce((sum, { edits }) => sum + edits, 0);
   const tally = [
@@ -60,13 +72,18 @@ export function ReportPage() {
             ? count(reports!.length, "edit")
             : `your ${reports!.length === 1 ? "edit" : count(reports!.length, "edit")}`}
         </h1>
-        {unread.length > 0 && <button onClick={() => markRead(known.reports)}>Mark as read</button>}
+        {(unread.length > 0 || hasNewReports.value) && <button onClick={markShown}>Mark as read</button>}
       </div>
       {reports!.some(({ author }) => !author) && <p class="story">{story(known.fleet)}</p>}
       {revoked.length > 0 && (
         <p class="story">
           An operator has revoked {names(revoked)}, and the fleet takes nothing more that was written there. This laptop
           had some of it, and may have the only copy, so it is kept below.
+        </p>
+      )}
+      {provisional > 0 && (
+        <p class="notice waiting">
+          The report of {count(provisional, "edit")} is provisional. If it is corrected, the page will say so.
         </p>
       )}
       <dl class="tiles">
@@ -77,15 +94,16 @@ export function ReportPage() {
           </div>
         ))}
       </dl>
-      <Some of={summaries} first={8}>
-        {(shown) => shown.map((summary) => <DocumentReport key={summary.doc} summary={summary} />)}
-      </Some>
+      {shown.map(({ doc }) => (
+        <DocumentReport key={doc} doc={doc} reports={byDoc.get(doc)!} />
+      ))}
+      {more}
     </div>
   );
 }
 
 function story({ history }: Fleet): string {
-  const mine = history.filter(({ names }) => names.includes(status.peek()!.name)).sort((a, b) => a.epoch - b.epoch);
+  const mine = history.filter(({ keys }) => keys.includes(status.peek()!.key)).sort((a, b) => a.epoch - b.epoch);
   const out = mine.findLast(({ event }) => event === "removed" || isFinal(event));
   if (!out)
     return "The fleet did not have these edits, most likely because this laptop was restored from an older copy.";
@@ -95,15 +113,13 @@ function story({ history }: Fleet): string {
   return `${how}${reason}, so the fleet went on without waiting for it. What you wrote meanwhile was kept here, and has been fitted into the documents as they are now.`;
 }
 
-function DocumentReport({ summary }: { summary: Summary }) {
-  const { doc, kept, moved, refused, placeless, alreadyGone } = summary;
-  const [text, setText] = useState<Text>();
-  useEffect(() => {
-    ask<Snapshot>("GET", docPath(doc)).then(
-      (snapshot) => setText(textOf(snapshot.text)),
-      () => {},
-    );
-  }, [summary]);
+function DocumentReport({ doc, reports }: { doc: string; reports: Report[] }) {
+  const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(doc) }), reports);
+  const copy = read?.copy;
+  const [{ kept, moved, refused, placeless, alreadyGone }] = useMemo(
+    () => summarise(read ? read.reports.map((report) => placedIn(read.copy, report)) : reports),
+    [read ?? reports],
+  );
   const passages = (list: Passage[], tone: string, label: string, why?: string) => (
     <Some of={list} first={5}>
       {(shown) =>
@@ -111,13 +127,14 @@ function DocumentReport({ summary }: { summary: Summary }) {
           <div class={`passage ${tone}`}>
             <div class="about">
               <span class="tag">{label}</span>
+              {passage.isProvisional && <span class="tag">Provisional</span>}
               <span class="faint">
                 {passage.edits > 0 ? count(passage.edits, "edit") : "Part of a larger edit"}
                 {why}
               </span>
-              <a href={docLink(doc, start(passage), end(passage) - start(passage))}>Go there</a>
+              {copy && <a href={linkTo(doc, copy, passage)}>Go there</a>}
             </div>
-            {text && <Excerpt text={text} passage={passage} />}
+            {copy && <Excerpt text={copy.text} passage={passage} />}
           </div>
         ))
       }
@@ -139,12 +156,13 @@ function DocumentReport({ summary }: { summary: Summary }) {
   );
 }
 
-function Refusal({ doc, passage: { ids, author, edits, text } }: { doc: string; passage: Refused }) {
+function Refusal({ doc, passage: { author, edits, text } }: { doc: string; passage: Refused }) {
+  const [id] = useState(freshId);
   const [isBack, setBack] = useState(false);
   const action = useAction();
   const mayWrite = useComputed(() => !isFinal(status.value!.state)).value;
   async function putBack() {
-    await ask("POST", `${docPath(doc)}/append`, { id: `put-back-${ids}`, text: `\n${text}\n` });
+    await ask("POST", `${docPath(doc)}/append`, { id, text: `\n${text}\n` });
     noteSaved();
     setBack(true);
   }

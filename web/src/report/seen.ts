@@ -12,16 +12,13 @@ function spanOf({ ids, outcome }: Report): Span {
 export class Seen {
   #runs: Runs;
 
-  constructor(
-    readonly count: number,
-    readonly ids: Span[],
-  ) {
+  constructor(readonly ids: Span[]) {
     this.#runs = Runs.of(ids);
   }
 
   static of(reports: Report[]): Seen {
     const spans = reports.map(spanOf).sort((a, b) => a.stream.localeCompare(b.stream) || a.counter - b.counter);
-    return new Seen(reports.length, Runs.of(spans).slice());
+    return new Seen(Runs.of(spans).slice());
   }
 
   has(report: Report): boolean {

@@ -4,14 +4,13 @@ import type { ComponentChildren } from "preact";
 import { count, names, utc } from "../format";
 import { isFinal, status } from "../peer/status";
 import type { Status } from "../peer/types";
-import { reportsRead } from "../report/reading";
+import { hasNewReports } from "../report/reading";
 import { route } from "../route";
 import { isRoutine, Sentence } from "./waits";
 
 export function Notices() {
   const peer = status.value;
   if (!peer) return <div />;
-  const unread = peer.reports - reportsRead.value.count;
   const isBack = peer.state === "member" && peer.stranded === 0;
   return (
     <aside class="notices" aria-label="Notices" aria-live="polite">
@@ -55,7 +54,7 @@ export function Notices() {
             <Sentence text={`${reason} ${advice}`} />
           </Notice>
         ))}
-      {isBack && unread > 0 && route.value.path !== "/report" && (
+      {isBack && hasNewReports.value && route.value.path !== "/report" && (
         <Notice tone="calm">
           {peer.dropped === 0 ? <b>You are back in the fleet.</b> : <b>There is a new report.</b>}{" "}
           <a href="#/report">See what became of {peer.dropped < peer.reports ? "your" : "a revoked laptop’s"} edits</a>

@@ -67,14 +67,12 @@ function Connection() {
       {text}
     </span>
   );
-  if (contact.value === "silent") {
-    const keeping = thisTab.isOverflowing.value
-      ? "Keep this tab open: your typing is too much for the browser to store."
-      : "This browser keeps your typing.";
-    return line("waiting", `Driftline is not running. ${keeping}`);
-  }
+  const keeping = thisTab.isOverflowing.value
+    ? "Keep this tab open: the browser cannot store your typing."
+    : "This browser keeps your typing.";
+  if (contact.value === "silent") return line("waiting", `Driftline is not running, or not answering. ${keeping}`);
   if (!peer) return null;
-  if (contact.value === "signed-out") return line("waiting", "Signed out. Run “driftline open” to go on.");
+  if (contact.value === "signed-out") return line("waiting", `Signed out. Run “driftline open” to go on. ${keeping}`);
   if (peer.catch_up) {
     const { left, total, seconds_left } = peer.catch_up;
     return (

@@ -3,24 +3,30 @@
 export interface Locks {
   /** For a name that nobody else can have. */
   hold(name: string): void;
-  /** False if another tab holds it. */
+  /** False if another tab holds it, as one that was taken for dead may again. */
   tryHold(name: string): Promise<boolean>;
 }
 
-/** How long a living tab may take to answer. If it takes longer, the peer still saves nothing twice. */
+/** How long a living tab may take to answer. If it takes longer, two tabs have one draft: see `Tab.heed`. */
 const ANSWER_MS = 3000;
 
 const forever = () => new Promise<never>(() => {});
 
+/** A browser that stores nothing refuses locks too. It has no drafts to guard. */
 class WebLocks implements Locks {
+  private readonly taken = new Set<string>();
+
   hold(name: string): void {
-    void navigator.locks.request(name, forever);
+    navigator.locks.request(name, forever).catch(() => {});
   }
 
-  tryHold(name: string): Promise<boolean> {
-    return new Promise((resolve) => {
+  async tryHold(name: string): Promise<boolean> {
+    if (this.taken.has(name)) return true;
+    const isHeld = await new Promise<boolean>((resolve) => {
       void navigator.locks.request(name, { ifAvailable: true }, (lock) => (resolve(!!lock), lock && forever()));
     });
+    if (isHeld) this.taken.add(name);
+    return isHeld;
   }
 }
 
@@ -47,6 +53,7 @@ class PolledLocks implements Locks {
     // Two tabs that ask at once both give way. They should not meet again the next time.
     await new Promise((resolve) => setTimeout(resolve, ANSWER_MS + Math.random() * 500));
     if (this.wanted.delete(name)) this.hold(name);
+    else this.held.delete(name);
     return this.held.has(name);
   }
 }

@@ -14,7 +14,7 @@ import { Copy } from "./copy";
 import { describe, type Hunk, identify, newestDeleted, place, standIns } from "./hunks";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
-import { formatSpan, parseSpan, type Span } from "./runs";
+import { formatSpan, parseSpan, type Range, type Span } from "./runs";
 import { PieceTable, SAVED, SENT, SHOWN } from "./piece-table";
 
 const TRAIL_LENGTH = 512;
@@ -46,6 +46,8 @@ export interface Draft {
   sent?: Sent & { rest: Hunk[] };
   /** Whoever goes on uses the ids that the tab would have, so the peer notices if it did get further. */
   nextId: string;
+  /** No tab has used `nextId` before this moment, in milliseconds on the browser's clock. */
+  at: number;
 }
 
 export interface Effect {
@@ -61,6 +63,7 @@ export class Replica {
   private table = new PieceTable(ChangeSet.empty(0));
   private sent?: Sent;
   private nextId: string;
+  private sharedAt?: number;
   private shownText = Copy.empty.text;
   /** Recent versions, and what changed after each. */
   private trail: { version: string; text: Text; step: Step }[] = [];
@@ -68,6 +71,7 @@ export class Replica {
   /** It is empty until the first `reset`, which places a closed tab's draft if it has `inherited` one. */
   constructor(private inherited?: Draft) {
     this.sent = inherited?.sent;
+    this.sharedAt = inherited?.at;
     this.nextId = inherited?.nextId ?? `${freshId()}-0`;
   }
 
@@ -82,6 +86,15 @@ export class Replica {
   /** The edit that may or may not be on the peer's disk. */
   get unanswered(): Sent | undefined {
     return this.sent;
+  }
+
+  /** From when on another tab may have sent the pending typing. */
+  get sharedSince(): number | undefined {
+    return this.sharedAt;
+  }
+
+  noteSharedSince(moment: number): void {
+    this.sharedAt ??= moment;
   }
 
   /** How many places the pending typing has, and how much text. */
@@ -132,11 +145,24 @@ export class Replica {
     return newestDeleted(this.hunks()).map(formatSpan);
   }
 
+  /** Whether the edit that was saved under the sent one's id is some other, as far as `text` shows. */
+  isAnothers(text: Watched, savedAs: string): boolean {
+    if (!this.sent) return false;
+    const [copy, all] = [Copy.of(text), parseSpan(savedAs)];
+    const [ids, meant] = [idsOfText(this.sent.request, all), [...insertedBy(this.sent.request.patches)]];
+    const differs = ({ from, to, skipped }: Range & { skipped: number }) => {
+      const offsets = copy.offsets({ from, to });
+      return copy.text.sliceString(offsets.from, offsets.to) !== meant.slice(skipped, skipped + to - from).join("");
+    };
+    return ids.length > all.length || copy.runs.find(ids).some(differs);
+  }
+
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */
   reset(text: Watched, answer: Answer = "rejected"): Effect {
     const copy = Copy.of(text);
     const effect = this.rebase(copy, answer, new Set(text.lacks?.map((ids) => parseSpan(ids).stream)));
     this.trail = [];
+    this.sharedAt = undefined;
     [this.saved, this.version] = [copy, text.version];
     this.show(effect.changes);
     return effect;
@@ -146,7 +172,7 @@ export class Replica {
   giveUp(): Effect {
     const effect = { changes: this.pending.invert(this.saved.text), unplaced: this.hunks() };
     this.table = new PieceTable(ChangeSet.empty(this.saved.text.length));
-    this.sent = this.inherited = undefined;
+    this.sent = this.inherited = this.sharedAt = undefined;
     this.nextId = `${freshId()}-0`;
     this.show(effect.changes);
     return effect;
@@ -156,10 +182,24 @@ export class Replica {
     return this.inherited?.hunks ?? describe(this.saved, this.pending);
   }
 
-  draft(): Draft {
+  draft(now = 0): Draft {
     if (this.inherited) return this.inherited;
     const rest = this.unsent.empty ? [] : describe(this.saved.apply(this.sentChanges, standIns("sent")), this.unsent);
-    return { hunks: this.hunks(), sent: this.sent && { ...this.sent, rest }, nextId: this.nextId };
+    return {
+      hunks: this.hunks(),
+      sent: this.sent && { ...this.sent, rest },
+      nextId: this.nextId,
+      at: this.sharedAt ?? now,
+    };
+  }
+
+  /** From the first to the last of these characters that the peer's text still has, in the editor's offsets. */
+  locate(ids: Span[]): Range | undefined {
+    const found = ids.flatMap((span) => this.saved.runs.find(span)).sort((a, b) => a.from - b.from);
+    if (found.length === 0) return undefined;
+    const { from, to } = this.saved.offsets({ from: found[0].from, to: found.at(-1)!.to });
+    const start = this.pending.mapPos(from, 1);
+    return { from: start, to: Math.max(start, this.pending.mapPos(to, -1)) };
   }
 
   /** A recent version's text, and the steps from there to what the editor shows, of which the last is by `me`. */

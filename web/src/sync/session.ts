@@ -4,13 +4,16 @@
 // always knows whether that text includes its edit.
 
 import type { ChangeSet } from "@codemirror/state";
-import { signal } from "@preact/signals";
-import type { LiveMessage } from "../peer/types";
+import { computed, signal } from "@preact/signals";
+import type { LiveMessage, Watched } from "../peer/types";
 import type { Typing } from "./hunks";
 import type { Answer, Effect, Replica } from "./replica";
 import type { Reason } from "./unsaved";
 
 const RECONNECT_MS = 500;
+
+/** A peer that hangs, or a network that is gone, closes no socket. So it is asked this often, and has as long to answer. */
+const PING_MS = 4000;
 
 /** How long the peer can be trusted to know an edit's id, with an hour to spare. */
 export const ID_MEMORY_MS = 23 * 3600 * 1000;
@@ -20,18 +23,22 @@ export interface Owner {
   openSocket(): WebSocket;
   now(): number;
   noteSaved(): void;
+  /** Looks whether another tab has written the draft. False if the typing is that tab's to save. */
+  heed(): boolean;
   /** The replica's pending typing may have changed. Nothing is sent until this has returned. */
   keep(): void;
   setAside(typing: Typing[], reason: Reason): void;
-  /** The session was left, and has nothing more to save. */
+  /** The session was left, and has nothing more to save or has given way. */
   forget(): void;
 }
 
 export class Session {
   readonly hasText = signal(false);
   readonly isSaved = signal(true);
-  /** False if the peer says that the text may be stale, or cannot be asked. */
-  readonly isFresh = signal(true);
+  private readonly live = signal(false);
+  private readonly isCalledFresh = signal(true);
+  /** False if the peer says that the text may be stale, or its changes are not getting here. */
+  readonly isFresh = computed(() => this.live.value && this.isCalledFresh.value);
   /** Its user has left the document, and the peer cannot take the typing just now. */
   readonly isWaiting = signal(false);
   readonly isRevoked = signal(false);
@@ -42,8 +49,8 @@ export class Session {
 
   private socket!: WebSocket;
   private retry?: ReturnType<typeof setTimeout>;
-  /** The replica has had every change so far. Otherwise it waits for an answer, or for the text. */
-  private isLive = false;
+  private pinging?: ReturnType<typeof setInterval>;
+  private isPingAnswered = true;
   private answer?: Answer;
   private isLeft = false;
 
@@ -53,6 +60,15 @@ export class Session {
     private readonly owner: Owner,
   ) {
     this.connect();
+  }
+
+  /** The replica has had every change so far. Otherwise it waits for an answer, or for the text. */
+  private get isLive(): boolean {
+    return this.live.peek();
+  }
+
+  private set isLive(isLive: boolean) {
+    this.live.value = isLive;
   }
 
   type(changes: ChangeSet): void {
@@ -69,15 +85,29 @@ export class Session {
 
   private connect(): void {
     const socket = (this.socket = this.owner.openSocket());
-    socket.onopen = () => this.askAgain();
+    socket.onopen = () => {
+      if (!this.owner.heed()) return this.end();
+      this.pinging = setInterval(() => this.ping(), PING_MS);
+      this.askAgain();
+    };
     socket.onmessage = (event) => {
+      if (!this.owner.heed()) return this.end();
+      this.isPingAnswered = true;
       this.handle(JSON.parse(event.data));
       this.flush();
     };
-    socket.onclose = () => {
-      this.isFresh.value = false;
-      this.reconnect(RECONNECT_MS);
-    };
+    socket.onclose = () => this.reconnect(RECONNECT_MS);
+  }
+
+  private ping(): void {
+    if (!this.isPingAnswered) this.isCalledFresh.value = false;
+    this.isPingAnswered = false;
+    this.send({ type: "ping" });
+  }
+
+  private end(): void {
+    this.disconnect();
+    this.owner.forget();
   }
 
   private disconnect(): void {
@@ -85,10 +115,12 @@ export class Session {
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
     clearTimeout(this.retry);
+    clearInterval(this.pinging);
   }
 
   private reconnect(delayMs: number): void {
     this.disconnect();
+    this.isCalledFresh.value = false;
     this.isWaiting.value = this.isLeft;
     this.retry = setTimeout(() => this.connect(), delayMs);
   }
@@ -97,8 +129,12 @@ export class Session {
   private askAgain(): void {
     const sent = this.replica.unanswered;
     if (!sent || this.answer) this.watch();
-    else if (Math.abs(this.owner.now() - sent.at) < ID_MEMORY_MS) this.send({ type: "edit", ...sent.request });
+    else if (this.isRemembered(sent.at)) this.send({ type: "edit", ...sent.request });
     else this.send({ type: "recall", id: sent.request.id });
+  }
+
+  private isRemembered(moment: number): boolean {
+    return Math.abs(this.owner.now() - moment) < ID_MEMORY_MS;
   }
 
   private watch(): void {
@@ -115,8 +151,7 @@ export class Session {
     const { replica } = this;
     switch (message.type) {
       case "text":
-        this.show(replica.reset(message, this.answer), null, this.answer === "forgotten" ? "unknown" : "no-place");
-        [this.isLive, this.answer] = [true, undefined];
+        this.takeText(message);
         this.hasText.value = true;
         this.isWaiting.value = false;
         if (replica.isSaved) this.refusal.value = undefined;
@@ -137,7 +172,7 @@ export class Session {
         else this.takeAnswer({ savedAs: message.ids });
         break;
       case "state":
-        this.isFresh.value = message.fresh;
+        this.isCalledFresh.value = message.fresh;
         break;
       case "error":
         if (message.code === "base-too-old") return this.takeAnswer("rejected");
@@ -154,20 +189,34 @@ export class Session {
     }
   }
 
+  private takeText(text: Watched): void {
+    const { replica } = this;
+    const { sharedSince } = replica;
+    let { answer } = this;
+    if (typeof answer === "object") {
+      // A tab that had only some of this typing may have used the id first.
+      if (replica.isAnothers(text, answer.savedAs)) this.show(replica.giveUp(), null, "unknown");
+    } else if (sharedSince !== undefined && !this.isRemembered(sharedSince)) {
+      // If another tab did send it, the peer would no longer notice the id.
+      answer = "forgotten";
+    }
+    this.show(replica.reset(text, answer), null, answer === "forgotten" ? "unknown" : "no-place");
+    [this.isLive, this.answer] = [true, undefined];
+  }
+
   private show({ changes, unplaced }: Effect, author: string | null, reason: Reason): void {
     if (unplaced.length > 0) this.owner.setAside(unplaced, reason);
     this.onChanges(changes, author);
   }
 
-  private flush(): void {
+  /** Stores the pending typing, and sends what can be sent. */
+  flush(): void {
+    if (!this.owner.heed()) return this.end();
     const edit = this.isLive ? this.replica.next(this.owner.now()) : undefined;
     this.owner.keep();
     if (edit) this.send({ type: "edit", ...edit });
     this.isSaved.value = this.replica.isSaved;
-    if (this.isLeft && this.isSaved.peek()) {
-      this.disconnect();
-      this.owner.forget();
-    }
+    if (this.isLeft && this.isSaved.peek()) this.end();
   }
 
   private send(message: object): void {

@@ -2,14 +2,15 @@
 //
 // At each keystroke a session's pending typing is stored in the browser as a draft, under its tab's name. A tab holds
 // a lock on that name for as long as it lives. Another tab that gets the lock goes on with the drafts, each in a
-// session that has no editor.
+// session that has no editor. Where locks are only asked about, a tab that was merely paused can be taken for dead. So no
+// tab writes a draft without looking whether another has written it since.
 
 import { computed, signal } from "@preact/signals";
 import { freshId } from "../peer/api";
+import { Shelf, type Store } from "../storage";
 import type { Locks } from "./locks";
 import { type Draft, Replica } from "./replica";
 import { Session } from "./session";
-import { Shelf, type Store } from "./shelf";
 import { UnsavedList } from "./unsaved";
 
 /** Browsers store about five million units. A draft that cannot fit is not worth making at every keystroke. */
@@ -42,8 +43,8 @@ export class Tab {
 
   private readonly name = freshId();
   private readonly drafts: Shelf<StoredDraft>;
-  /** The closed tabs whose locks it holds. */
-  private readonly succeeded = new Set<string>();
+  /** Each session's draft, as this tab last read or wrote it. */
+  private readonly known = new Map<string, string | null>();
   private readonly overflowing = new Set<string>();
   private opened = 0;
 
@@ -65,6 +66,7 @@ export class Tab {
 
   /** Takes in what other tabs have stored. */
   refresh(): void {
+    for (const [key, session] of this.sessions.peek()) if (this.isOverwritten(key)) session.flush();
     this.unsaved.refresh();
     this.draftsElsewhere.value = this.keysElsewhere().length;
   }
@@ -73,8 +75,7 @@ export class Tab {
   async adoptDrafts(): Promise<void> {
     const peerKey = this.browser.peerKey();
     for (const name of new Set(peerKey === undefined ? [] : this.keysElsewhere().map(tabOf))) {
-      if (!this.succeeded.has(name) && !(await this.browser.locks.tryHold(name))) continue;
-      this.succeeded.add(name);
+      if (!(await this.browser.locks.tryHold(name))) continue;
       for (const key of this.keysElsewhere().filter((key) => tabOf(key) === name)) {
         const draft = this.drafts.get(key);
         if (!draft) continue;
@@ -96,20 +97,41 @@ export class Tab {
   private start(key: string, doc: string, replica: Replica): Session {
     const { browser } = this;
     const peerKey = browser.peerKey();
+    this.known.set(key, this.drafts.json(key));
     const session = new Session(doc, replica, {
       openSocket: browser.openSocket,
       now: browser.now,
       noteSaved: browser.noteSaved,
+      heed: () => this.heed(key, replica),
       keep: () => this.keep(key, { doc, peerKey }, replica),
       setAside: (typing, reason) => {
         // The list may need the draft's room. What is still pending is stored again before anything else happens.
         this.drafts.remove(key);
+        this.known.set(key, null);
         this.unsaved.add(doc, browser.now(), reason, typing);
       },
-      forget: () => (this.sessions.value = new Map([...this.sessions.peek()].filter(([other]) => other !== key))),
+      forget: () => {
+        this.known.delete(key);
+        this.noteStored(key, true);
+        this.sessions.value = new Map([...this.sessions.peek()].filter(([other]) => other !== key));
+      },
     });
     this.sessions.value = new Map(this.sessions.peek()).set(key, session);
     return session;
+  }
+
+  private isOverwritten(key: string): boolean {
+    return this.drafts.json(key) !== this.known.get(key);
+  }
+
+  /** If two tabs have one draft, the one where it was typed has all of it. The other gives way. */
+  private heed(key: string, replica: Replica): boolean {
+    if (!this.isOverwritten(key)) return true;
+    if (tabOf(key) !== this.name) return false;
+    const last: Draft | null = JSON.parse(this.known.get(key) ?? "null");
+    if (last) replica.noteSharedSince(last.at);
+    this.known.set(key, this.drafts.json(key));
+    return true;
   }
 
   private keep(key: string, whose: Omit<StoredDraft, keyof Draft>, replica: Replica): void {
@@ -117,7 +139,13 @@ export class Tab {
     const mayFit = places <= MOST_STORED.places && units <= MOST_STORED.units;
     if (replica.isSaved) this.drafts.remove(key);
     // Otherwise an older draft stays. If the tab has saved more since, whoever goes on with it finds its next id used.
-    const isStored = replica.isSaved || (mayFit && this.drafts.put(key, { ...replica.draft(), ...whose }));
+    const isStored =
+      replica.isSaved || (mayFit && this.drafts.put(key, { ...replica.draft(this.browser.now()), ...whose }));
+    this.known.set(key, this.drafts.json(key));
+    this.noteStored(key, isStored);
+  }
+
+  private noteStored(key: string, isStored: boolean): void {
     if (isStored) this.overflowing.delete(key);
     else this.overflowing.add(key);
     this.isOverflowing.value = this.overflowing.size > 0;

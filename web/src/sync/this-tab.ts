@@ -3,11 +3,15 @@
 import { openSocket } from "../peer/api";
 import { repeat } from "../peer/polling";
 import { noteSaved, status } from "../peer/status";
+import { browserStore } from "../storage";
+import { DurableStore } from "./durable-store";
 import { browserLocks } from "./locks";
 import { Tab } from "./tab";
 
+const store = new DurableStore(browserStore());
+
 export const thisTab = new Tab({
-  store: localStorage,
+  store,
   locks: browserLocks(),
   openSocket,
   now: () => Date.now(),
@@ -15,7 +19,10 @@ export const thisTab = new Tab({
   noteSaved,
 });
 
-export function lookAfterTyping(): void {
+/** Nothing may be typed until this is over. */
+export async function lookAfterTyping(): Promise<void> {
+  await store.recover();
+  thisTab.refresh();
   repeat(() => thisTab.adoptDrafts(), 500);
   addEventListener("storage", () => thisTab.refresh());
   addEventListener("beforeunload", (event) => thisTab.isAllStored || event.preventDefault());

@@ -3,8 +3,8 @@
 
 import { signal } from "@preact/signals";
 import { freshId } from "../peer/api";
+import { Shelf, type Store } from "../storage";
 import type { Typing } from "./hunks";
-import { Shelf, type Store } from "./shelf";
 
 export type Reason =
   /** Its neighbours are gone. */

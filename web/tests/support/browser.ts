@@ -11,12 +11,13 @@ export const PHONE = { viewport: { width: 375, height: 667 }, hasTouch: true };
 
 let browser: Browser;
 
-beforeAll(async () => {
-  const executablePath = execSync("./find-chromium", { encoding: "utf8" }).trim();
+const launching = () => ({
+  executablePath: execSync("./find-chromium", { encoding: "utf8" }).trim(),
   // The browser takes "hut" for another machine.
-  const args = ["--disable-gpu", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP hut 127.0.0.1"];
-  browser = await chromium.launch({ executablePath, args });
+  args: ["--disable-gpu", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP hut 127.0.0.1"],
 });
+
+beforeAll(async () => void (browser = await chromium.launch(launching())));
 
 afterAll(() => browser.close());
 
@@ -34,6 +35,14 @@ export async function newProfile(options: BrowserContextOptions = {}): Promise<B
     await profile.close();
     expect(errors).toEqual([]);
   });
+  return profile;
+}
+
+/** A browser of its own, which keeps its storage in `folder`. */
+export async function profileOnDisk(folder: string): Promise<BrowserContext> {
+  const profile = await chromium.launchPersistentContext(folder, launching());
+  profile.setDefaultTimeout(180_000);
+  onTestFinished(() => profile.close());
   return profile;
 }
 

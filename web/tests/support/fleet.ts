@@ -4,7 +4,7 @@ import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -82,6 +82,21 @@ export class Peer {
 
   kill(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     return stop(this.process, signal);
+  }
+
+  async restartWith(change: (settings: string) => string): Promise<void> {
+    const settings = join(this.dir, "config.toml");
+    await this.kill("SIGTERM");
+    writeFileSync(settings, change(readFileSync(settings, "utf8")));
+    await this.start();
+  }
+
+  /** Of a stopped peer: damage that parity cannot mend. */
+  destroy(...texts: string[]): void {
+    const blobs = join(this.dir, "data", "blobs.redb");
+    rmSync(join(this.dir, "data", "blobs.parity"));
+    const harm = (bytes: string, text: string) => bytes.replaceAll(text, `~${text.slice(1)}`);
+    writeFileSync(blobs, texts.reduce(harm, readFileSync(blobs, "latin1")), "latin1");
   }
 
   /** It takes requests, and answers none. */

@@ -183,6 +183,8 @@ pub struct Report {
     pub text: String,
     /// Where that stands now, or else where it stood.
     pub position: Option<usize>,
+    /// The character before `position`, by which that place can be found in a later text.
+    pub after: Option<Ids>,
     /// The start and end of each part of it that is still in the text.
     pub stretches: Vec<(usize, usize)>,
 }
@@ -199,6 +201,7 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
             let position = position.or_else(|| first_ids.find_map(|id| node.peer.position_of(&it.doc, id)));
             let (position, stretches) =
                 (position.or(it.position), stretches.iter().map(|it| (it.start, it.end)).collect());
+            let after = position.and_then(|position| node.peer.id_at(&it.doc, position.checked_sub(1)?)).map(Ids);
             let author = Some(PeerId::author_of(it.ids.start.stream)).filter(|&author| Some(author) != node.peer.me());
             let provisional = node.peer.is_provisional(&it);
             let (id, ids, author) = (it.id, Ids(it.ids), author.map(|author| node.name_of(author)));
@@ -211,6 +214,7 @@ pub(super) async fn reports(State(app): State<App>) -> Answer<Vec<Report>> {
                 author,
                 text: it.text,
                 position,
+                after,
                 stretches,
             }
         });

@@ -94,6 +94,7 @@ pub struct Traffic {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Blocker {
     pub name: String,
+    pub key: String,
     pub site: String,
     pub acked: u64,
     pub since: u64,
@@ -115,6 +116,8 @@ pub struct Epoch {
     #[schema(schema_with = schema::one_of::<EpochKind>)]
     pub event: EpochKind,
     pub names: Vec<String>,
+    /// Of the same members. A name may have passed to another laptop since.
+    pub keys: Vec<String>,
     pub by: Option<String>,
     pub reason: String,
     pub at: u64,
@@ -179,6 +182,7 @@ impl Fleet {
             epoch: epoch.number,
             event: epoch.event,
             names: node.names_of(&epoch.peers),
+            keys: epoch.peers.iter().filter_map(|&peer| Some(hex(&ledger.roster().get(peer)?.profile.key.0))).collect(),
             by: epoch.by.map(|by| node.name_of(by)),
             reason: epoch.reason.clone(),
             at: epoch.wall.unix_seconds,
@@ -238,6 +242,7 @@ fn blockers(node: &NodeView, ledger: &Ledger) -> Vec<Blocker> {
         let (profile, since) = (&ledger.roster().get(blocker.peer)?.profile, blocker.since.unix_seconds);
         Some(Blocker {
             name: profile.name.clone(),
+            key: hex(&profile.key.0),
             site: profile.site.clone(),
             acked: blocker.acknowledged.0,
             since,

@@ -2,7 +2,7 @@
 
 use super::proof::{CHALLENGE, Ends, PROOF, proof};
 use super::server::Permit;
-use super::sign_in::Codes;
+use super::sign_in::{Codes, RUN, Run};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
@@ -22,6 +22,7 @@ const LOOPBACK: &str = "http://127.0.0.1:* http://localhost:*";
 pub struct Guard {
     pub(super) token: String,
     pub(super) codes: Codes,
+    run: Run,
     allowed_hosts: Vec<String>,
     allowed_origins: Vec<String>,
     page_policy: HeaderValue,
@@ -35,6 +36,7 @@ impl Guard {
             settings.allowed_origins.join(" "),
         );
         Ok(Guard {
+            run: Run::new(&token),
             token,
             codes: Codes::default(),
             allowed_hosts: settings.allowed_hosts.clone(),
@@ -73,12 +75,15 @@ impl Guard {
         }
     }
 
-    fn check_token(&self, headers: &HeaderMap) -> Result<(), Problem> {
+    fn check_token(&self, path: &str, headers: &HeaderMap) -> Result<(), Problem> {
+        // A code buys the lasting token, so one that ends with the run must not buy a code.
+        let good = [Some(&self.token), (path != "/v1/sign-in-codes").then_some(&self.run.token)];
         let authorization = text(headers, header::AUTHORIZATION).split_once(' ');
         let bearer = authorization.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
         let protocols = text(headers, header::SEC_WEBSOCKET_PROTOCOL).split(',');
         let mut offered = bearer.into_iter().chain(protocols.filter_map(|name| name.trim().strip_prefix("bearer.")));
-        if offered.any(|token| token.trim().as_bytes().ct_eq(self.token.as_bytes()).into()) {
+        if offered.any(|token| good.iter().flatten().any(|good| token.trim().as_bytes().ct_eq(good.as_bytes()).into()))
+        {
             return Ok(());
         }
         Err(Code::Unauthorized
@@ -96,7 +101,7 @@ impl Guard {
             request =
                 request.map(|body| axum::body::Body::new(http_body_util::Limited::new(body, MAX_ANONYMOUS_BYTES)));
         } else if path.starts_with("/v1") || path == "/metrics" {
-            self.check_token(request.headers())?;
+            self.check_token(path, request.headers())?;
             request.extensions().get::<Permit>().inspect(|permit| permit.vouch());
         }
         Ok(next.run(request).await)
@@ -108,6 +113,7 @@ pub async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next
     let foreign_origin = guard.check_origin(request.headers())?;
     let mut response = guard.pass(request, next).await.into_response();
     let headers = response.headers_mut();
+    headers.insert(RUN, guard.run.name.clone());
     headers.insert(header::CONTENT_SECURITY_POLICY, guard.page_policy.clone());
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     headers.insert(header::REFERRER_POLICY, HeaderValue::from_static("same-origin"));

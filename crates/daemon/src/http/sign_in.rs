@@ -1,6 +1,7 @@
 //! Signing the page in. A link is seen by the browser's history, so it carries a code that works once.
 
 use super::{Answer, App, Body};
+use axum::http::{HeaderName, HeaderValue};
 use axum::{Json, extract::State};
 use driftline_node::problem::Code;
 use driftline_node::{hex, random};
@@ -12,6 +13,24 @@ use utoipa::ToSchema;
 
 const LIFETIME: Duration = Duration::from_secs(120);
 const MAX_CODES: usize = 64;
+
+pub(super) const RUN: HeaderName = HeaderName::from_static("driftline-run");
+
+/// A browser cannot tell the peer from whatever takes its port once it has stopped. So it stores and sends only a token
+/// that ends with the run, which it derives from the lasting one and the run's name. Nobody can foresee the next name.
+pub(super) struct Run {
+    pub name: HeaderValue,
+    pub token: String,
+}
+
+impl Run {
+    pub fn new(lasting_token: &str) -> Run {
+        let name = hex(&random::<16>());
+        let key = blake3::derive_key("Driftline 2027 token for one run", lasting_token.as_bytes());
+        let token = blake3::keyed_hash(&key, name.as_bytes()).to_string();
+        Run { name: name.try_into().expect("hex fits in a header"), token }
+    }
+}
 
 #[derive(Default)]
 pub struct Codes(Mutex<Vec<(String, Instant)>>);

@@ -45,6 +45,8 @@ pub struct Status {
     /// Edits that wait to be issued again.
     pub stranded: usize,
     pub reports: usize,
+    /// Changes whenever a report comes or goes, or its outcome is corrected.
+    pub reports_digest: String,
     /// Reports of what damage has cost, which nobody has dismissed.
     pub losses: usize,
     /// How many of `reports` are of a revoked peer's edits, which this one held.
@@ -111,6 +113,7 @@ impl Status {
     pub(super) fn of(node: &mut NodeView, with_members: bool) -> Status {
         let (reports, losses) = (node.peer.report_count(), node.peer.losses().count());
         let dropped = node.peer.dropped_count();
+        let reports_digest = format!("{:016x}", node.peer.reports_digest());
         let (health, nothing) = (node.peer.health(), Ledger::default());
         let ledger = node.peer.ledger().unwrap_or(&nothing);
         let me = ledger.roster().by_key(&node.profile.key);
@@ -148,6 +151,7 @@ impl Status {
             reach: health.reach,
             stranded: health.stranded,
             reports,
+            reports_digest,
             losses,
             dropped,
             catch_up: (health.behind > 0).then(|| CatchUp {

@@ -90,6 +90,7 @@ impl Clients {
                 let unwatch = self.subscribers.unwatch(subscriber, doc);
                 return self.unwatch(supervisor, now, unwatch);
             }
+            LiveRequest::Ping => return self.subscribers.repeat_state(subscriber, &doc),
             LiveRequest::Edit { id, base, patches } => {
                 let (base, patches) = (base.map(|base| base.0), patches.into_iter().map(Into::into).collect());
                 (editor(&id), Request::Edit { doc, id, base, patches })

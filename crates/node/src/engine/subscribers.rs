@@ -175,6 +175,12 @@ impl Subscribers {
         }
     }
 
+    pub fn repeat_state(&mut self, id: SubscriberId, doc: &str) {
+        if let Some(watch) = self.all.get_mut(&id).and_then(|subscriber| subscriber.watches.get_mut(doc)) {
+            (watch.told, self.states.wanted) = (None, true);
+        }
+    }
+
     pub fn tell(&self, id: SubscriberId, message: &FromPeer) {
         if let Some(subscriber) = self.all.get(&id) {
             subscriber.outbox.push(encode(message));

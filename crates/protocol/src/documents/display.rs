@@ -168,7 +168,8 @@ impl Documents {
         view.shed.is_weighed = false;
         if view.watchers > 0 {
             let (doc, revision, edit_id) = (meta.name.clone(), meta.revision, edit_id.map(String::from));
-            let runs = view.document.runs_added_by(&splices);
+            let runs = self.renames.original_runs(view.document.runs_added_by(&splices));
+            let ids = ids.map(|ids| self.renames.original(ids));
             env.effects.emit(Output::Changed { doc, revision, splices, runs, ids, edit_id });
         }
     }

@@ -36,6 +36,11 @@ impl Renames {
         self.all.iter().rfold(ids, |ids, (_, inverse)| inverse.span(ids))
     }
 
+    /// [`Renames::original`], for the runs of a text. A new stream has only renamed ids, so no run needs splitting.
+    pub fn original_runs(&self, runs: Vec<Span>) -> Vec<Span> {
+        runs.into_iter().map(|run| self.original(run)).collect()
+    }
+
     /// [`Renames::current`], for many edits.
     pub fn all_current(&self, ids: Version) -> Version {
         self.all.iter().fold(ids, |ids, (renaming, _)| renaming.version(&ids))

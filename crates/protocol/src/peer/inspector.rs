@@ -170,6 +170,12 @@ impl Inspector<'_> {
         self.viewed(doc)?.position_of(id)
     }
 
+    /// The id of the character that stands there now.
+    pub fn id_at(&mut self, doc: &str, position: usize) -> Option<Span> {
+        let id = self.viewed(doc)?.runs(position..position + 1).pop()?;
+        Some(self.0.replica.documents.renames.original(id))
+    }
+
     /// Where the text that an edit inserted stands now, as far as it is still there.
     pub fn stretches_of(&mut self, doc: &str, ids: Span) -> Vec<std::ops::Range<usize>> {
         let ids = self.0.replica.documents.renames.current(ids);
@@ -258,6 +264,11 @@ impl Inspector<'_> {
     /// How many of the reports are of a revoked peer's edits, which this one held.
     pub fn dropped_count(&mut self) -> usize {
         self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).dropped
+    }
+
+    /// Changes whenever a report comes or goes, or its outcome is corrected.
+    pub fn reports_digest(&mut self) -> u64 {
+        self.0.replica.reports.count(&mut self.0.env.store, &self.0.replica.documents).digest
     }
 
     /// How many [`Inspector::reports`] there are.

@@ -7,7 +7,8 @@ use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::store::{Kind, Slot, Store};
 use driftline_text::{Document, Edit, Id, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 
 /// Where the reports are kept.
 pub const SLOT: Slot = Kind::Reports.slot(0);
@@ -19,6 +20,8 @@ pub struct ReportCount {
     pub all: usize,
     /// Those of a revoked peer's edits, which this peer held.
     pub dropped: usize,
+    /// Of their ids and outcomes.
+    pub digest: u64,
 }
 
 #[derive(Default)]
@@ -54,7 +57,8 @@ impl ReportLog {
             *earlier = report;
         }
         let dropped = reports.iter().filter(|report| !documents.is_ours(report.ids)).count();
-        self.count = Some(ReportCount { all: reports.len(), dropped });
+        let digest = reports.iter().fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.ids.start, it.outcome as u8)));
+        self.count = Some(ReportCount { all: reports.len(), dropped, digest });
         reports
     }
 

@@ -1,7 +1,27 @@
-// Values of one kind in the browser's storage, which all its tabs share.
+// The browser's storage, which all its tabs share.
 
 export type Store = Pick<Storage, "getItem" | "setItem" | "removeItem" | "key" | "length">;
 
+/** Where the browser lets no site store anything, it is as if the storage were always full. */
+const NO_ROOM: Store = {
+  length: 0,
+  key: () => null,
+  getItem: () => null,
+  setItem() {
+    throw new Error("this browser stores nothing");
+  },
+  removeItem() {},
+};
+
+export function browserStore(): Store {
+  try {
+    return localStorage;
+  } catch {
+    return NO_ROOM;
+  }
+}
+
+/** Values of one kind. */
 export class Shelf<T> {
   constructor(
     private readonly store: Store,
@@ -14,7 +34,11 @@ export class Shelf<T> {
   }
 
   get(key: string): T | undefined {
-    return JSON.parse(this.store.getItem(this.prefix + key) ?? "null") ?? undefined;
+    return JSON.parse(this.json(key) ?? "null") ?? undefined;
+  }
+
+  json(key: string): string | null {
+    return this.store.getItem(this.prefix + key);
   }
 
   /** False if the storage is full. What the key had before is then still there. */

@@ -1,0 +1,22 @@
+# A browser gave the lasting token to whatever held the port
+
+- Class: security
+- State: partly mended
+- Cases: none
+- Test: `nothing that the browser sends or stores while the peer is stopped is of use later` in `web/tests/access.test.ts`
+
+**How it showed.** While the peer was stopped, an open tab sent the token to any user's program on its port, twice a second.
+
+**Cause.** The page stored the token of `api-token`, and sent it with every request.
+
+**Fix.** Each run has a random name, and a token derived from that and the lasting one. The browser stores and sends only
+that, and it buys no sign-in code. The lasting token stays in the memory of the tab that signed in, which so outlives
+restarts.
+
+**Cost.** After a restart of Driftline, `driftline open` must be run again unless a tab that it opened is still there, not
+reloaded. Typing waits meanwhile. The page has one more library, for BLAKE3.
+
+**Tried.** What remains cannot be mended from within the page, since an origin is only a host and a port. If the user *loads*
+a page from the impostor, its script or service worker can stay, and see a later sign-in. An impostor that keeps a connection
+open into the next run can relay that run's name, and get its token. It would take TLS with a certificate that the browser
+trusts.

@@ -1,0 +1,14 @@
+# The page was blank in a browser that stores nothing
+
+- Class: crash
+- State: mended
+- Cases: `denied_storage_blanks_the_page`
+- Test: `where a browser stores nothing, the page works, and says that its tab must stay open` in `web/tests/storage.test.ts`
+
+**How it showed.** With site data blocked, nothing was drawn.
+
+**Cause.** Reading `localStorage` throws there.
+
+**Fix.** Such a storage counts as always full, which the page already explains.
+
+**Cost.** None.

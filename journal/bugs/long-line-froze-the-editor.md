@@ -1,0 +1,14 @@
+# One long line froze the editor
+
+- Class: hang
+- State: mended
+- Cases: `line_freezes_the_editor`
+- Test: `a document of %s opens, and takes a log entry` in `web/tests/odd-text.test.ts`
+
+**How it showed.** With a line of 600 kB that began like a code fence, F2 froze the tab.
+
+**Cause.** Highlighting looked back to the start of a line of any length, and the parser is quadratic in it.
+
+**Fix.** What is parsed is bounded in characters.
+
+**Cost.** Lines of over 3,000 characters are not coloured.

@@ -1,0 +1,14 @@
+# The preview left out lines such as `[14:00]: Calm`
+
+- Class: wrong
+- State: mended
+- Cases: none
+- Test: `a line of a log is not taken for the definition of a link` in `web/src/editor/render.test.ts`
+
+**How it showed.** They were missing from the preview, and so from paper.
+
+**Cause.** Any one word passed for a document's name, which made the line the definition of a link.
+
+**Fix.** A definition must lead to the web, to a heading or to a name that ends in `.md`.
+
+**Cost.** None.

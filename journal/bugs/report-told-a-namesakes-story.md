@@ -1,0 +1,14 @@
+# A report told of the revocation of an earlier laptop with the same name
+
+- Class: wrong
+- State: mended
+- Cases: `report_tells_a_namesakes_story`
+- Test: `a report does not tell of the revocation of an earlier laptop with the same name` in `web/tests/return.test.ts`
+
+**How it showed.** The replacement of a stolen laptop was told that it had been revoked.
+
+**Cause.** The page found its history by name.
+
+**Fix.** It goes by key.
+
+**Cost.** `keys` in the API's history.

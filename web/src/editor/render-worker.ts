@@ -1,0 +1,3 @@
+import { renderBounded } from "./render";
+
+onmessage = ({ data }: MessageEvent<Parameters<typeof renderBounded>>) => postMessage(renderBounded(...data));

@@ -1,0 +1,53 @@
+// Renders Markdown on a thread of its own, which can be stopped: for some texts the parser takes minutes.
+
+import type { Rendered } from "./render";
+
+/** After this the text is parsed in pieces, which is quick but can break a list or a table in two. */
+const WHOLE_MS = 5000;
+const IN_PIECES_MS = 120_000;
+
+const note = (words: string) => `<p class="notice waiting" role="status">${words}</p>`;
+
+const IN_PIECES = note("This document is slow to lay out, so it was done in pieces. Some may look wrong.");
+const CUT_SHORT = note(
+  "This is only the start of the document, which is too large to preview. The editor has all of it.",
+);
+export const FAILED = note("The preview cannot be made just now. The editor has the text.");
+
+export class Renderer {
+  private worker?: Worker;
+  private isInPieces = false;
+  private deadline?: ReturnType<typeof setTimeout>;
+
+  constructor(private readonly name: string) {}
+
+  /** One at a time. Undefined if it failed, as it does if the peer is down and the browser lacks the worker's code. */
+  async render(text: string): Promise<string | undefined> {
+    const result = await this.attempt(text);
+    if (typeof result === "object") {
+      return (result.isCutShort ? CUT_SHORT : "") + (this.isInPieces ? IN_PIECES : "") + result.html;
+    }
+    this.stop();
+    if (result === "failed" || this.isInPieces) return undefined;
+    this.isInPieces = true;
+    return this.render(text);
+  }
+
+  stop(): void {
+    clearTimeout(this.deadline);
+    this.worker?.terminate();
+    this.worker = undefined;
+  }
+
+  private attempt(text: string): Promise<Rendered | "late" | "failed"> {
+    const worker = (this.worker ??= new Worker(new URL("./render-worker.ts", import.meta.url), { type: "module" }));
+    // A short text is never slow by its own fault.
+    const patience = this.isInPieces || text.length < 8000 ? IN_PIECES_MS : WHOLE_MS;
+    return new Promise<Rendered | "late" | "failed">((resolve) => {
+      this.deadline = setTimeout(() => resolve("late"), patience);
+      worker.onmessage = ({ data }) => resolve(data);
+      worker.onerror = (event) => (event.preventDefault(), resolve("failed"));
+      worker.postMessage([text, this.name, this.isInPieces]);
+    }).finally(() => clearTimeout(this.deadline));
+  }
+}

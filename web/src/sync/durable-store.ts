@@ -1,0 +1,104 @@
+// Storage that outlives a crash of the browser.
+//
+// `localStorage` takes a write at once, even from a tab that is closing, but may keep it from the disk for a minute. So
+// each write also goes to IndexedDB, which syncs it within moments. Writes are stamped, and `localStorage` notes the
+// last stamp that it took. Whatever IndexedDB has with a later one was lost in a crash, and is written again.
+
+import type { Store } from "../storage";
+
+const LAST_STAMP = "driftline.written";
+const TABLE = "writes";
+
+/** By then `localStorage` has long had a write on its own disk. */
+const KEPT_MS = 3600 * 1000;
+
+interface Write {
+  key: string;
+  /** Null for a removal. */
+  value: string | null;
+  stamp: number;
+}
+
+export class DurableStore implements Store {
+  private database?: IDBDatabase;
+  private readonly unsynced = new Map<string, Write>();
+  private isSyncing = false;
+
+  constructor(private readonly quick: Store) {}
+
+  /** Must be over before the first write. If the browser has no IndexedDB to give, `localStorage` is all there is. */
+  async recover(): Promise<void> {
+    try {
+      const opening = indexedDB.open("driftline");
+      opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE, { keyPath: "key" });
+      this.database = await resultOf(opening);
+      const table = this.database.transaction(TABLE, "readwrite").objectStore(TABLE);
+      const writes = await resultOf<Write[]>(table.getAll());
+      const last = this.lastStamp;
+      for (const { key, stamp } of writes) if (stamp <= last && stamp < Date.now() - KEPT_MS) table.delete(key);
+      // Removals first, since the rest may need their room.
+      const lost = writes.filter(({ stamp }) => stamp > last);
+      for (const { key, value } of lost) if (value === null) this.removeItem(key);
+      for (const { key, value } of lost) if (value !== null) this.setItem(key, value);
+    } catch (error) {
+      console.warn("Typing that waits in this browser may not outlive its crash:", error);
+    }
+  }
+
+  get length(): number {
+    return this.quick.length;
+  }
+
+  key(index: number): string | null {
+    return this.quick.key(index);
+  }
+
+  getItem(key: string): string | null {
+    return this.quick.getItem(key);
+  }
+
+  setItem(key: string, value: string): void {
+    this.quick.setItem(key, value);
+    this.note(key, value);
+  }
+
+  removeItem(key: string): void {
+    if (this.quick.getItem(key) === null) return;
+    this.quick.removeItem(key);
+    this.note(key, null);
+  }
+
+  private get lastStamp(): number {
+    return Number(this.quick.getItem(LAST_STAMP));
+  }
+
+  private note(key: string, value: string | null): void {
+    const stamp = Math.max(Date.now(), this.lastStamp + 1);
+    this.unsynced.set(key, { key, value, stamp });
+    // Writes that are made together are synced together: typing that moves from a draft to the list is in one of them.
+    queueMicrotask(() => this.sync());
+    try {
+      this.quick.setItem(LAST_STAMP, String(stamp));
+    } catch {
+      // The write will be taken for lost, and made again.
+    }
+  }
+
+  private sync(): void {
+    if (this.isSyncing || this.unsynced.size === 0 || !this.database) return;
+    const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
+    for (const write of this.unsynced.values()) transaction.objectStore(TABLE).put(write);
+    this.unsynced.clear();
+    this.isSyncing = true;
+    transaction.oncomplete = transaction.onabort = () => ((this.isSyncing = false), this.sync());
+    // Or a tab that is frozen now would hold up the others.
+    transaction.commit();
+  }
+}
+
+function resultOf<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}

@@ -1,0 +1,139 @@
+// Two tabs that have one draft, because one was taken for dead. The peer is played by hand.
+
+import { ChangeSet } from "@codemirror/state";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Profile } from "../../tests/random/typist";
+import { Tab } from "./tab";
+
+const DAY_MS = 86_400_000;
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+class Socket {
+  onopen?: () => void;
+  onclose?: () => void;
+  onmessage?: (event: { data: string }) => void;
+  readonly sent: { type: string; id?: string; patches?: unknown }[] = [];
+
+  send = (data: string) => this.sent.push(JSON.parse(data));
+  close = () => {};
+  say = (message: object) => this.onmessage?.({ data: JSON.stringify(message) });
+  tell = (text: string, ...runs: string[]) => this.say({ type: "text", text, version: text, runs });
+
+  get edits() {
+    return this.sent.filter(({ type }) => type === "edit");
+  }
+}
+
+/** It takes every other tab for dead. */
+function openTab(store: Profile) {
+  const sockets: Socket[] = [];
+  const tab = new Tab({
+    store,
+    locks: { hold: () => {}, tryHold: async () => true },
+    openSocket: () => (sockets.push(new Socket()), sockets.at(-1) as unknown as WebSocket),
+    now: () => Date.now(),
+    peerKey: () => "ship",
+    noteSaved: () => {},
+  });
+  return {
+    tab,
+    listed: () => tab.unsaved.entries.value.flatMap(({ reason, typing }) => typing.map(({ text }) => [reason, text])),
+    connect() {
+      vi.advanceTimersByTime(1000);
+      sockets.at(-1)!.onopen?.();
+      return sockets.at(-1)!;
+    },
+  };
+}
+
+/** "Day 2." waits in one tab, whose peer is down, and another has taken it over. */
+async function shared() {
+  const store = new Profile();
+  const [owner, heir] = [openTab(store), openTab(store)];
+  const session = owner.tab.open("log");
+  const type = (insert: string) => {
+    const { length } = session.replica.shown;
+    session.type(ChangeSet.of({ from: length, insert }, length));
+  };
+  const socket = owner.connect();
+  socket.tell("Log: ", "a:0:5");
+  socket.onclose!();
+  type("Day 2.");
+  await heir.tab.adoptDrafts();
+  return { store, owner, heir, type };
+}
+
+function saveDay2(socket: Socket) {
+  socket.tell("Log: ", "a:0:5");
+  const [{ id, patches }] = socket.edits;
+  socket.say({ type: "change", id, patches, ids: "a:5:6", runs: ["a:5:6"], version: "2", author: "me" });
+}
+
+test("what a paused tab types after its draft was taken over is saved too", async () => {
+  const { heir, type } = await shared();
+  type(" Crevasse.");
+  heir.connect().tell("Log: ", "a:0:5");
+  await heir.tab.adoptDrafts();
+  const socket = heir.connect();
+  socket.tell("Log: ", "a:0:5");
+  expect(socket.edits.map(({ patches }) => patches)).toEqual([[[5, 0, "Day 2. Crevasse."]]]);
+});
+
+test("a paused tab that wakes after two days does not save again what another has saved for it", async () => {
+  const { owner, heir } = await shared();
+  saveDay2(heir.connect());
+  vi.setSystemTime(Date.now() + 2 * DAY_MS);
+  const socket = owner.connect();
+  socket.tell("Log: Day 2.", "a:0:11");
+  expect([socket.edits, owner.listed()]).toEqual([[], [["unknown", "Day 2."]]]);
+});
+
+test("an edit does not pass for saved because another tab has saved less under its id", async () => {
+  const { owner, heir, type } = await shared();
+  saveDay2(heir.connect());
+  type(" Crevasse.");
+  const first = owner.connect();
+  first.tell("Log: Day 2.", "a:0:11");
+  first.onclose!();
+  const second = owner.connect();
+  second.say({ type: "saved", id: second.edits[0].id, ids: "a:5:6" });
+  second.tell("Log: Day 2.", "a:0:11");
+  expect(owner.listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
+});
+
+test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {
+  const { store, heir } = await shared();
+  const [key, draft] = [store.key(0), store.getItem(store.key(0))!];
+  saveDay2(heir.connect());
+  store.setItem(key, draft);
+  vi.setSystemTime(Date.now() + 2 * DAY_MS);
+  const next = openTab(store);
+  await next.tab.adoptDrafts();
+  const socket = next.connect();
+  socket.tell("Log: Day 2.", "a:0:11");
+  expect([socket.edits, next.listed()]).toEqual([[], [["unknown", "Day 2."]]]);
+});
+
+test("a text is not fresh while a full disk keeps its changes away", () => {
+  const { tab, connect } = openTab(new Profile());
+  const session = tab.open("log");
+  const socket = connect();
+  socket.tell("Log: ", "a:0:5");
+  expect(session.isFresh.value).toBe(true);
+  session.type(ChangeSet.of({ from: 5, insert: "x" }, 5));
+  socket.say({ type: "error", code: "disk-full", status: 507, detail: "the disk is full" });
+  expect(session.isFresh.value).toBe(false);
+});
+
+test("a text is not fresh while its socket is silent", () => {
+  const { tab, connect } = openTab(new Profile());
+  const session = tab.open("log");
+  const socket = connect();
+  socket.tell("Log: ", "a:0:5");
+  vi.advanceTimersByTime(10_000);
+  expect([session.isFresh.value, socket.sent.at(-1)!.type]).toEqual([false, "ping"]);
+  socket.say({ type: "state", fresh: true });
+  expect(session.isFresh.value).toBe(true);
+});

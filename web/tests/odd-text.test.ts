@@ -1,0 +1,85 @@
+// Any member can write any text. None may freeze a tab, or be changed by being edited.
+
+import { expect, test } from "vitest";
+import { previewLink } from "../src/route";
+import { comesToSay, comesToShow, openDoc, visit } from "./support/browser";
+import { lonePeer } from "./support/fleet";
+
+const DOC = "log.md";
+
+async function peerWith(text: string) {
+  const peer = await lonePeer();
+  await peer.create(DOC, text);
+  return peer;
+}
+
+test.each([
+  ["zeros", "\0".repeat(1 << 19)],
+  ["zeros among letters", "a\0".repeat(1 << 18)],
+  ["readings that end in a carriage return", "12.5\r".repeat(200_000)],
+  ["a line that begins like a fence", "```a` " + "[a](".repeat(150_000)],
+])("a document of %s opens, and takes a log entry", async (_name, text) => {
+  const peer = await peerWith(`Day 1.\n${text}\nDay 2.`);
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.press("F2");
+  await page.keyboard.type("Calm.");
+  await expect.poll(async () => (await peer.text(DOC)).slice(-5)).toBe("Calm.");
+  expect(await page.locator(".cm-specialChar").count()).toBeLessThanOrEqual(1000);
+});
+
+test("a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines", async () => {
+  const quotes = "> # a\nb\n".repeat(40_000);
+  const peer = await peerWith(`${quotes}\n- [ ] Fuel`);
+  const page = await visit(peer, previewLink(DOC));
+  await page.locator(".preview input").dispatchEvent("click");
+  await expect.poll(async () => (await peer.text(DOC)).slice(quotes.length)).toBe("\n- [x] Fuel");
+});
+
+test("the preview says so if it cannot be made, and comes when it can", async () => {
+  const peer = await peerWith("# Krill");
+  const page = await openDoc(peer, DOC);
+  await peer.kill();
+  await page.keyboard.press("ControlOrMeta+e");
+  await comesToSay(page, "The preview cannot be made");
+  await peer.start();
+  await page.getByRole("heading", { name: "Krill", exact: true }).waitFor();
+});
+
+test.each([
+  ["^", "- Fuel\r\n- Mail"],
+  ["$", "Fuel- \r\nMail- "],
+])("replacing the pattern %s splits no line end", async (pattern, text) => {
+  const peer = await peerWith("Fuel\r\nMail");
+  const page = await openDoc(peer, DOC);
+  await page.keyboard.press("ControlOrMeta+f");
+  await page.locator("input[name=re]").check();
+  await page.locator("input[name=search]").pressSequentially(pattern);
+  await page.locator("input[name=replace]").pressSequentially("- ");
+  await page.locator("[name=replaceAll]").click();
+  await peer.comesToShow(DOC, text);
+});
+
+test("an emoji that comes in halves is saved whole, and a lone half is shown as it is saved", async () => {
+  const peer = await peerWith("Seen: ");
+  const page = await openDoc(peer, DOC);
+  for (const [unit, text] of [
+    [0xd83d, "\ufffd"],
+    [0xdc27, "🐧"],
+    [0xdc27, "🐧\ufffd"],
+  ] as const) {
+    await page.evaluate((unit) => document.execCommand("insertText", false, String.fromCharCode(unit)), unit);
+    await peer.comesToShow(DOC, `Seen: ${text}`);
+    await comesToShow(page, `Seen: ${text}`);
+  }
+});
+
+test("a table of a month's days fits on paper", async () => {
+  const row = (cell: string) => `|${`${cell}|`.repeat(32)}\n`;
+  const page = await visit(await peerWith(row("31") + row("-") + row("0.5")), previewLink(DOC));
+  await page.locator("table").waitFor();
+  await page.setViewportSize({ width: 700, height: 1000 });
+  await page.emulateMedia({ media: "print" });
+  await expect
+    .poll(() => page.locator("td:last-child").evaluate((it) => it.getBoundingClientRect().right))
+    .toBeLessThanOrEqual(700);
+});

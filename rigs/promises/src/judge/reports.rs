@@ -4,7 +4,7 @@ use super::Verdict;
 use super::facts::{Facts, Fate, View};
 use super::order::was_reordered;
 use crate::layout::{DOCS, name};
-use crate::record::{Event, Moment, PeerNo, Report};
+use crate::record::{Event, Exit, Moment, PeerNo, Report};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub fn check(facts: &Facts, verdict: &mut Verdict) {
@@ -35,7 +35,7 @@ pub fn check(facts: &Facts, verdict: &mut Verdict) {
     }
     for (&peer, &(at, reports)) in &last {
         for report in reports {
-            let outcomes = ["exact", "moved", "already-gone", "refused"];
+            let outcomes = ["exact", "moved", "already-gone", "unchecked", "refused"];
             verdict.tally(outcomes.into_iter().find(|known| *known == report.outcome).unwrap_or("unknown outcome"), 1);
             if report.provisional {
                 verdict.breach("reports-true", format!("@{at}: {}'s report stays provisional: {report:?}", name(peer)));
@@ -118,14 +118,40 @@ fn find_flaw(facts: &Facts, fate: &Fate, report: &Report, at: Moment) -> Option<
     }
     let was_final = fate.exact_since.is_some_and(|since| since < at && !facts.lost_a_disk_after(edit.peer, since));
     match report.outcome.as_str() {
-        "moved" | "already-gone" if was_final => Some("takes back an `exact` that was not provisional"),
-        "exact" => None,
+        "moved" | "already-gone" | "unchecked" if was_final => Some("takes back an `exact` that was not provisional"),
+        "exact" => (was_final && report.provisional).then_some("is provisional, and was final"),
+        "unchecked" => (!may_lack_evidence(facts, fate, at)).then_some("says unchecked, and the markers were there"),
         "moved" => (!lost_a_neighbour() && !was_reordered(facts, fate))
             .then_some("says moved, and it kept its neighbour and its order"),
         "already-gone" => (!fate.deleted.iter().any(was_gone)).then_some("says gone, and nobody else deleted that"),
         "refused" => (!facts.revoked.contains(&edit.peer)).then_some("refuses a peer that was not revoked"),
         _ => Some("has an unknown outcome"),
     }
+}
+
+/// Its author cannot catch up, or has lost a disk. Or the edit names what its own side deleted, and cleanup has passed that.
+fn may_lack_evidence(facts: &Facts, fate: &Fate, at: Moment) -> bool {
+    let author = fate.edit.peer;
+    let (mut is_out, mut newest, mut has_passed) = (false, 0, false);
+    for (when, event) in facts.events[..at].iter().enumerate() {
+        match event {
+            Event::RemovalAsked { peers, exit: Exit::Retire | Exit::Revoke, .. } => is_out |= peers.contains(&author),
+            Event::Status { got, .. } if when < fate.sent => newest = got.checkpoint.max(newest),
+            Event::Status { got, .. } => has_passed |= got.stable > newest,
+            _ => {}
+        }
+    }
+    let is_own_sides = |&character: &usize| {
+        let mut deleters = facts.characters[character].deleters.iter().map(|&edit| &facts.edits[edit]);
+        deleters.any(|it| it.edit.peer == author || facts.is_owed_a_report(it) || !it.outcomes.is_empty())
+    };
+    let hangs_on_it = |view: usize| {
+        let mut pairs = facts.views[view].text.windows(2);
+        pairs
+            .any(|pair| fate.inserted.contains(&pair[1]) && !fate.inserted.contains(&pair[0]) && is_own_sides(&pair[0]))
+    };
+    let names_it = !fate.deleted.is_empty() || fate.made.is_none_or(hangs_on_it);
+    is_out || facts.lost_a_disk_after(author, 0) || has_passed && names_it
 }
 
 /// A report of another's edit keeps the text that was dropped because its author is revoked.

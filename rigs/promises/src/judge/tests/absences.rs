@@ -33,6 +33,12 @@ fn an_edit_is_not_exact_if_its_neighbour_or_its_target_had_gone() {
 }
 
 #[test]
+fn an_edit_is_not_unchecked_unless_its_own_side_deleted_its_neighbour() {
+    at_sea("ab[x]c", "", (2, 0, "x")).reports(1, "e1", "unchecked", "x").breaks(&["reports-true"]);
+    at_sea("a[x]bc", "", (1, 0, "x")).reports(1, "e1", "unchecked", "x").breaks(&["reports-true"]);
+}
+
+#[test]
 fn a_provisional_exact_must_be_corrected_by_the_end() {
     let report =
         json!({"id": "e1", "doc": "log.md", "outcome": "exact", "provisional": true, "text": "", "stretches": []});

@@ -36,7 +36,9 @@ impl<'a> Nemesis<'a> {
     pub fn tell_with_a_member_away(&mut self, story: usize) -> Result<Option<Absence<'a>>> {
         let (fleet, is_whole) = (self.fleet, self.await_whole_fleet());
         let (voters, mut others) = (self.council().0, fleet.members());
-        others.retain(|peer| FOUNDERS.contains(peer) && !voters.contains(peer));
+        // One that has just been removed may not have heard, and cleanup would rightly not wait for it.
+        let is_member = |peer: PeerNo| voters.iter().all(|&voter| fleet.lists_as_member(voter, peer));
+        others.retain(|&peer| FOUNDERS.contains(&peer) && !voters.contains(&peer) && is_member(peer));
         if others.iter().any(|peer| !CREW.contains(peer)) {
             others.retain(|peer| !CREW.contains(peer));
         }

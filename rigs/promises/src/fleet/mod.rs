@@ -100,6 +100,13 @@ impl Fleet {
         )
     }
 
+    /// Whether the roster that `asked` has read has that peer as a member.
+    pub fn lists_as_member(&self, asked: PeerNo, peer: PeerNo) -> bool {
+        let fleet = self.peers[asked].api.get::<Value>("/v1/fleet").unwrap_or_default();
+        let mut roster = fleet["members"].as_array().into_iter().flatten();
+        roster.any(|it| it["standing"] == "member" && number_of(&it["name"]) == Some(peer))
+    }
+
     pub fn set_apart(&self, peers: &[PeerNo]) -> Apart<'_> {
         let partition = self.links.fabric(|fabric| fabric.partition(peers, None, false));
         Apart { fleet: self, partition, peers: peers.into(), since: self.record.now() }

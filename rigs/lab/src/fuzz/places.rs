@@ -69,7 +69,13 @@ impl Places {
     pub fn broken(&self, fleet: &mut Fleet) -> Vec<String> {
         let members = fleet.in_good_standing();
         let mut excused = self.untold.clone();
-        excused.extend(self.typed.iter().filter(|(author, _)| !members.contains(author)).map(|(_, it)| it));
+        for peer in fleet.peers().filter(|peer| !members.contains(peer)) {
+            // One that is out of the fleet need not know where its text went, but must not say that it stayed.
+            let exact = fleet.reports(peer).into_iter().filter(|report| report.outcome == Outcome::Exact);
+            let exact = String::from_iter(exact.map(|report| report.text));
+            let typed = self.typed.iter().filter(|&&(author, it)| author == peer && !exact.contains(it));
+            excused.extend(typed.map(|(_, it)| it));
+        }
         let mut moved = Vec::from_iter(members.iter().flat_map(|&peer| fleet.reports(peer)));
         moved.retain(|report| report.outcome == Outcome::Moved);
         excused.extend(moved.iter().flat_map(|report| report.text.chars()));
@@ -78,11 +84,11 @@ impl Places {
         let places: FxHashMap<char, usize> =
             readings.flat_map(|reading| Vec::from_iter(reading.text.chars().zip(0..))).collect();
         let is_gone = |it| self.deleted.contains(&it) || !places.contains_key(&it);
-        // Only a client that was answered knows what its edit stood next to.
+        // Only a client that was answered knows what its edit stood next to. An edit goes along with a moved anchor.
         moved.retain(|report| {
             let mut before =
                 self.pairs.iter().filter(|pair| pair.leads_in && report.text.contains(pair.right)).peekable();
-            before.peek().is_some() && !before.any(|pair| is_gone(pair.left))
+            before.peek().is_some() && !before.any(|pair| is_gone(pair.left) || excused.contains(&pair.left))
         });
         let overruled = members.first().and_then(|&peer| fleet.inspect(peer, |it| it.ledger().map(overruled))?);
         moved.retain(|report| !overruled.as_ref().is_some_and(|overruled| overruled.touches(report.ids)));

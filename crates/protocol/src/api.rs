@@ -300,7 +300,7 @@ pub struct Report {
     pub position: Option<usize>,
 }
 
-/// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks only `Refused`.
+/// What an edit did in the end, as a [`Report`] tells it. The text engine's outcome lacks the last two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
@@ -312,6 +312,8 @@ pub enum Outcome {
     AlreadyGone,
     /// It could not be issued again. The report has its text.
     Refused,
+    /// It is in the document, but nothing is left here to say whether others had deleted its neighbour or its targets.
+    Unchecked,
 }
 
 /// Something that damage to a disk has cost this peer, or may have.

@@ -60,17 +60,24 @@ impl Rivals<'_> {
     /// In the terms of [`Document::reanchor`], for an edit as it was first made, along with the ids `together`.
     ///
     /// A marker that has gone no longer says who deleted it. It counts as a rival's unless the own side may have done it.
-    pub fn outcome_of(&self, edit: &Edit, together: Span) -> Outcome {
+    /// Then a rival may have done it too, and if the outcome hangs on that there is none.
+    pub fn outcome_of(&self, edit: &Edit, together: Span) -> Option<Outcome> {
         match edit {
             Edit::Insert { anchor: Some(anchor), .. } if !(together.start..together.end()).contains(anchor) => {
-                let is_purged = !self.present.contains(*anchor) && !self.purged_by_own.contains(*anchor);
-                if is_purged || self.marked.contains(*anchor) { Outcome::Moved } else { Outcome::Exact }
+                if self.present.contains(*anchor) {
+                    Some(if self.marked.contains(*anchor) { Outcome::Moved } else { Outcome::Exact })
+                } else {
+                    (!self.purged_by_own.contains(*anchor)).then_some(Outcome::Moved)
+                }
             }
-            Edit::Insert { .. } => Outcome::Exact,
+            Edit::Insert { .. } => Some(Outcome::Exact),
             Edit::Delete { id, targets } => {
                 let unmarked = Version::from_iter(targets.iter().copied()).without(&self.marked);
-                let is_moot = unmarked.is_empty() || !(self.present.overlaps(&unmarked) || self.purged.contains(*id));
-                if is_moot { Outcome::AlreadyGone } else { Outcome::Exact }
+                if self.present.overlaps(&unmarked) {
+                    Some(Outcome::Exact)
+                } else {
+                    (unmarked.is_empty() || !self.purged.contains(*id)).then_some(Outcome::AlreadyGone)
+                }
             }
         }
     }

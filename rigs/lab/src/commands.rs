@@ -81,6 +81,9 @@ pub struct Fuzz {
     /// Prints all that happens, one seed after another.
     #[arg(long)]
     trace: bool,
+    /// Draws nothing but crews that come and go, and holds them to what their clients did.
+    #[arg(long)]
+    voyages: bool,
 }
 
 fn threads_or_all(threads: Option<usize>) -> usize {
@@ -130,13 +133,14 @@ fn publish(report: &Report, scenario: &Path, json: Option<PathBuf>) -> Result<bo
 impl Fuzz {
     pub fn execute(self) -> Result<bool> {
         let seeds = self.first..self.first.saturating_add(self.seeds);
+        let run_seed = if self.voyages { fuzz::run_voyages } else { fuzz::run_seed };
         if self.trace {
-            let tallies = seeds.map(|seed| fuzz::run_seed(seed, true)).inspect(|tally| println!("{tally}"));
+            let tallies = seeds.map(|seed| run_seed(seed, true)).inspect(|tally| println!("{tally}"));
             return Ok(tallies.filter(|tally| !tally.failures.is_empty()).count() == 0);
         }
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads_or_all(self.threads)).build()?;
         let describe = |done| format!("{done} of {} seeds", self.seeds);
-        let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, done)));
+        let tally = with_progress(self.seeds, describe, |done| pool.install(|| fuzz::run(seeds, run_seed, done)));
         println!("{tally}");
         Ok(tally.failures.is_empty())
     }

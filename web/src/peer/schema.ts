@@ -335,7 +335,7 @@ export interface Report {
   doc: string;
   id: string;
   ids: Ids;
-  outcome: "exact" | "moved" | "already-gone" | "refused";
+  outcome: "exact" | "moved" | "already-gone" | "refused" | "unchecked";
   position: number | null;
   provisional: boolean;
   stretches: [number, number][];

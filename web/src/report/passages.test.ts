@@ -62,3 +62,10 @@ test("only the text that is still there is marked, wherever its parts are", () =
   ]);
   expect(kept.map(({ stretches }) => stretches)).toEqual([[[3, 6]], [[900, 905]]]);
 });
+
+test("edits whose place could not be checked are not among those that kept it", () => {
+  const [deleted] = typed(0, "x", "unchecked");
+  const [summary] = summarise([...typed(10, "gale", "unchecked"), { ...deleted, stretches: [] }]);
+  expect(summary).toMatchObject({ kept: [], placeless: 0, placelessUnchecked: 1 });
+  expect(summary.unchecked).toMatchObject([{ edits: 4, stretches: [[10, 14]] }]);
+});

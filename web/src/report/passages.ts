@@ -31,6 +31,10 @@ export interface Summary {
   doc: string;
   kept: Passage[];
   moved: Passage[];
+  /** Edits that the fleet took, where nothing is left to say whether they kept their place. */
+  unchecked: Passage[];
+  /** How many of those have no text to show. */
+  placelessUnchecked: number;
   refused: Refused[];
   /** Edits that the fleet took, but that have no place to show: their text has since been deleted. */
   placeless: number;
@@ -46,10 +50,13 @@ export function summarise(reports: Report[]): Summary[] {
     const taken = reports.filter(({ outcome }) => outcome === "exact" || outcome === "moved");
     const placed = taken.filter((report) => stretchesOf(report).length > 0);
     const { kept, moved } = runs(placed);
+    const unchecked = reports.filter(({ outcome }) => outcome === "unchecked");
     return {
       doc,
       kept: join(kept, Math.max(NEAR, gapThatLeaves(kept, MOST_KEPT))),
       moved: join(moved, NEAR),
+      unchecked: join(runs(unchecked).kept, NEAR),
+      placelessUnchecked: unchecked.filter((report) => stretchesOf(report).length === 0).length,
       refused: refusals(reports.filter(({ outcome }) => outcome === "refused")),
       placeless: taken.length - placed.length,
       alreadyGone: reports.filter(({ outcome }) => outcome === "already-gone").length,

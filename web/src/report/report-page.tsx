@@ -63,6 +63,8 @@ export function ReportPage() {
     { tone: "gone", label: "already deleted", edits: total((each) => each.alreadyGone) },
     { tone: "refused", label: "refused", edits: total((each) => editsIn(each.refused)) },
   ];
+  const unchecked = total((each) => editsIn(each.unchecked) + each.placelessUnchecked);
+  if (unchecked > 0) tally.push({ tone: "moved", label: "not checked", edits: unchecked });
   return (
     <div class="page report">
       <div class="heading">
@@ -116,7 +118,7 @@ function story({ history }: Fleet): string {
 function DocumentReport({ doc, reports }: { doc: string; reports: Report[] }) {
   const { value: read } = useLoaded(async () => ({ reports, copy: await readCopy(doc) }), reports);
   const copy = read?.copy;
-  const [{ kept, moved, refused, placeless, alreadyGone }] = useMemo(
+  const [{ kept, moved, unchecked, placelessUnchecked, refused, placeless, alreadyGone }] = useMemo(
     () => summarise(read ? read.reports.map((report) => placedIn(read.copy, report)) : reports),
     [read ?? reports],
   );
@@ -149,7 +151,16 @@ function DocumentReport({ doc, reports }: { doc: string; reports: Report[] }) {
         {(shown) => shown.map((passage) => <Refusal key={passage.ids} doc={doc} passage={passage} />)}
       </Some>
       {passages(moved, "moved", "Moved", ". The text that you wrote next to had been deleted or moved.")}
+      {passages(
+        unchecked,
+        "moved",
+        "Not checked",
+        ". This laptop can no longer tell what others did to the text around it.",
+      )}
       {passages(kept, "kept", "Kept its place")}
+      {placelessUnchecked > 0 && (
+        <p class="faint">{count(placelessUnchecked, "edit")} went in unchecked, and left no text to show.</p>
+      )}
       {placeless > 0 && <p class="faint">{count(placeless, "edit")} went in, and left no text that is still there.</p>}
       {alreadyGone > 0 && <p class="faint">{count(alreadyGone, "edit")} deleted text that others had deleted too.</p>}
     </section>

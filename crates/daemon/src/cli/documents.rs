@@ -53,6 +53,7 @@ pub async fn reports(peer: &Client, format: Format) -> Result<()> {
                 Outcome::Moved => "moved",
                 Outcome::AlreadyGone => "already deleted",
                 Outcome::Refused => "REFUSED",
+                Outcome::Unchecked => "delivered, place not checked",
             };
             let position = first.position.map_or("-".into(), |position| position.to_string());
             let whose = first.author.as_ref().map_or(String::new(), |author| format!(", by {author} (revoked)"));

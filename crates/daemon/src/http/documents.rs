@@ -175,7 +175,7 @@ pub struct Report {
     pub doc: String,
     #[schema(schema_with = schema::one_of::<Outcome>)]
     pub outcome: Outcome,
-    /// It is `exact` so far, and may yet be corrected. That usually ends with the next checkpoint.
+    /// It may yet be corrected. That usually ends with the next checkpoint.
     pub provisional: bool,
     /// Whose edit it was, if not this peer's own: a revoked peer's, which this one held and had to drop.
     pub author: Option<String>,

@@ -33,6 +33,8 @@ pub struct Conflicts {
     pub moved: Version,
     /// Deletes whose targets all were.
     pub gone: Version,
+    /// Those that were back, in a cut, when they were looked at. No conflict of theirs is yet to be found.
+    pub checked: Version,
 }
 
 impl Conflicts {
@@ -72,8 +74,8 @@ pub struct Provenance {
 impl Provenance {
     /// Gives every id in it its new name.
     pub fn rename(&mut self, renaming: &Renaming) {
-        let Conflicts { moved, gone } = &mut self.conflicts;
-        for ids in [moved, gone, &mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
+        let Conflicts { moved, gone, checked } = &mut self.conflicts;
+        for ids in [moved, gone, checked, &mut self.moved, &mut self.seen, &mut self.others, &mut self.left_out] {
             *ids = renaming.version(ids);
         }
         let rename = |(id, right): (&Id, &Option<Id>)| (renaming.id(*id), right.map(|right| renaming.id(right)));

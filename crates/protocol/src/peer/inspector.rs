@@ -250,10 +250,9 @@ impl Inspector<'_> {
         self.0.replica.reports.all(&mut self.0.env.store, &self.0.replica.documents)
     }
 
-    /// Whether one of its reports says `exact`, and may yet be corrected.
+    /// Whether one of its reports may yet be corrected.
     pub fn is_provisional(&self, report: &Report) -> bool {
-        let may_return = self.0.me().is_some_and(|me| !me.standing.is_final());
-        may_return && self.0.replica.reports.is_provisional(&self.0.replica.documents, report)
+        self.0.replica.reports.is_provisional(&self.0.replica.documents, report)
     }
 
     /// What damage has cost it, until that is dismissed.

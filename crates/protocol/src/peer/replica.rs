@@ -106,9 +106,7 @@ impl Replica {
         }
         // Reports come before the row, since the markers that they are read from may go once that is sent.
         let Replica { documents, reports, cleanup, .. } = self;
-        if let Some(me) = documents.me().filter(|_| reports.are_owed()).and_then(|me| ledger.roster().get(me)) {
-            reports.report_survivors(env, documents, me);
-        }
+        reports.report_survivors(env, documents);
         reports.judge_stranded(env, documents);
         cleanup.advance_purge(env, documents, ledger);
         cleanup.acknowledger.take_row(documents, ledger)

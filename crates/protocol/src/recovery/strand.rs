@@ -56,9 +56,10 @@ pub(super) fn strand(
         provenance.moved.extend(moved.map(|(change, _)| change.span()));
         provenance.moved.merge(&reordered.intersection(&has_place));
         // The copy says where they stand now. They keep their first anchors, by which their outcome is judged.
+        let still_stranded: Version = waiting.iter().map(Change::span).collect();
         changes.extend(waiting);
         let restored = Restored { changes: back, copy: &copy, reordered: &reordered, issued_here: claims.may_issue() };
-        reports.report_restored(env, documents, doc, restored);
+        provenance.moved.merge(&reports.report_restored(env, documents, doc, restored).intersection(&still_stranded));
     }
     changes.extend(placed);
     let changes = in_causal_order(changes);

@@ -7,12 +7,12 @@
 //! story, until the fleet turns out to have them or they are issued again.
 
 use super::salvage::{Orphans, read_journal, readable_text};
-use crate::api::{Lost, Report};
+use crate::api::Lost;
 use crate::change::{Change, DocId, Index};
 use crate::documents::{Condition, DOCUMENT_SLOTS, Documents, StoredMetadata, journal, stranded};
 use crate::env::Env;
 use crate::recovery::{erase, strand_loose};
-use crate::reports::{Losses, REPORTS_SLOT, Receipt, Reports};
+use crate::reports::{Losses, REPORTS_SLOT, Receipt, ReportEntry, Reports};
 use crate::store::{Kind, StoreLoss};
 use std::collections::BTreeSet;
 
@@ -127,6 +127,6 @@ fn load_records(env: &mut Env, documents: &Documents, reports: &mut Reports, orp
             env.store.push(Kind::Receipts.slot(number), &receipt);
         }
     }
-    orphans.values::<Report>(Kind::Reports).iter().for_each(|(_, report)| env.store.push(REPORTS_SLOT, report));
+    orphans.values::<ReportEntry>(Kind::Reports).iter().for_each(|(_, entry)| env.store.push(REPORTS_SLOT, entry));
     reports.receipts.load(&mut env.store);
 }

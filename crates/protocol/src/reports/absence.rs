@@ -3,7 +3,7 @@
 use crate::change::{Change, Index};
 use crate::documents::Documents;
 use crate::identity::PeerId;
-use crate::ledger::{Epoch, EpochKind, Ledger};
+use crate::ledger::{Epoch, EpochKind, Ledger, Standing};
 use driftline_text::{OwnSide, Span};
 use std::collections::BTreeSet;
 
@@ -17,12 +17,17 @@ pub(super) struct Absence {
     pub(super) returned_from: Option<Epoch>,
     /// Those who have been out of the fleet at some time since its last removal.
     pub(super) absent: BTreeSet<PeerId>,
+    /// Its standing, if it is retired or revoked.
+    pub(super) for_good: Option<Standing>,
+    removals: Vec<Epoch>,
 }
 
 impl Absence {
     pub(super) fn read(&mut self, ledger: &Ledger, me: PeerId, admitted: Index) {
         let ours = ledger.history().iter().rev().filter(|epoch| epoch.peers.contains(&me));
         self.last_removal = ours.clone().find(|epoch| epoch.event == EpochKind::Removed).cloned();
+        self.removals = ours.clone().filter(|epoch| epoch.event == EpochKind::Removed).cloned().collect();
+        self.for_good = ledger.roster().get(me).map(|me| me.standing).filter(|it| it.is_final());
         let mut before_return = ours.clone().skip_while(|epoch| epoch.event != EpochKind::Returned);
         self.returned_from = before_return.find(|epoch| epoch.event == EpochKind::Removed).cloned();
         if let Some(removal) = &self.last_removal {
@@ -36,9 +41,10 @@ impl Absence {
         self.first_removal = since.filter(|epoch| epoch.event == EpochKind::Removed && admitted.0 > 0).last().cloned();
     }
 
-    /// Whether the fleet lacked this change when it last removed this peer.
-    pub(super) fn fleet_lacked(&self, ours: Span) -> bool {
-        self.last_removal.as_ref().is_some_and(|removal| !removal.held.covers(ours))
+    /// Whether the fleet lacked this change when it last removed this peer, or at an earlier removal that it predates.
+    pub(super) fn fleet_lacked(&self, ours: &Change) -> bool {
+        let earlier = self.removals.iter().filter(|removal| ours.basis < removal.index);
+        earlier.chain(&self.last_removal).any(|removal| !removal.held.covers(ours.span()))
     }
 
     /// The edits among `changes` whose deletes do not count against this peer's: its own, its crew's since `removal`, and

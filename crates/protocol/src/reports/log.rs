@@ -6,12 +6,22 @@ use crate::api::{Outcome, Report};
 use crate::change::{Change, DocId};
 use crate::documents::Documents;
 use crate::store::{Kind, Slot, Store};
-use driftline_text::{Document, Edit, Id, Version};
+use driftline_text::{Document, Edit, Id, Span, Version};
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 
 /// Where the reports are kept.
 pub const SLOT: Slot = Kind::Reports.slot(0);
+
+/// What that slot has a list of.
+#[derive(Serialize, Deserialize)]
+pub enum Entry {
+    /// What is known of one edit so far.
+    Report(Report),
+    /// The edits that were saved with these ids have had their last look. No later report of them counts.
+    Settled(Version),
+}
 
 /// How many reports there are.
 #[derive(Clone, Copy)]
@@ -28,13 +38,23 @@ pub struct ReportCount {
 pub(super) struct ReportLog {
     /// None if more have come since they were counted. Every status asks, and their texts can be megabytes.
     count: Option<ReportCount>,
+    /// All of [`Entry::Settled`], once they have been read.
+    settled: Version,
 }
 
 impl ReportLog {
-    /// One for each edit, oldest first. An edit that was issued again twice has the later outcome, unless that is `exact`.
+    /// One for each edit, oldest first. An edit has its newest outcome, unless that would take back a conflict.
     pub(super) fn read(&mut self, store: &mut Store, documents: &Documents, outcomes: &Outcomes) -> Vec<Report> {
         let (mut reports, mut places) = (Vec::<Report>::new(), FxHashMap::<Id, usize>::default());
-        for mut report in store.load_all::<Report>(SLOT) {
+        self.settled = Version::default();
+        for entry in store.load_all(SLOT) {
+            let mut report = match entry {
+                Entry::Report(report) => report,
+                Entry::Settled(ids) => {
+                    self.settled.merge(&documents.renames.all_original(ids));
+                    continue;
+                }
+            };
             // It may have been written while damage had put the ledger back to before a renaming.
             report.ids = documents.renames.original(report.ids);
             // A retired peer's shipmate may have delivered it since, when damage had taken the change itself from here.
@@ -47,8 +67,8 @@ impl ReportLog {
                 reports.push(report);
                 continue;
             };
-            // The markers that the earlier look saw may have gone.
-            if report.outcome == Outcome::Exact && earlier.outcome != Outcome::Refused {
+            if self.settled.covers(report.ids) || earlier.outcome.is_a_conflict() && report.outcome != Outcome::Refused
+            {
                 report.outcome = earlier.outcome;
             }
             if report.id.is_empty() {
@@ -67,6 +87,20 @@ impl ReportLog {
             self.read(store, documents, outcomes);
         }
         self.count.expect("reading counts them")
+    }
+
+    /// Whether the edit has had its last look. The reports must have been read since the start.
+    pub(super) fn is_settled(&self, documents: &Documents, ids: Span) -> bool {
+        self.settled.covers(documents.renames.original(ids))
+    }
+
+    /// Makes the reports of these edits final.
+    pub(super) fn settle(&mut self, store: &mut Store, documents: &Documents, ids: Version) {
+        if !ids.is_empty() {
+            let ids = documents.renames.all_original(ids);
+            self.settled.merge(&ids);
+            store.push(SLOT, &Entry::Settled(ids));
+        }
     }
 
     /// The positions that it reports are those in `copy`.
@@ -97,9 +131,9 @@ impl ReportLog {
             // Without a receipt, an empty change only created the document.
             let Some(id) = client_ids.remove(&ids).or(place.map(|_| String::new())) else { continue };
             // It has nothing to insert or delete, so that is its outcome by whichever way it came home.
-            let outcome = if place.is_none() && outcome == Outcome::Exact { Outcome::AlreadyGone } else { outcome };
+            let outcome = if place.is_none() && outcome != Outcome::Refused { Outcome::AlreadyGone } else { outcome };
             let (doc, position) = (documents.name(doc).to_string(), place.and_then(|id| copy.position_of(id)));
-            store.push(SLOT, &Report { id, ids, doc, outcome, text, position });
+            store.push(SLOT, &Entry::Report(Report { id, ids, doc, outcome, text, position }));
         }
     }
 }

@@ -7,7 +7,8 @@
 //! - a *loss* says what damage to the disk has cost.
 //!
 //! A report comes about in one of two ways. `stranded` makes it for a change that died, when [`recovery`](crate::recovery)
-//! lets go of that. `survivors` makes it for one that never died. Both find the outcome with `judge`.
+//! lets go of that. `survivors` makes it for one that never died. Both find the outcome with `judge`,
+//! and `survivors` takes the last look at either kind.
 
 mod absence;
 mod judge;
@@ -20,7 +21,7 @@ mod stranded;
 mod survivors;
 mod unreported;
 
-pub use log::SLOT as REPORTS_SLOT;
+pub use log::{Entry as ReportEntry, SLOT as REPORTS_SLOT};
 pub use losses::Losses;
 pub use receipts::Receipt;
 pub use state::Reports;

@@ -13,7 +13,7 @@ pub struct Outcomes {
     read: Index,
     /// All that anyone has claimed. No other edit can have changed its place, whatever a rescued copy suggests.
     claimed: Version,
-    /// By each carrier's last claim. One that claims again may never have acted on its first.
+    /// Of any author, by each carrier's last claim. One that claims again may never have acted on its first.
     moved: BTreeMap<PeerId, Version>,
     /// As this peer found for itself.
     moved_here: Version,
@@ -26,10 +26,10 @@ impl Outcomes {
         let is_ours = |span: &Span| Some(PeerId::author_of(span.start.stream)) == me;
         for (_, claim) in ledger.claims_after(self.read) {
             self.claimed.extend(claim.ids.spans().filter(is_ours));
-            if claim.ids.spans().any(|span| is_ours(&span)) {
+            if !claim.moved.is_empty() || self.moved.contains_key(&claim.by) {
                 let moved = self.moved.entry(claim.by).or_default();
                 *moved = moved.without(&claim.ids);
-                moved.extend(claim.moved.spans().filter(is_ours));
+                moved.merge(&claim.moved);
             }
             self.gone = self.gone.without(&claim.ids);
             self.gone.extend(claim.gone.spans().filter(is_ours));
@@ -38,14 +38,12 @@ impl Outcomes {
     }
 
     /// What this peer has found for itself. Once moved, a change stays moved.
-    pub fn note(&mut self, span: Span, outcome: text::Outcome) {
+    pub fn note(&mut self, span: Span, outcome: Outcome) {
         match outcome {
-            text::Outcome::Moved => self.moved_here.insert(span),
-            text::Outcome::AlreadyGone => self.gone.insert(span),
-            text::Outcome::Exact if self.gone.touches(span) => {
-                self.gone = self.gone.without(&Version::from_iter([span]))
-            }
-            text::Outcome::Exact => {}
+            Outcome::Moved => self.moved_here.insert(span),
+            Outcome::AlreadyGone => self.gone.insert(span),
+            Outcome::Exact if self.gone.touches(span) => self.gone = self.gone.without(&Version::from_iter([span])),
+            Outcome::Exact | Outcome::Refused | Outcome::Unchecked => {}
         }
     }
 
@@ -53,14 +51,26 @@ impl Outcomes {
         self.claimed.touches(span)
     }
 
+    pub(super) fn is_claimed_to_move(&self, span: Span) -> bool {
+        self.moved.values().any(|moved| moved.touches(span))
+    }
+
+    /// An `exact` from here is only a forecast, until the last look.
     pub(super) fn of(&self, span: Span) -> Outcome {
-        if self.moved.values().chain([&self.moved_here]).any(|moved| moved.touches(span)) {
+        if self.is_claimed_to_move(span) || self.moved_here.touches(span) {
             Outcome::Moved
         } else if self.gone.touches(span) {
             Outcome::AlreadyGone
         } else {
             Outcome::Exact
         }
+    }
+}
+
+impl Outcome {
+    /// Whether the edit ran into another. No later look takes that back, since the markers may have gone by then.
+    pub(super) fn is_a_conflict(self) -> bool {
+        matches!(self, Outcome::Moved | Outcome::AlreadyGone)
     }
 }
 

@@ -11,6 +11,7 @@ use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::identity::PeerId;
+use crate::ledger::Standing;
 use crate::store::Store;
 use driftline_text::Version;
 use rustc_hash::FxHashMap;
@@ -32,8 +33,8 @@ pub struct Reports {
 /// Work that need not be done again at every checkpoint. Doing it again after a start does no harm.
 #[derive(Default)]
 pub(super) struct DoneSinceStart {
-    /// The admission after which the stranded changes were judged.
-    pub(super) judged_after: Index,
+    /// The checkpoint that was held when the stranded changes were last judged.
+    pub(super) judged_at: Index,
     /// For a peer that can never return: its ids in a cut, and those outside, that it has reported.
     pub(super) delivered: Version,
     pub(super) refused: FxHashMap<DocId, Version>,
@@ -55,19 +56,31 @@ impl Reports {
 
     /// One report for each edit, oldest first.
     pub fn all(&mut self, store: &mut Store, documents: &Documents) -> Vec<Report> {
-        self.log.read(store, documents, &self.outcomes)
+        let mut reports = self.log.read(store, documents, &self.outcomes);
+        for report in reports.iter_mut().filter(|report| report.outcome == Outcome::Exact) {
+            // It has had no last look, and will have none: the peer cannot catch up, or damage has taken the change.
+            if !self.log.is_settled(documents, report.ids) && !self.is_provisional(documents, report) {
+                report.outcome = Outcome::Unchecked;
+            }
+        }
+        reports
     }
 
-    /// Whether this is an `exact` that may yet be corrected. Until a cut has the edit it can die again, since the peer
-    /// may have been removed once more without knowing. Or the peer has still to take another look, now or on its return.
+    /// Whether one of [`Reports::all`] may yet be corrected. Until a cut has the edit it can die again, since the peer may
+    /// have been removed once more without knowing. And unless it has run into another, it waits for its last look.
     pub fn is_provisional(&self, documents: &Documents, report: &Report) -> bool {
+        if report.outcome == Outcome::Refused {
+            // A retired peer can never know that no shipmate will still deliver its edit.
+            return self.absence.for_good == Some(Standing::Retired) && documents.is_ours(report.ids);
+        } else if self.absence.for_good.is_some() || self.log.is_settled(documents, report.ids) {
+            return false;
+        }
         let ids = documents.renames.current(report.ids);
         let awaits_a_look = || {
-            self.absence.first_removal.as_ref().is_some_and(|removal| !removal.held.covers(ids))
-                || self.unreported.docs().any(|doc| **documents.name(doc) == *report.doc)
+            let is_kept = documents.catalog.find(&report.doc).is_some_and(|doc| self.unreported.contains(doc));
+            is_kept || documents.stranded.touches(ids)
         };
-        report.outcome == Outcome::Exact
-            && (!documents.progress.newest().cut.covers(ids) || documents.stranded.touches(ids) || awaits_a_look())
+        !documents.progress.newest().cut.covers(ids) || !report.outcome.is_a_conflict() && awaits_a_look()
     }
 
     /// It reads them only if there are new ones.
@@ -77,7 +90,7 @@ impl Reports {
 
     /// Whether some live changes wait for their reports. The peer is `rejoining` meanwhile.
     pub fn are_owed(&self) -> bool {
-        self.unreported.docs().next().is_some()
+        self.unreported.awaits_a_first_look()
     }
 
     /// Whether this peer has ever been removed, and that one has been out of the fleet since.

@@ -1,15 +1,16 @@
 //! Reports for the changes that died. Each is made in the commit that takes its change off the stranded list.
 
-use super::judge::judge;
+use super::judge::{add_followers, judge};
 use super::outcomes::Outcomes;
 use super::state::Reports;
-use super::unreported::Batch;
+use super::unreported::{Batch, Look};
 use crate::api::Outcome;
 use crate::change::{Change, DocId};
-use crate::documents::{Documents, stranded};
+use crate::documents::Documents;
+use crate::documents::stranded::{self, Fidelity};
 use crate::env::Env;
 use crate::store::Store;
-use driftline_text::{self as text, Document, Edit, Span, Version};
+use driftline_text::{Document, Edit, Span, Version};
 
 /// Stranded changes that the fleet's copy holds again.
 pub struct Restored<'a> {
@@ -24,24 +25,37 @@ pub struct Restored<'a> {
 }
 
 impl Reports {
-    /// Notes what this peer's stranded changes have run into, once after each admission. Another peer may issue them,
-    /// and by the time that they are reported the markers may have gone.
+    /// Notes what this peer's stranded changes have run into: after each admission, and when a cut has one that another
+    /// peer has issued. They are reported only with the rest of their document's, by when the markers may have gone.
     pub fn judge_stranded(&mut self, env: &mut Env, documents: &mut Documents) {
-        let Some(removal) = &self.absence.returned_from else { return };
         let (held, admitted) = (documents.progress.held().index, documents.progress.admitted());
-        if held < admitted || std::mem::replace(&mut self.done.judged_after, admitted) == admitted {
+        let before = std::mem::replace(&mut self.done.judged_at, held);
+        if before == held {
             return;
         }
+        let removal = self.absence.returned_from.as_ref();
+        let has_just_returned = removal.filter(|_| before < admitted && admitted <= held);
         for doc in Vec::from_iter(documents.stranded.docs().filter(|&doc| documents.has_stranded_own(doc))) {
+            let mut conflicts = documents.stranded[doc].provenance.conflicts.clone();
+            let back = documents.stranded[doc].ids.intersection(&documents.level(doc).cut).without(&conflicts.checked);
+            if has_just_returned.is_none() && !back.spans().any(|ids| documents.is_ours(ids)) {
+                continue;
+            }
             let mut changes = stranded::changes(&mut env.store, doc);
-            let own_side = self.absence.own_side(documents, &changes, Some(removal));
-            changes.retain(|change| documents.is_ours(change.span()) && !removal.held.covers(change.span()));
+            let own_side = self.absence.own_side(documents, &changes, removal);
+            changes.retain(|change| {
+                let span = change.span();
+                let is_back =
+                    back.covers(span) && (self.outcomes.is_claimed(span) || self.absence.fleet_lacked(change));
+                documents.is_ours(span) && (is_back || has_just_returned.is_some_and(|it| !it.held.covers(span)))
+            });
             let is_due = !changes.is_empty() && documents.is_whole(doc);
             let Some(copy) = is_due.then(|| documents.fleet_copy(env, doc)).flatten() else { continue };
-            let mut conflicts = documents.stranded[doc].provenance.conflicts.clone();
             for (change, outcome) in changes.iter().zip(judge(documents, doc, &changes, &own_side, &copy)) {
-                conflicts.moved.extend((outcome == text::Outcome::Moved).then(|| change.span()));
-                conflicts.gone.extend((outcome == text::Outcome::AlreadyGone).then(|| change.span()));
+                let span = change.span();
+                conflicts.moved.extend((outcome == Outcome::Moved).then_some(span));
+                conflicts.gone.extend((outcome == Outcome::AlreadyGone).then_some(span));
+                conflicts.checked.extend((outcome != Outcome::Unchecked && back.covers(span)).then_some(span));
             }
             if conflicts != documents.stranded[doc].provenance.conflicts {
                 documents.stranded.save_conflicts(&mut env.store, doc, conflicts);
@@ -49,43 +63,62 @@ impl Reports {
         }
     }
 
-    /// Reports those of the changes that are this peer's own. The document's old copy must still be there.
-    pub fn report_restored(&mut self, env: &mut Env, documents: &Documents, doc: DocId, restored: Restored) {
-        let Restored { changes, copy, reordered, issued_here } = restored;
-        if !changes.iter().any(|change| documents.is_ours(change.span())) {
-            return;
+    /// Reports those of the changes that are this peer's own. The document's old copy must still be there. Returns the
+    /// stranded changes that have moved with them, or will.
+    pub fn report_restored(&mut self, env: &mut Env, documents: &Documents, doc: DocId, restored: Restored) -> Version {
+        let Restored { mut changes, copy, reordered, issued_here } = restored;
+        if changes.is_empty() || !documents.has_stranded_own(doc) {
+            return Version::default();
         }
+        let mut moved =
+            Version::from_iter(changes.iter().map(Change::span).filter(|&it| self.outcomes.is_claimed_to_move(it)));
+        changes.retain(|change| documents.is_ours(change.span()));
         // After damage, the fleet's own changes are stranded too.
         let stranded = stranded::changes(&mut env.store, doc);
+        add_followers(&mut moved, &stranded);
         let own_side = self.absence.own_side(documents, &stranded, self.absence.last_removal.as_ref());
         let provenance = &documents.stranded[doc].provenance;
         // A preview lacks the markers that say who deleted what.
         let (has_markers, has_caught_up) =
             (documents.is_whole(doc), documents.level(doc).index >= documents.progress.admitted());
-        let mut unsure = Vec::new();
+        let mut ordinary = Version::default();
         // A claim is only a forecast. Its carrier may have issued them days later, or on a copy that lacked a delete.
         for (change, outcome) in changes.iter().zip(judge(documents, doc, &changes, &own_side, copy)) {
             let span = change.span();
-            let found = provenance.conflicts.of(span);
-            let outcome = found.or(has_markers.then_some(outcome)).unwrap_or(text::Outcome::Exact);
-            // One that was withdrawn alive may have lived on elsewhere, just as it was.
-            let is_claimed = self.outcomes.is_claimed(span);
-            let is_unknown =
-                (is_claimed || found.is_some() || self.absence.fleet_lacked(span)) && !issued_here.touches(span);
+            let found = provenance.conflicts.of(span).map(Outcome::from);
+            let outcome = found.or(has_markers.then_some(outcome)).filter(|it| it.is_a_conflict());
+            let (is_claimed, is_issued_here) = (self.outcomes.is_claimed(span), issued_here.touches(span));
             env.counts.add("changed sides with other text", u64::from(is_claimed && reordered.touches(span)));
             if is_claimed && (reordered.touches(span) || provenance.moved.touches(span)) {
-                self.outcomes.note(span, text::Outcome::Moved);
-            } else if is_unknown && outcome != text::Outcome::Exact {
+                self.outcomes.note(span, Outcome::Moved);
+            } else if !(is_claimed || is_issued_here || found.is_some() || self.absence.fleet_lacked(change)) {
+                // It was withdrawn alive, or stranded by damage, and has lived on elsewhere just as it was.
+                ordinary.insert(span);
+            } else if let Some(outcome) = outcome.filter(|_| !is_issued_here) {
                 self.outcomes.note(span, outcome);
             }
-            if (!has_caught_up || is_unknown && !has_markers) && self.outcomes.of(span) == Outcome::Exact {
-                unsure.push(change.clone());
+            if (is_claimed || is_issued_here) && self.outcomes.of(span) == Outcome::Moved {
+                moved.insert(span);
             }
         }
-        if !has_caught_up || !has_markers {
-            self.unreported.keep(&mut env.store, documents, doc, Batch { changes: unsure, own_side });
+        // What this peer has found for itself says nothing of another's change, whose author may see it otherwise.
+        add_followers(&mut moved, stranded.iter().filter(|change| documents.is_ours(change.span())));
+        let moved = moved.without(&ordinary);
+        moved.spans().filter(|&span| documents.is_ours(span)).for_each(|span| self.outcomes.note(span, Outcome::Moved));
+
+        let mut settled =
+            Version::from_iter(changes.iter().map(Change::span)).intersection(&provenance.conflicts.checked);
+        if provenance.fidelity != Fidelity::Exact {
+            // Those that only damage has stranded were delivered like any edit, perhaps long ago.
+            settled.merge(&ordinary.intersection(&documents.progress.newest().cut));
         }
+        let is_unsure = |span| self.outcomes.of(span) == Outcome::Exact && !settled.covers(span);
+        let unsure = Vec::from_iter(changes.iter().filter(|change| is_unsure(change.span())).cloned());
+        let look = if has_caught_up && has_markers { Look::Last } else { Look::First };
+        self.unreported.keep(&mut env.store, documents, doc, Batch { changes: unsure, own_side }, look);
         self.report_own(&mut env.store, documents, doc, changes, copy, Outcomes::of);
+        self.log.settle(&mut env.store, documents, settled);
+        moved
     }
 
     /// For a revoked author's dead changes, which leave this peer's old copy for good. It may be their only holder.
@@ -101,11 +134,18 @@ impl Reports {
 
     /// For a peer that can never return. What `cut` holds was carried by others, and the rest is its user's to take back.
     pub fn report_refused(&mut self, env: &mut Env, documents: &Documents, doc: DocId, cut: &Version) {
-        let refused = documents.stranded[doc].ids.without(cut);
+        let (ids, conflicts) = (&documents.stranded[doc].ids, &documents.stranded[doc].provenance.conflicts);
+        let refused = ids.without(cut);
         if self.done.refused.get(&doc) != Some(&refused) {
             let (changes, copy) = (stranded::changes(&mut env.store, doc), stranded::old_copy(&mut env.store, doc));
-            let outcome = |known: &Outcomes, span| if cut.covers(span) { known.of(span) } else { Outcome::Refused };
+            let outcome = |known: &Outcomes, span| match known.of(span) {
+                _ if !cut.covers(span) => Outcome::Refused,
+                Outcome::Exact => conflicts.of(span).map_or(Outcome::Unchecked, Outcome::from),
+                conflict => conflict,
+            };
             self.report_own(&mut env.store, documents, doc, changes, &copy, outcome);
+            let delivered = ids.intersection(cut).spans().filter(|&span| documents.is_ours(span)).collect();
+            self.log.settle(&mut env.store, documents, delivered);
             env.counts.bump("refused");
             self.done.refused.insert(doc, refused);
         }

@@ -2,29 +2,31 @@
 //!
 //! That is the usual return, since some other member is nearly always silent, and so cleanup has not passed the removed
 //! peer. Nobody issues such changes again, so no claim says what became of them. The peer keeps them until it holds a
-//! checkpoint from after its admission, and then looks at their anchors and targets in the fleet's copy. It takes the
-//! same look at changes that it issued again before it had caught up that far, or that came back to a preview.
+//! checkpoint from after its admission, and then looks at their anchors and targets in the fleet's copy.
 //!
-//! So every change is looked at before the peer acknowledges that checkpoint. Until then cleanup waits for it, and the
-//! markers say who deleted what.
+//! That copy may lack the fleet's newest deletes. So every change, issued again or not, has a *last look* once its
+//! document holds a cut that has it. It can no longer die then, and every delete that a cut had before it has come. Only
+//! that look makes an `exact` final. It comes before the peer acknowledges that checkpoint, so cleanup waits for it, and
+//! the markers say who deleted what. If cleanup has not waited, because the peer was removed, the change may be `unchecked`.
 
 use super::judge::judge;
 use super::state::Reports;
-use super::unreported::Batch;
-use crate::api;
+use super::unreported::{Batch, Look};
+use crate::api::Outcome;
 use crate::change::DocId;
 use crate::documents::{Documents, Metadata, journal, stranded};
 use crate::env::Env;
 use crate::ledger::{Ledger, Member};
 use crate::store::{Kind, Store};
-use driftline_text::{Outcome, Span, Version};
+use driftline_text::{Span, Version};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
 impl Reports {
     /// Follows a reading of the ledger, once the dead are withdrawn and before the admission is recorded.
     pub fn read_return(&mut self, env: &mut Env, documents: &mut Documents, ledger: &Ledger, me: &Member) {
         // What is due from its last return must not wait for another, by when the markers may have gone.
-        self.report_survivors(env, documents, me);
+        self.report_survivors(env, documents);
         self.judge_stranded(env, documents);
         let admitted = documents.progress.admitted();
         self.absence.read(ledger, me.id, admitted);
@@ -59,45 +61,60 @@ impl Reports {
         doc: DocId,
         wanted: impl Fn(Span) -> bool,
     ) {
-        let Some(removal) = &self.absence.first_removal else { return };
+        let removal = self.absence.first_removal.as_ref();
+        if removal.is_none() && !self.unreported.contains(doc) {
+            return;
+        }
         let (mut changes, stranded) = (journal::changes(store, doc), stranded::changes(store, doc));
-        let own_side = self.absence.own_side(documents, changes.iter().chain(&stranded), Some(removal));
-        changes.retain(|change| wanted(change.span()) && !removal.held.covers(change.span()));
-        self.unreported.keep(store, documents, doc, Batch { changes, own_side });
+        let own_side = self.absence.own_side(documents, changes.iter().chain(&stranded), removal);
+        changes.retain(|change| wanted(change.span()) && removal.is_some_and(|it| !it.held.covers(change.span())));
+        self.unreported.keep(store, documents, doc, Batch { changes, own_side }, Look::First);
     }
 
-    /// Reports on the documents that have caught up, even if the peer has been removed again. One that can never return
-    /// goes by what it has.
-    pub fn report_survivors(&mut self, env: &mut Env, documents: &mut Documents, me: &Member) {
-        let admitted = documents.progress.admitted();
-        let has_caught_up = |doc| documents.is_whole(doc) && documents.level(doc).index >= admitted;
-        let due = Vec::from_iter(self.unreported.docs().filter(|&doc| has_caught_up(doc) || me.standing.is_final()));
+    /// Takes the looks that are due, even if the peer has been removed again. One that can never return goes by what it has.
+    pub fn report_survivors(&mut self, env: &mut Env, documents: &mut Documents) {
+        let is_last_chance = self.absence.for_good.is_some();
+        let due = if is_last_chance { Vec::from_iter(self.unreported.docs()) } else { self.unreported.due(documents) };
         if due.is_empty() {
             return;
         }
-        let reports = self.all(&mut env.store, documents);
-        let reported = Version::from(Vec::from_iter(reports.into_iter().map(|report| report.ids)));
+        let reports = self.log.read(&mut env.store, documents, &self.outcomes).into_iter();
+        let told = FxHashMap::from_iter(reports.map(|it| (documents.renames.current(it.ids).start, it.outcome)));
         for doc in due {
             let copy = documents.is_whole(doc).then(|| documents.fleet_copy(env, doc)).flatten();
-            if copy.is_none() && !me.standing.is_final() {
+            if copy.is_none() && !is_last_chance {
                 continue;
             }
             let Batch { mut changes, own_side } = self.unreported.read(&mut env.store, doc);
             // Those that have died since are reported as stranded changes are.
-            changes.retain(|change| documents.holds(doc, change.span()));
+            changes.retain(|it| documents.holds(doc, it.span()) && !self.log.is_settled(documents, it.span()));
             let (outcomes, copy) = match copy {
                 Some(copy) => (judge(documents, doc, &changes, &own_side, &copy), copy),
                 // Nobody will mend its damage or bring its preview's markers, so nothing says who deleted what.
-                None => (vec![Outcome::Exact; changes.len()], documents.visible_copy(env, doc).unwrap_or_default()),
+                None => (vec![Outcome::Unchecked; changes.len()], documents.visible_copy(env, doc).unwrap_or_default()),
             };
-            let mut judged = Vec::from_iter(changes.into_iter().zip(outcomes.into_iter().map(Into::into)));
-            // A second look can only add to what is known, since the markers that the first one saw may have gone.
-            let is_known = |span| reported.touches(span) || self.outcomes.is_claimed(span);
-            judged.retain(|(change, outcome)| *outcome != api::Outcome::Exact || !is_known(change.span()));
-            env.counts.add("returned unharmed", judged.len() as u64);
-            self.log.write(&mut env.store, documents, &self.receipts, doc, judged, &copy);
+            let (mut news, mut settled, mut waiting) = (Vec::new(), Version::default(), Vec::new());
+            for (change, found) in changes.into_iter().zip(outcomes) {
+                let (span, told) = (change.span(), told.get(&change.span().start).copied());
+                let is_cut = documents.level(doc).cut.covers(span);
+                let outcome = match told.unwrap_or_else(|| self.outcomes.of(span)) {
+                    known if known.is_a_conflict() => known,
+                    _ if found == Outcome::Exact && is_last_chance && !is_cut => Outcome::Unchecked,
+                    _ => found,
+                };
+                if is_cut || is_last_chance {
+                    settled.insert(span);
+                } else if !outcome.is_a_conflict() {
+                    waiting.push(change.clone());
+                }
+                env.counts.add("returned unharmed", u64::from(told.is_none()));
+                news.extend((told != Some(outcome)).then_some((change, outcome)));
+            }
+            self.log.write(&mut env.store, documents, &self.receipts, doc, news, &copy);
+            self.log.settle(&mut env.store, documents, settled);
             env.store.delete(Kind::Unreported.slot(doc.0));
             self.unreported.forget(doc);
+            self.unreported.keep(&mut env.store, documents, doc, Batch { changes: waiting, own_side }, Look::Last);
         }
     }
 }

@@ -118,10 +118,6 @@ impl History {
         self.reissues.contains_key(&original.ids.start)
     }
 
-    pub fn was_reissued_by(&self, original: &Original, read: Index) -> bool {
-        self.reissues.get(&original.ids.start).is_some_and(|versions| versions.range(..=read).next().is_some())
-    }
-
     /// The version that counts for a peer that has read the ledger this far.
     pub fn version<'a>(&'a self, original: &'a Original, read: Index) -> &'a [Edit] {
         let newest = self.reissues.get(&original.ids.start).and_then(|versions| versions.range(..=read).next_back());

@@ -9,6 +9,7 @@ use super::write_off::WriteOff;
 use super::{Audit, FleetRecord, seconds, show};
 use driftline_protocol::api::{Observation, Rejection};
 use driftline_protocol::change::{Change, Index};
+use driftline_protocol::ledger::Checkpoint;
 use driftline_protocol::time::Time;
 use driftline_text::{Edit, Id, Span, Version};
 use rustc_hash::FxHashMap;
@@ -99,6 +100,8 @@ pub struct Record {
     pub(super) assurances: Vec<Assurance>,
     /// Those of its present disk.
     pub(super) returns: Vec<Return>,
+    /// The newest cut that was called stable before it had acknowledged that.
+    pub(super) passed_by: Arc<Version>,
     /// The edits that it is known to have shown and then withdrawn, on its present disk.
     pub withdrawn: Version,
     pub(super) damage: Damage,
@@ -142,6 +145,7 @@ impl Record {
             arrivals: Arrivals::default(),
             assurances: Vec::new(),
             returns: Vec::new(),
+            passed_by: Arc::default(),
             withdrawn: Version::default(),
             damage: Damage::default(),
             ever_spoilt: Version::default(),
@@ -419,21 +423,18 @@ impl Record {
     pub fn readmitted(&mut self, at: Index, cut: &Version, elsewhere: &Version) {
         let cut = &*self.renames.first_ids(cut);
         self.lacked.merge(&self.saved.without(elsewhere));
-        // If it was removed again before it had caught up, the markers that say who deleted what may have gone.
-        let acknowledged = self.newest_acknowledged();
-        self.returns.iter_mut().filter(|back| back.at > acknowledged).for_each(|back| back.cut = Version::default());
         let edits = self.returns.iter().fold(self.remembered.without(cut), |edits, back| edits.without(&back.edits));
         self.returns.push(Return { at, edits, cut: cut.clone(), held: self.had_aboard() });
     }
 
     /// It has read the ledger this far. Until that shows its return, its shipmates may still show it the fleet's edits.
-    pub fn has_read(&mut self, now: Time, read: Index, stable: Index) {
-        // Cleanup has passed such a return without it, so it was removed again before it had caught up. It may have read
-        // of that and caught up in one poll.
+    pub fn has_read(&mut self, now: Time, read: Index, stable: &Checkpoint) {
+        // It may have read of that and caught up in one poll.
         let earlier = self.acknowledged.iter().rfind(|&&(at, _)| at < now);
-        let acknowledged = earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint);
-        let passed = self.returns.iter_mut().filter(|back| back.at > acknowledged && back.at <= stable);
-        passed.for_each(|back| back.cut = Version::default());
+        // What a lost disk acknowledged holds nothing back for the one that replaced it.
+        if stable.index > earlier.map_or(Index(0), |&(_, checkpoint)| checkpoint) || self.lost_a_disk {
+            self.passed_by = stable.cut.clone();
+        }
         // What came in the poll in which it read of its return may have come first.
         let read = std::mem::replace(&mut self.read, read).min(read);
         if self.returns.last().is_some_and(|back| back.at > read) {

@@ -6,7 +6,8 @@ use super::{Evidence, edit_id, show};
 use driftline_protocol::api::{Outcome, Report, State};
 use driftline_protocol::change::Index;
 use driftline_text::{Edit, Id, Span, Version};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A peer's admission after a removal.
 #[derive(Clone)]
@@ -25,18 +26,23 @@ struct Case<'a> {
     evidence: &'a Evidence<'a>,
     history: &'a History,
     fates: &'a Fates,
+    /// Oldest first.
+    cuts: &'a [(Index, Arc<Version>)],
 }
 
 pub fn check(doc: &str, evidence: &Evidence, history: &History, fates: &Fates) -> Result<(), String> {
-    let (case, mut reported) = (Case { evidence, history, fates }, BTreeSet::<(usize, Id)>::new());
+    let cuts = &Vec::from_iter(evidence.fleet_record.agreed().cuts.clone());
+    let (case, mut reported) = (Case { evidence, history, fates, cuts }, BTreeSet::<(usize, Id)>::new());
     for (peer, look) in evidence.looks() {
         let mut reports = look.reports.iter().filter(|report| report.doc == doc).peekable();
-        let deletions = reports.peek().map(|_| case.deletions(peer)).unwrap_or_default();
+        let mut deletions = reports.peek().map(|_| case.deletions(peer)).unwrap_or_default();
         for report in reports {
             let fault = match history.find(report.ids.start) {
                 _ if !reported.insert((peer, report.ids.start)) => Some("twice"),
                 Some(original) if report.text != inserted(original) => Some("with the wrong text"),
-                Some(original) if original.author == Some(peer) => case.fault_of(report, original, peer, &deletions),
+                Some(original) if original.author == Some(peer) => {
+                    case.fault_of(report, original, peer, &mut deletions)
+                }
                 Some(original) if report.outcome == Outcome::Refused && case.is_dropped(original) => None,
                 _ => Some("though it made no such edit"),
             };
@@ -59,28 +65,58 @@ struct Deletions {
     by_others: Version,
     /// For each of its returns, by edits that the fleet had then leaving out its shipmates'.
     unseen: Vec<Version>,
+    /// The same for some cuts, by their checkpoints.
+    in_cut: BTreeMap<Index, Version>,
+    /// By anyone's edits, itself included, whose markers cleanup could take without waiting for it.
+    passed_by: Version,
 }
 
 impl Case<'_> {
     fn deletions(&self, peer: usize) -> Deletions {
         // An old disk does not know its own later edits.
         let forgets = self.evidence.records[peer].lost_a_disk || self.evidence.records[peer].damage.is_any;
-        let others = || self.history.originals.iter().filter(|original| original.author != Some(peer));
         let strangers = self.history.originals.iter().filter(|original| forgets || original.author != Some(peer));
-        let unseen = |back: &Return| {
-            let may_be_aboard = |original: &Original| {
-                let was_removed = original.author.is_some_and(|author| self.fates.was_removed[author]);
-                back.held.covers(original.ids) && (was_removed || self.history.was_reissued(original))
-            };
-            let unseen = others().filter(|original| back.cut.covers(original.ids) && !may_be_aboard(original));
-            let unseen = unseen.filter(|original| !self.fates.void.covers(original.ids));
-            // A cut has only the last version, which may be newer than the admission and lack targets that had not come.
-            unseen.flat_map(|original| targets(self.history.version(original, Index(u64::MAX)))).collect()
-        };
+        let record = &self.evidence.records[peer];
+        let stable = record.renames.first_ids(&record.passed_by);
+        let purged = self.history.originals.iter().filter(|original| stable.covers(original.ids));
         Deletions {
             by_others: Vec::from_iter(strangers.flat_map(|original| targets(&original.entry.edits))).into(),
-            unseen: self.evidence.records[peer].returns.iter().map(unseen).collect(),
+            unseen: record
+                .returns
+                .iter()
+                .map(|back| self.unseen(peer, &back.cut, |ids| back.held.covers(ids)))
+                .collect(),
+            in_cut: BTreeMap::new(),
+            passed_by: Vec::from_iter(purged.flat_map(|original| targets(&original.entry.edits))).into(),
         }
+    }
+
+    /// What others' edits in `cut` deleted, leaving out its shipmates'.
+    fn unseen(&self, peer: usize, cut: &Version, was_held: impl Fn(Span) -> bool) -> Version {
+        let may_be_aboard = |original: &Original| {
+            let was_removed = original.author.is_some_and(|author| self.fates.was_removed[author]);
+            was_held(original.ids) && (was_removed || self.history.was_reissued(original))
+        };
+        let others = self.history.originals.iter().filter(|original| original.author != Some(peer));
+        let unseen = others.filter(|original| cut.covers(original.ids) && !may_be_aboard(original));
+        let unseen = unseen.filter(|original| !self.fates.void.covers(original.ids));
+        // A cut has only the last version, which may be newer than the admission and lack targets that had not come.
+        Vec::from_iter(unseen.flat_map(|original| targets(self.history.version(original, Index(u64::MAX))))).into()
+    }
+
+    /// What the fleet had deleted before the edit came, whoever brought it: at its author's return, and in the last cut
+    /// that lacks it.
+    fn deleted_before<'d>(&self, original: &Original, peer: usize, deleted: &'d mut Deletions) -> Vec<&'d Version> {
+        let record = &self.evidence.records[peer];
+        let first_return = record.returns.iter().position(|back| back.edits.covers(original.ids));
+        let lacking = self.cuts.partition_point(|(_, cut)| !cut.covers(original.ids));
+        // Damage has edits reported that were delivered like any other, and renames some.
+        let is_known = lacking < self.cuts.len() && !record.damage.is_any;
+        let in_cut = self.cuts[..lacking]
+            .last()
+            .filter(|_| is_known)
+            .map(|(index, cut)| &*deleted.in_cut.entry(*index).or_insert_with(|| self.unseen(peer, cut, |_| true)));
+        first_return.map(|at| &deleted.unseen[at]).into_iter().chain(in_cut).collect()
     }
 
     fn is_dropped(&self, original: &Original) -> bool {
@@ -109,7 +145,13 @@ impl Case<'_> {
         members.map(|(peer, _)| peer).filter(move |&peer| evidence.records[peer].withdrawn.covers(ids)).chain(author)
     }
 
-    fn fault_of(&self, report: &Report, original: &Original, peer: usize, deleted: &Deletions) -> Option<&'static str> {
+    fn fault_of(
+        &self,
+        report: &Report,
+        original: &Original,
+        peer: usize,
+        deleted: &mut Deletions,
+    ) -> Option<&'static str> {
         let (record, edits) = (&self.evidence.records[peer], &original.entry.edits[..]);
         let is_named = match original.entry.origin {
             Origin::Saved { number } => {
@@ -118,10 +160,10 @@ impl Case<'_> {
             _ => true,
         };
         let is_member = self.evidence.looks[peer].as_ref().is_some_and(|look| look.island.is_some());
-        // A peer that can never return cannot catch up, and so cannot know what the fleet did around its edits.
-        let first_return = record.returns.iter().position(|back| is_member && back.edits.covers(original.ids));
-        let first_return = first_return.filter(|&at| !self.history.was_reissued_by(original, record.returns[at].at));
-        let unseen = first_return.map(|at| &deleted.unseen[at]);
+        let is_late =
+            lost_an_anchor(edits, &deleted.passed_by) || targets(edits).any(|it| deleted.passed_by.touches(it));
+        let (has_rival, has_rivals) = (lost_an_anchor(edits, &deleted.by_others), is_moot(edits, &deleted.by_others));
+        let unseen = self.deleted_before(original, peer, deleted);
         let is_as_made = !self.history.was_reissued(original);
         let is_gone = self.fates.destroyed.covers(original.ids) || !self.fates.held.covers(original.ids);
         match report.outcome {
@@ -130,17 +172,20 @@ impl Case<'_> {
             // It was true when it was made. If some member's disk had the edit after all, it fails as a lost one.
             _ if is_gone && record.ever_spoilt.covers(original.ids) => None,
             _ if is_member && !self.fates.held.covers(original.ids) => Some("though no member holds it"),
-            Outcome::Moved if is_as_made && !lost_an_anchor(edits, &deleted.by_others) => {
+            Outcome::Moved if is_as_made && !has_rival => {
                 Some("though it was never issued again, and nobody else deleted its anchor")
             }
-            Outcome::AlreadyGone if is_as_made && !is_moot(edits, &deleted.by_others) => {
+            Outcome::AlreadyGone if is_as_made && !has_rivals => {
                 Some("though it was never issued again, and nobody else deleted all that")
             }
-            Outcome::Exact if unseen.is_some_and(|unseen| lost_an_anchor(edits, unseen)) => {
+            Outcome::Exact if unseen.iter().any(|unseen| lost_an_anchor(edits, unseen)) => {
                 Some("though the fleet had deleted its anchor")
             }
-            Outcome::Exact if unseen.is_some_and(|unseen| is_moot(edits, unseen)) => {
+            Outcome::Exact if unseen.iter().any(|unseen| is_moot(edits, unseen)) => {
                 Some("though the fleet had deleted all that already")
+            }
+            Outcome::Unchecked if is_member && !is_late && !record.damage.is_any => {
+                Some("though cleanup waited for it to look at the markers")
             }
             _ => None,
         }

@@ -205,8 +205,8 @@ impl Fleet {
         if !std::mem::replace(&mut client.has_seen_a_poll, true) || !outputs.is_empty() {
             host.entrust_all();
         }
-        let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().index)));
-        read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(self.now, read, stable));
+        let read = host.inspect(|inspector| inspector.ledger().map(|it| (it.index(), it.stable().clone())));
+        read.flatten().into_iter().for_each(|(read, stable)| host.record.has_read(self.now, read, &stable));
         if let Some((checkpoint, cut)) = acknowledged {
             let unseen = |inspector: &mut Inspector| {
                 let mut all = self.changes.iter().flat_map(|(doc, changes)| changes.iter().map(move |&ids| (doc, ids)));

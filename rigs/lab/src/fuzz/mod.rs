@@ -4,12 +4,14 @@ mod moves;
 mod places;
 mod removal_races;
 mod storm;
+mod voyages;
 mod writing;
 
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::panic::UnwindSafe;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 const FAILURES_SHOWN: usize = 40;
@@ -38,7 +40,16 @@ impl Tally {
 
 /// Runs one seed on this thread, printing all that happens if `trace` is set. A panic is a failure like any other.
 pub fn run_seed(seed: u64, trace: bool) -> Tally {
-    let (failures, counts) = std::panic::catch_unwind(|| storm::run(seed, trace)).unwrap_or_else(|panic| {
+    tally_of(seed, || storm::run(seed, trace))
+}
+
+/// Like [`run_seed`], for crews that come and go.
+pub fn run_voyages(seed: u64, trace: bool) -> Tally {
+    tally_of(seed, || voyages::run(seed, trace))
+}
+
+fn tally_of(seed: u64, run: impl FnOnce() -> (Vec<String>, BTreeMap<&'static str, u64>) + UnwindSafe) -> Tally {
+    let (failures, counts) = std::panic::catch_unwind(run).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         (vec![format!("panic: {}", message.unwrap_or("with no message"))], BTreeMap::new())
     });
@@ -50,7 +61,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Tally {
 }
 
 /// Runs the seeds on all of rayon's threads, and counts them in `done`.
-pub fn run(seeds: Range<u64>, done: &AtomicU64) -> Tally {
+pub fn run(seeds: Range<u64>, run_seed: fn(u64, bool) -> Tally, done: &AtomicU64) -> Tally {
     let run_one = |seed| {
         let tally = run_seed(seed, false);
         done.fetch_add(1, Ordering::Relaxed);
@@ -73,7 +84,7 @@ impl fmt::Display for Tally {
             None => write!(f, "\nPASSED: all {} seeds", self.seeds),
             Some(first) => {
                 write!(f, "\n\nFAILED: {} of {} seeds. ", self.failures.len(), self.seeds)?;
-                write!(f, "To see one happen: driftline-lab fuzz --first {first} --seeds 1 --trace")
+                write!(f, "To see one happen: the same command with --first {first} --seeds 1 --trace")
             }
         }
     }

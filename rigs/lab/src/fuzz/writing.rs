@@ -75,6 +75,15 @@ impl Writers {
         is_saved
     }
 
+    /// One patch to the text of an earlier reading.
+    pub fn edit_from(&mut self, fleet: &mut Fleet, peer: usize, base: &Reading, patch: Splice) -> bool {
+        let fresh = Vec::from_iter(patch.inserted.chars());
+        self.places.deletes(&base.text, std::slice::from_ref(&patch));
+        let is_saved = fleet.edit_from(peer, base, patch);
+        self.note_typed(fleet, peer, base, &fresh, is_saved);
+        is_saved
+    }
+
     fn note_typed(&mut self, fleet: &Fleet, peer: usize, now: &Reading, fresh: &[char], is_saved: bool) {
         self.places.typed(peer, fresh.iter().copied());
         if let Some(text) = fleet.after_own_edit(peer).filter(|_| is_saved) {

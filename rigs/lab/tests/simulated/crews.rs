@@ -51,7 +51,7 @@ fn a_removed_crew_goes_on_syncing_though_cleanup_has_passed_it() {
         assert_eq!(fleet.text(base), "Day 1. Ice. Fire in the hold.");
         assert_eq!(
             outcomes(&mut fleet, crew[1]),
-            [(" Ice.".into(), Outcome::Moved), (" in the".into(), Outcome::Exact)]
+            [(" Ice.".into(), Outcome::Moved), (" in the".into(), Outcome::Moved)]
         );
         fleet.assert_promises_kept();
     }

@@ -386,7 +386,7 @@ fn a_retired_peer_that_has_forgotten_a_renaming_reports_each_edit_once_and_by_it
         fleet.run_for(Duration::from_secs(seconds));
         fleet.damage(SHIP, Harm::FlipBit, &[Region::Log]);
         come_home(&mut fleet, SHIP);
-        assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Refused, Outcome::Exact]);
+        assert_eq!(outcomes(&mut fleet, SHIP), [Outcome::Refused, Outcome::Unchecked]);
         end(fleet, "Ship's log\nDay 1.\n");
     }
 }

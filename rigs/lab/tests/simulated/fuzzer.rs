@@ -7,7 +7,7 @@ const SEEDS: u64 = 600;
 
 #[test]
 fn the_first_seeds_pass() {
-    let tally = fuzz::run(0..SEEDS, &AtomicU64::new(0));
+    let tally = fuzz::run(0..SEEDS, fuzz::run_seed, &AtomicU64::new(0));
     assert!(tally.failures.is_empty(), "{tally}");
 }
 

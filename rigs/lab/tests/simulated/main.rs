@@ -8,6 +8,7 @@ mod crews;
 mod damage;
 mod dates;
 mod elections;
+mod evidence;
 mod figures;
 mod fuzzer;
 mod giving_up;

@@ -281,7 +281,10 @@ fn a_damaged_ship_that_can_never_return_reports_the_edits_that_its_mate_brought_
     come_home(&mut fleet, SHIP);
     assert_eq!(fleet.text(SHORE[0]), "Day 1.Day 2.Day 3.");
     let reports = fleet.reports(SHIP);
-    assert!(reports.iter().any(|report| report.text == "Day 2." && report.outcome == Outcome::Exact), "{reports:?}");
+    assert!(
+        reports.iter().any(|report| report.text == "Day 2." && report.outcome == Outcome::Unchecked),
+        "{reports:?}"
+    );
 }
 
 #[test]

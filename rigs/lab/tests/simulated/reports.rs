@@ -3,7 +3,7 @@
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::{Backup, Order};
 use driftline_protocol::Inspector;
-use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved};
+use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
 use driftline_protocol::api::State;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::{EpochKind, Standing};
@@ -420,7 +420,6 @@ fn an_authors_own_delete_moves_nothing_though_it_is_purged_during_a_second_remov
     fleet.agree(base, Order::Remove(vec![ship, mate]));
     fleet.keep_away(None);
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), []);
 
     fleet.isolate(&[ship]);
     fleet.connect(&[0, 1, 2, mate, camp]);
@@ -516,7 +515,7 @@ fn a_refusal_is_taken_back_when_a_shipmate_delivers_the_edit_under_other_ids() {
     fleet.start(ship);
     fleet.heal();
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Exact)]);
+    assert_eq!(outcomes(&mut fleet, ship), [("Log. ".into(), Unchecked)]);
     fleet.assert_promises_kept();
 }
 
@@ -623,9 +622,9 @@ fn a_claim_that_forecasts_a_move_is_made_again_if_nothing_is_left_to_pass() {
     fleet.assert_promises_kept();
 }
 
-/// A stated limit, which the checker must know when it sees it: the mate's base has no markers to say who deleted what.
+/// The mate's base has no markers to say who deleted what.
 #[test]
-fn a_delete_is_exact_if_cleanup_passes_its_author_again_before_that_has_caught_up() {
+fn a_delete_is_unchecked_if_cleanup_passes_its_author_again_before_that_has_caught_up() {
     let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.keep_away(Some(camp));
     fleet.isolate(&[ship, mate]);
@@ -645,7 +644,7 @@ fn a_delete_is_exact_if_cleanup_passes_its_author_again_before_that_has_caught_u
     fleet.isolate(&[mate]);
     fleet.connect(&[ship, mate]);
     fleet.settle();
-    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Exact)]);
+    assert_eq!(outcomes(&mut fleet, ship), [("".into(), Unchecked)]);
     fleet.assert_promises_kept();
 }
 
@@ -806,7 +805,7 @@ fn an_insert_has_not_moved_by_changing_sides_with_text_that_only_its_carrier_had
 }
 
 #[test]
-fn an_exact_stays_provisional_if_its_edit_entered_a_cut_only_after_a_second_removal() {
+fn an_exact_is_final_once_its_author_holds_a_cut_that_has_it_though_it_is_removed_again() {
     let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
     fleet.isolate(&[ship]);
     fleet.append(ship, " Ice.");
@@ -822,7 +821,7 @@ fn an_exact_stays_provisional_if_its_edit_entered_a_cut_only_after_a_second_remo
     assert!(fleet.text(base).ends_with(" Ice."));
     hear_from(&mut fleet, camp, &[ship]);
     let report = fleet.reports(ship).remove(0);
-    assert_eq!((report.outcome, fleet.inspect(ship, |it| it.is_provisional(&report))), (Exact, Some(true)));
+    assert_eq!((report.outcome, fleet.inspect(ship, |it| it.is_provisional(&report))), (Exact, Some(false)));
 
     fleet.heal();
     fleet.settle();

@@ -140,7 +140,7 @@ fn a_retired_laptop_takes_back_a_refusal_when_its_shipmate_delivers_the_edit() {
         }
         fleet.heal();
         fleet.settle();
-        assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Exact)]);
+        assert_eq!(outcomes(&mut fleet, ship), [(" Day 2.".into(), Outcome::Unchecked)]);
         fleet.assert_promises_kept();
     }
 }
@@ -257,6 +257,6 @@ fn a_peer_that_is_retired_with_only_a_preview_blames_nobody_for_the_markers_that
     fleet.heal();
     fleet.start(ship);
     fleet.settle();
-    assert_eq!(Vec::from_iter(fleet.reports(ship).iter().map(|report| report.outcome)), [Outcome::Exact]);
+    assert_eq!(Vec::from_iter(fleet.reports(ship).iter().map(|report| report.outcome)), [Outcome::Unchecked]);
     fleet.assert_promises_kept();
 }

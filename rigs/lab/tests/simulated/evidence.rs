@@ -1,0 +1,154 @@
+//! An `exact` needs evidence, and a final report stays as it is.
+
+use crate::reports::{call_ashore, fleet_with_a_vessel, hear_from, outcomes, remove_and_outrun, run_until_caught_up};
+use driftline_lab::fleet::Fleet;
+use driftline_lab::host::Order;
+use driftline_protocol::api::Outcome::{self, AlreadyGone, Exact, Moved, Unchecked};
+use std::time::Duration;
+
+/// Each outcome, and whether it is provisional.
+fn told(fleet: &mut Fleet, peer: usize) -> Vec<(Outcome, bool)> {
+    let all = fleet.reports(peer);
+    fleet.inspect(peer, |it| Vec::from_iter(all.iter().map(|one| (one.outcome, it.is_provisional(one))))).unwrap()
+}
+
+/// The ship corrects a line that the shore deletes, and makes one edit elsewhere. Its mate hands them in, while the camp
+/// holds up cleanup.
+fn handed_in_by_a_mate() -> (Fleet, [usize; 3]) {
+    let (mut fleet, [base, ship, mate, camp]) = fleet_with_a_vessel("Tank 2: OPEN. Tank 3: OPEN. Fog.");
+    fleet.keep_away(Some(camp));
+    fleet.isolate(&[ship, mate]);
+    fleet.insert_after(ship, "Tank 3: ", "NOT ");
+    fleet.delete(ship, "Tank 3: ");
+    fleet.append(ship, " Ice.");
+    fleet.settle();
+    fleet.agree(base, Order::Remove(vec![ship, mate]));
+    fleet.delete(base, "Tank 3: OPEN. ");
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    call_ashore(&mut fleet, mate);
+    fleet.settle();
+    assert_eq!(fleet.text(base), "Tank 2: OPEN. NOT Fog. Ice.");
+    (fleet, [ship, mate, camp])
+}
+
+#[test]
+fn an_edit_that_a_shipmate_handed_in_is_unchecked_only_if_cleanup_has_taken_the_evidence() {
+    for (cleanup_passes, due) in [(false, [Moved, AlreadyGone, Exact]), (true, [Unchecked, Unchecked, Exact])] {
+        let (mut fleet, [ship, mate, camp]) = handed_in_by_a_mate();
+        if cleanup_passes {
+            fleet.keep_away(None);
+            fleet.connect(&[0, 1, 2, mate, camp]);
+            fleet.settle();
+            assert_eq!(fleet.markers(0), 0);
+        }
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(told(&mut fleet, ship), due.map(|outcome| (outcome, false)));
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_laptop_that_cannot_catch_up_calls_nothing_exact() {
+    for order in [Order::Retire, Order::Revoke] {
+        let (mut fleet, [ship, ..]) = handed_in_by_a_mate();
+        fleet.agree(0, order(vec![ship]));
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(told(&mut fleet, ship), [(Unchecked, false); 3]);
+        fleet.assert_promises_kept();
+    }
+}
+
+/// The camp's delete comes after the ship's first look, and before any cut has the ship's edit.
+#[test]
+fn an_exact_is_not_final_before_a_look_at_the_cut_that_has_its_edit() {
+    let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    run_until_caught_up(&mut fleet, ship);
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    assert!(!fleet.text(base).contains("Ice"));
+    fleet.delete(base, " Fog.");
+    fleet.settle();
+    assert_eq!(told(&mut fleet, ship), [(Moved, false)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_final_report_stays_final_through_another_return() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1.");
+    fleet.keep_away(Some(camp));
+    for (earlier, words) in [" Ice.", " Fog."].into_iter().enumerate() {
+        fleet.isolate(&[ship]);
+        fleet.append(ship, words);
+        fleet.agree(base, Order::Remove(vec![ship]));
+        fleet.settle();
+        fleet.heal();
+        fleet.run_to_the_moment(|fleet| {
+            let told = told(fleet, ship);
+            assert_eq!(told[..earlier], vec![(Exact, false); earlier]);
+            told.get(earlier) == Some(&(Exact, false))
+        });
+    }
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_move_is_provisional_while_its_edit_can_still_be_refused() {
+    let (mut fleet, [base, ship, _, camp]) = fleet_with_a_vessel("Day 1. Fog.");
+    fleet.isolate(&[ship]);
+    fleet.append(ship, " Ice.");
+    fleet.delete(base, " Fog.");
+    remove_and_outrun(&mut fleet, &[ship]);
+    fleet.heal();
+    fleet.run_to_the_moment(|fleet| !fleet.reports(ship).is_empty());
+    fleet.isolate(&[ship]);
+    assert_eq!(told(&mut fleet, ship), [(Moved, true)]);
+    fleet.agree(base, Order::Remove(vec![ship]));
+    fleet.run_for(Duration::from_secs(5));
+    hear_from(&mut fleet, camp, &[ship]);
+    fleet.heal();
+    fleet.settle();
+    assert_eq!(told(&mut fleet, ship), [(Moved, false)]);
+    fleet.assert_promises_kept();
+}
+
+#[test]
+fn an_edit_that_goes_along_with_a_moved_anchor_has_moved() {
+    for mate_carries in [false, true] {
+        let (mut fleet, [base, ship, mate, _]) = fleet_with_a_vessel("Day 1. Fog.");
+        fleet.isolate(&[ship, mate]);
+        for (peer, words) in [(mate, " Ice"), (ship, " ahead"), (ship, ".")] {
+            fleet.append(peer, words);
+            fleet.settle();
+        }
+        fleet.insert_after(ship, "Day 1", "0");
+        fleet.delete(base, " Fog.");
+        remove_and_outrun(&mut fleet, &[ship, mate]);
+        fleet.isolate(&[ship]);
+        call_ashore(&mut fleet, if mate_carries { mate } else { ship });
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(outcomes(&mut fleet, ship), [(" ahead".into(), Moved), (".".into(), Moved), ("0".into(), Exact)]);
+        fleet.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_refusal_that_a_shipmate_can_still_undo_is_provisional() {
+    for is_retired in [false, true] {
+        let (mut fleet, [base, ship, ..]) = fleet_with_a_vessel("Day 1.");
+        fleet.isolate(&[ship]);
+        fleet.append(ship, " Ice.");
+        fleet.agree(base, if is_retired { Order::Retire(vec![ship]) } else { Order::Revoke(vec![ship]) });
+        fleet.settle();
+        fleet.heal();
+        fleet.settle();
+        assert_eq!(told(&mut fleet, ship), [(Outcome::Refused, is_retired)]);
+    }
+}

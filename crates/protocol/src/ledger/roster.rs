@@ -1,6 +1,5 @@
 //! Everyone who has ever been admitted.
 
-use super::epoch::digest;
 use super::position::Age;
 use crate::change::Index;
 use crate::identity::{Key, PeerId, Profile};
@@ -68,13 +67,17 @@ pub struct Member {
 pub(super) struct Aliases(Vec<[u8; 4]>);
 
 impl Aliases {
+    fn hash(word: &str) -> [u8; 4] {
+        *blake3::hash(word.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")
+    }
+
     fn has(&self, word: &str) -> bool {
-        self.0.len() > MAX_ALIASES || self.0.contains(&digest(word.as_bytes()))
+        self.0.len() > MAX_ALIASES || self.0.contains(&Aliases::hash(word))
     }
 
     fn note_change(&mut self, old: &str, new: &str) {
         if old != new && !self.has(old) {
-            self.0.push(digest(old.as_bytes()));
+            self.0.push(Aliases::hash(old));
         }
     }
 }

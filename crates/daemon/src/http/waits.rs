@@ -189,8 +189,8 @@ fn advice(remedy: Remedy, them: &str) -> String {
                 .into()
         }
         Remedy::AbandonOneSide => {
-            "Keep a side that has a council, the larger if both have. Export the other's documents, retire its peers, and \
-             join them anew with empty folders."
+            "Keep a side that has an operator, the larger if both have. If it has no council, run `driftline restore-council` \
+             there. Export the other's documents, stop and retire its peers, and join them anew with empty folders."
                 .into()
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Nobody tells a voter that its disk is old, so after every start it assumes so. It asks the others twice.
 //!
-//! 1. *Which terms may have begun?* It takes the next one, the **fence**, so it cannot vote twice in any term.
+//! 1. *Which terms may have begun?* It takes a later one, the **fence**, so it cannot vote twice in any term.
 //! 2. *Move to the fence, and say where your log ends.* From then on nothing that it once acknowledged can help to
 //!    commit an entry, and whatever did commit is at or below the highest answer, the **floor**.
 //!
@@ -26,8 +26,8 @@ use std::time::Duration;
 
 /// How long to hold out for the last voters, when some of those that answered have just restarted too.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// A lone voter's term goes up by a random step below this, so that two lives of one disk never share a term.
-const LONE_LEAP: u64 = 1 << 24;
+/// A fence is a random step of less than this further on, so that two lives of one disk never share a term.
+const FENCE_LEAP: u64 = 1 << 24;
 const FIRST_REPEAT: Duration = Duration::from_secs(3);
 const LAST_REPEAT: Duration = Duration::from_secs(60);
 
@@ -78,8 +78,7 @@ impl Confirmation {
                 return Ok((fence, answers.map(|answer| answer.last).max().unwrap_or_default()));
             }
             let highest = answers.map(|answer| answer.term).fold(log.term.max(log.highest_pre_vote), u64::max);
-            let leap = if turn.other_voters().is_empty() { turn.rng.random_range(1..LONE_LEAP) } else { 1 };
-            self.ask.fence = Some(highest + leap);
+            self.ask.fence = Some(highest + turn.rng.random_range(1..FENCE_LEAP));
             self.asked.clear();
         }
     }

@@ -22,8 +22,9 @@ pub(super) enum Message {
     Nudge {
         holds_uncut: bool,
     },
+    /// With the last byte of the term. That is enough to tell a deposed leader, and is all that an idle council says.
     Leading {
-        term: u64,
+        term: u8,
     },
     NotLeading,
     Poll(Poll),

@@ -136,13 +136,15 @@ impl Voter {
             (_, Some(_), _) => {}
             (Message::Raft(packet), ..) => self.step(turn, from, packet),
             (Message::Poll(poll), ..) => self.poll = Some((from, poll)),
-            (Message::Leading { term }, ..) => self.election.hear_from(turn.now, from, term),
+            (Message::Leading { term: theirs }, ..) if theirs == term as u8 => {
+                self.election.hear_from(turn.now, from, term)
+            }
             (Message::NotLeading, ..) => self.election.forget(from),
             (Message::Nudge { holds_uncut }, _, Some(leader)) => {
                 if holds_uncut {
                     leader.checkpoints.expect_news(turn.now);
                 }
-                turn.send(from, Message::Leading { term });
+                turn.send(from, Message::Leading { term: term as u8 });
             }
             (Message::MotionBatch(batch), _, Some(leader)) if batch.from == from => leader.hold(turn, batch),
             (Message::Vote(vote), _, Some(leader)) => leader.checkpoints.count(turn, from, vote),

@@ -55,23 +55,19 @@ impl Ledger {
     /// Reads the committed entry at `position`. A new leader's first entry is empty.
     pub(crate) fn apply(&mut self, position: Position, entry: Option<Entry>) {
         assert!(position.index > self.index(), "entries are applied in order");
-        let Position { term, index: follows } = std::mem::replace(&mut self.head.position, position);
-        if position.term != term && self.voters().len() == 1 {
-            self.lone_terms.push(position);
-        }
+        let follows = self.move_to(position);
         let Some(Entry { leader, age, wall, record }) = entry else { return self.head.leader = None };
         (self.head.leader, self.head.age, self.head.wall) = (Some(leader), age.max(self.age()), wall);
         Transition { ledger: self, follows }.apply(leader, record);
         self.derive();
     }
 
-    /// Begins a new council of `by` alone, `leap` places further on. Every member stays one and keeps its row, so
+    /// Begins a new council of `by` alone, `leap` places and terms on. Every member stays one and keeps its row, so
     /// nothing is discarded that the old council could not have discarded. If `by` was removed, this admits it.
     /// Named voters stay so only if they are all in `contact`.
     pub(crate) fn restore(&mut self, by: PeerId, contact: &PeerSet, reason: String, leap: u64, age: Age, wall: Wall) {
-        let Position { term, index: follows } = self.position();
-        let index = Index(follows.0 + leap);
-        self.head.position = Position { term: term + 1, index };
+        let index = Index(self.index().0 + leap);
+        let follows = self.move_to(Position { term: self.position().term + leap, index });
         (self.head.leader, self.head.age, self.head.wall) = (Some(by), age.max(self.age()), wall);
         let given_up = std::mem::replace(self.voters.change(index), vec![by]);
         if !self.pinned_voters().iter().all(|&voter| voter == by || contact.contains(voter)) {

@@ -9,12 +9,14 @@ use super::position::{Age, Position};
 use super::roster::{Roster, Standing};
 use super::table::AckTable;
 use super::ticket::{Ticket, TicketId, TicketProof, Tickets};
+use super::trail::Trail;
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::time::Wall;
 use driftline_text::StreamId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// How far beyond this ledger a row may be, and still be taken for one that has merely overtaken it.
 const MAX_ROW_LEAD: u64 = 8;
@@ -81,9 +83,8 @@ pub struct Ledger {
     pub(super) stable: Checkpoint,
     pub(super) table: AckTable,
     pub(super) claims: Vec<Claimed>,
-    /// Where each of Raft's terms began that a lone voter led. It draws those at random, so if it starts again from an
-    /// old disk, the two histories differ here.
-    pub(super) lone_terms: Vec<Position>,
+    /// See [`Trail`].
+    pub(super) term_ends: Arc<Vec<Position>>,
     pub(super) voters: Dated<Vec<PeerId>>,
     pub(super) settings: Dated<Settings>,
     /// The answer to each peer's last batch.
@@ -120,9 +121,9 @@ impl Ledger {
         &self.roster
     }
 
-    /// The last change to the roster, or to a profile in it.
+    /// The last change to the roster, or to a profile in it. A restoration counts: it gives up any later roster.
     pub fn roster_index(&self) -> Index {
-        self.roster.changed()
+        self.roster.changed().max(self.restored)
     }
 
     /// The last checkpoint. No edit in its cut can die.
@@ -172,6 +173,19 @@ impl Ledger {
 
     pub(crate) fn position(&self) -> Position {
         self.head.position
+    }
+
+    pub(crate) fn trail(&self) -> Trail {
+        Trail { term_ends: self.term_ends.clone(), last: self.position() }
+    }
+
+    /// Moves on to `position`, and returns the index that it had.
+    pub(super) fn move_to(&mut self, position: Position) -> Index {
+        let before = std::mem::replace(&mut self.head.position, position);
+        if before.term != position.term {
+            Arc::make_mut(&mut self.term_ends).push(before);
+        }
+        before.index
     }
 
     pub(crate) fn age(&self) -> Age {
@@ -249,11 +263,6 @@ impl Ledger {
     /// The epoch that gave `peer` its present standing.
     pub fn epoch_of(&self, peer: PeerId) -> Option<&Epoch> {
         self.history.get(usize::try_from(self.roster.get(peer)?.epoch.checked_sub(1)?).ok()?)
-    }
-
-    /// Whether a restored council left out this place, so that whoever has read it went on under the old one.
-    pub(crate) fn leapt_over(&self, index: Index) -> bool {
-        self.history.iter().any(|epoch| epoch.follows < index && index < epoch.index)
     }
 
     /// Oldest first.

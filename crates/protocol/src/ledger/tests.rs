@@ -289,6 +289,13 @@ fn two_lives_of_a_lone_voter_are_told_apart_however_far_each_has_got() {
 }
 
 #[test]
+fn a_restoration_counts_as_a_change_to_the_roster() {
+    let mut ledger = found(3);
+    ledger.restore(PeerId(0), &Default::default(), String::new(), 1 << 24, Age::default(), Wall::default());
+    assert_eq!(ledger.roster_index(), ledger.index());
+}
+
+#[test]
 fn a_longer_ledger_whose_cut_lacks_an_edit_is_another_history() {
     let [mut ours, mut theirs] = [found(3), found(3)];
     ours.record(0, ours.all_in(&ids(0, 5)));

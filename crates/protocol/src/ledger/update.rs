@@ -10,10 +10,12 @@ use super::position::Position;
 use super::roster::Member;
 use super::state::{Dated, Head, Ledger, Settings, is_council};
 use super::table::AckTable;
+use super::trail::{ends_from, rules_out};
 use crate::change::Index;
 use crate::identity::PeerId;
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// The two checkpoints stand apart, so that a link can code their cuts against those that it has already carried.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,8 +59,8 @@ struct Rest {
     peers: Vec<Member>,
     table: Option<AckTable>,
     claims: Vec<Claimed>,
-    /// Beginning with the last that the receiver should have.
-    lone_terms: Vec<Position>,
+    /// Those from `since` on.
+    term_ends: Vec<Position>,
     voters: Option<Dated<Vec<PeerId>>>,
     settings: Option<Dated<Settings>>,
     decisions: Vec<(PeerId, Decision)>,
@@ -81,7 +83,7 @@ impl Ledger {
             peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
             table: (self.newest.index > since).then(|| self.table.clone()),
             claims: self.claimed_after(since).to_vec(),
-            lone_terms: lone_terms_from(self, since).to_vec(),
+            term_ends: ends_from(&self.term_ends, since).to_vec(),
             voters: self.voters.after(since),
             settings: self.settings.after(since),
             decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
@@ -118,11 +120,8 @@ impl Ledger {
     }
 }
 
-fn lone_terms_from(ledger: &Ledger, index: Index) -> &[Position] {
-    &ledger.lone_terms[ledger.lone_terms.partition_point(|start| start.index <= index).saturating_sub(1)..]
-}
-
-/// Two ledgers agree if one is a past state of the other.
+/// Two ledgers agree if one is a past state of the other. Their positions decide that, unless a leader's very memory has
+/// gone back, or the sender lies. The other tests are for those.
 fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
     let Some((before, since)) = ledger.history.split_at_checked(rest.epoch) else { return true };
     let (ours, theirs) = (ledger.position(), rest.head.position);
@@ -132,10 +131,9 @@ fn have_forked(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         || update.newest.index < ledger.newest.index
         || update.stable.index < ledger.stable.index
         || !update.newest.cut.includes(&ledger.newest.cut);
-    let both_read = |start: &&Position| start.index <= ours.index.min(theirs.index);
-    let our_terms = lone_terms_from(ledger, rest.since).iter().filter(both_read);
-    before.last().is_some_and(|epoch| epoch.seal != rest.seal)
-        || our_terms.ne(rest.lone_terms.iter().filter(both_read))
+    rules_out(&ledger.term_ends, ours, theirs)
+        || rules_out(&rest.term_ends, theirs, ours)
+        || before.last().is_some_and(|epoch| epoch.seal != rest.seal)
         || since.iter().zip(&rest.epochs).any(|(ours, theirs)| ours.seal != theirs.seal)
         || they_missed
         || we_missed
@@ -158,7 +156,7 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         && (Index(1)..=update.newest.index).contains(&update.stable.index)
         && update.newest.index <= position.index
         && rest.epoch + rest.epochs.len() > 0
-        && rest.lone_terms.iter().chain([&position]).is_sorted_by_key(|start| start.index)
+        && rest.term_ends.iter().chain([&position]).is_sorted_by(|a, b| a.index < b.index)
         && rest.claims.is_sorted_by(|a, b| a.index < b.index)
         && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
         && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
@@ -171,7 +169,9 @@ fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {
     rest.epochs.into_iter().skip(known_epochs).for_each(|epoch| ledger.remember_epoch(epoch));
     rest.peers.into_iter().for_each(|peer| ledger.roster.put(peer));
     ledger.claims.extend(rest.claims.into_iter().filter(|claimed| claimed.index > read));
-    ledger.lone_terms.extend(rest.lone_terms.into_iter().filter(|start| start.index > read));
+    for &end in ends_from(&rest.term_ends, read) {
+        Arc::make_mut(&mut ledger.term_ends).push(end);
+    }
     replace(&mut ledger.table, rest.table);
     replace(&mut ledger.voters, rest.voters);
     replace(&mut ledger.settings, rest.settings);

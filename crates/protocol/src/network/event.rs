@@ -43,6 +43,11 @@ pub enum Event {
         /// As they were sent.
         bytes: Vec<u8>,
     },
+    /// A peer of the roster, or a contact, has a ledger with another history. No link to it is made.
+    Forked {
+        /// Which peer.
+        key: Key,
+    },
 }
 
 /// The state of one link, for people to read.

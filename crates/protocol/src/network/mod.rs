@@ -41,7 +41,7 @@ pub use wire::{MAX_PACKET_BYTES, OVERHEAD_BYTES};
 
 use crate::config::Config;
 use crate::identity::{ASSUMED_KBIT, Key, PeerId, PeerSet};
-use crate::ledger::{Roster, Tickets};
+use crate::ledger::{Position, Roster, Tickets, Trail};
 use crate::time::Time;
 use lag::Lag;
 use neighbours::Neighbours;
@@ -87,6 +87,11 @@ impl Network {
         if self.neighbours.topology.set_voters(voters) {
             self.neighbours.note_reshaped();
         }
+    }
+
+    /// Call it whenever the ledger changes. Peers with another history are kept out of this one's tree.
+    pub(crate) fn set_trail(&mut self, trail: Trail) {
+        self.neighbours.trail = trail;
     }
 
     /// Says which invitations earn a newcomer a place. Call it whenever the ledger changes.
@@ -189,6 +194,12 @@ impl Network {
             self.neighbours.end_link(link);
             self.upkeep.ignore(now, &mut self.neighbours, key);
         }
+    }
+
+    /// A link has shown that this peer has another history. If `theirs` is where its ledger ends, it is told so.
+    pub(crate) fn note_fork(&mut self, key: Key, theirs: Option<Position>) {
+        theirs.into_iter().for_each(|theirs| self.neighbours.send_control(key, &Control::Forked(theirs)));
+        upkeep::note_fork(&mut self.neighbours, key);
     }
 
     /// Runs the timers that are due.

@@ -13,6 +13,7 @@ use super::wire::{Control, OVERHEAD_BYTES};
 use crate::config::Config;
 use crate::counts::Counts;
 use crate::identity::{Key, PeerId, PeerSet};
+use crate::ledger::Trail;
 use crate::time::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,6 +36,9 @@ pub enum Role {
 
 pub struct Neighbours {
     pub topology: Topology,
+    pub trail: Trail,
+    /// It has met another history since its start. So it compares ledgers before it makes a link, and not only on one.
+    pub is_wary: bool,
     pub links: Links,
     pub branch: Branch,
     /// Edits would wait at this peer, until it has caught up.
@@ -63,6 +67,8 @@ impl Neighbours {
         Neighbours {
             branch: Branch::new(now, &topology),
             topology,
+            trail: Trail::default(),
+            is_wary: false,
             links: Links::new(config.profile.caps()[0]),
             is_behind: false,
             parent: None,

@@ -6,6 +6,7 @@
 use super::offer::{Offer, Tree};
 use super::twins::Start;
 use crate::identity::{Invitation, PeerId};
+use crate::ledger::Position;
 use crate::time::Time;
 use driftline_text::coding::{put_varint, take_varint};
 use serde::{Deserialize, Serialize};
@@ -181,6 +182,8 @@ pub enum Control {
         tree: Option<Tree>,
         /// Of the sender's roster.
         epoch: u64,
+        /// Where its ledger ends, if it has a reason to ask for a comparison.
+        read: Option<Position>,
         /// The sender's parent has fallen silent.
         orphaned: bool,
         /// From a peer that its own roster lacks.
@@ -190,6 +193,8 @@ pub enum Control {
     Answer {
         sent_micros: u64,
         offer: Offer,
+        /// The same, if either has.
+        read: Option<Position>,
         /// What the last process with the receiver's key to open a link here said of itself.
         your_last: Option<Start>,
         /// If the solicitation's join was granted.
@@ -217,6 +222,8 @@ pub enum Control {
     Reset {
         session: SessionId,
     },
+    /// The receiver has said that its ledger ends here, and the sender's never passed that way.
+    Forked(Position),
 }
 
 /// Asks for a session.

@@ -45,9 +45,9 @@ impl Inspector<'_> {
         self.0.replica.documents.me()
     }
 
-    /// A neighbour whose ledger has another history than this peer's, so that nothing can pass between them.
+    /// A peer whose ledger has another history than this peer's, so that nothing can pass between them.
     pub fn forked_from(&self) -> Option<Key> {
-        self.0.forked_from.first().copied()
+        self.0.forks.keys().next()
     }
 
     /// The ids that it holds, leaving out those in bases that came ahead of the rest.

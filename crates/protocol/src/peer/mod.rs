@@ -5,6 +5,7 @@
 
 mod events;
 mod examination;
+mod forks;
 mod founding;
 pub(crate) mod fuzzing;
 mod inspector;
@@ -36,10 +37,11 @@ use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
+use forks::Forks;
 use profile::OwnProfile;
 use replica::Replica;
 use sleep::LastPoll;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use submissions::Submissions;
 
 type ObservationSink = Box<dyn FnMut(&Observation) + Send>;
@@ -62,8 +64,7 @@ pub struct Peer {
     confirmed: bool,
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
-    /// The neighbours whose ledgers have another history, until they follow this one or cease to be members.
-    forked_from: BTreeSet<Key>,
+    forks: Forks,
     /// Documents that were asked for before they had come, and so are wanted.
     awaited: VecDeque<DocId>,
     last_poll: LastPoll,

@@ -17,7 +17,7 @@ impl Inspector<'_> {
         let mut waits = Vec::new();
         let mut add =
             |work, reasons: Vec<Reason>| waits.extend(reasons.into_iter().map(|reason| Wait { work, reason }));
-        let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forked_from.iter().copied())));
+        let fork = Vec::from_iter(self.forked_from().map(|_| Cause::Fork.about(self.0.forks.keys())));
         add(Work::Delivery, fork);
         add(Work::Delivery, Vec::from_iter(self.0.has_twin().then(|| Cause::Cloned.into())));
         match (self.state(), self.ledger().filter(|_| self.0.me().is_some_and(|me| me.is_member()))) {
@@ -109,7 +109,7 @@ impl Inspector<'_> {
         }
         let mut absent = Cause::OutOfContact.about_peers(ledger.roster(), self.absent(ledger));
         absent.whom.retain(|key| reasons.iter().all(|reason| !reason.whom.contains(key)));
-        absent.whom.retain(|key| !peer.forked_from.contains(key));
+        absent.whom.retain(|key| peer.forks.keys().all(|forked| forked != *key));
         reasons.extend(Some(absent).filter(|absent| !absent.whom.is_empty()));
         reasons.extend(self.backlogs(ledger));
         reasons.extend(

@@ -156,6 +156,7 @@ impl Node {
                 }
             }
             Event::Routed { from, bytes } => self.routed.push((from, bytes)),
+            Event::Forked { .. } => unreachable!("these peers have no ledgers"),
         }
     }
 }

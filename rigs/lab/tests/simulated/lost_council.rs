@@ -61,6 +61,9 @@ fn a_ship_that_read_further_gets_no_seat_in_a_restored_council_and_is_named_unti
     assert_eq!((fleet.voters(operator), reach(&mut fleet, operator)), (Some(vec![operator]), Some(Reach::ThisPeer)));
     assert_eq!(fleet.waits(operator, Work::Delivery), [(Cause::Fork, vec![ship])]);
 
+    fleet.stop(ship);
+    fleet.settle();
+    assert!(waits_for(&mut fleet, operator, Cause::Fork));
     fleet.agree(operator, Order::Retire(vec![ship]));
     fleet.settle();
     assert!(!waits_for(&mut fleet, operator, Cause::Fork));

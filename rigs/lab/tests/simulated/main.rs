@@ -10,6 +10,7 @@ mod dates;
 mod elections;
 mod evidence;
 mod figures;
+mod forks;
 mod fuzzer;
 mod giving_up;
 mod limits;

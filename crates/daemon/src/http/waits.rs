@@ -195,3 +195,13 @@ fn advice(remedy: Remedy, them: &str) -> String {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_advice_for_a_fork_keeps_an_operator() {
+        assert!(advice(Remedy::AbandonOneSide, "bo").starts_with("Keep a side that has an operator"));
+    }
+}

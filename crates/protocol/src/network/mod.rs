@@ -196,10 +196,11 @@ impl Network {
         }
     }
 
-    /// A link has shown that this peer has another history. If `theirs` is where its ledger ends, it is told so.
+    /// A link has shown that this peer has another history, and ends. If `theirs` is where its ledger ends, it is told so.
     pub(crate) fn note_fork(&mut self, key: Key, theirs: Option<Position>) {
-        theirs.into_iter().for_each(|theirs| self.neighbours.send_control(key, &Control::Forked(theirs)));
         upkeep::note_fork(&mut self.neighbours, key);
+        // Last, since an untrusted key is sent only one such packet in a turn.
+        theirs.into_iter().for_each(|theirs| self.neighbours.send_control(key, &Control::Forked(theirs)));
     }
 
     /// Runs the timers that are due.

@@ -9,8 +9,7 @@
 
 **Cause.** A pointer in redb's tree gives its page's size, and redb fills that much memory before it asks for the bytes.
 
-**Fix.** A table that may be damaged is opened only in memory. As each of its pages is read, any pointer in it to a page larger than the
-file is made one that redb refuses. That takes knowing where redb keeps pointers, which the test checks against the real library. redb's own
-check on opening would not do: it does not guard the salvage that follows.
+**Fix.** A table that may be damaged is opened only in memory, with redb's check on opening, which follows no pointer from a page that it has not
+verified. One that fails is read by [a reader of our own](one-page-past-parity-cost-the-table.md), which bounds every page.
 
 **Cost.** None.

@@ -81,20 +81,50 @@ async fn a_zeroed_sector_of_the_log_loses_nothing() {
     nothing_is_lost(&ship, &shore).await;
 }
 
+/// Starts it with these bytes of its table unreadable, until the returned file is removed.
+#[cfg(target_os = "linux")]
+fn launch_without(ship: &mut Station, bytes: std::ops::Range<u64>) -> std::path::PathBuf {
+    let (shim, source) =
+        (ship.path("bad_disk.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/promises/src/fleet/bad_disk.rs"));
+    let mut rustc = Command::new(std::env::var("RUSTC").unwrap_or("rustc".into()));
+    assert!(rustc.args([source, "--edition=2024", "--crate-type=cdylib", "-o"]).arg(&shim).status().unwrap().success());
+    let (folder, inode) =
+        (ship.folder.path().to_owned(), ship.folder.data().join("blobs.redb").metadata().unwrap().ino());
+    symlink(format!("{inode} {} {}", bytes.start, bytes.end), folder.join("bad-sector")).unwrap();
+    ship.launch_with(|command| _ = command.env("LD_PRELOAD", shim).env("BAD_DISK", &folder));
+    folder.join("bad-sector")
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_peer_waits_for_read_errors_to_pass_and_gives_up_those_that_last() {
+    for do_they_pass in [true, false] {
+        let [mut ship, shore, _camp] = ship_at_sea().await;
+        ship.stop();
+        fs::remove_file(ship.folder.data().join("blobs.parity")).unwrap();
+        // Its patience must outlast this test's first steps, however busy the machine is.
+        ship.clock_scale = if do_they_pass { 1 } else { 20 };
+        let fault = launch_without(&mut ship, 0..4096);
+        let says_so = |said: &[u8]| String::from_utf8_lossy(said).contains("the disk is failing").then_some(());
+        until("it says so", async || says_so(&ship.output("status", "").stderr)).await;
+        if do_they_pass {
+            fs::remove_file(fault).unwrap();
+            nothing_is_lost(&ship, &shore).await;
+        } else {
+            until("its edits arrive", async || shore.read("log").await.ok().filter(|it| it.text.contains(AT_SEA[1].1)))
+                .await;
+        }
+        assert_eq!(driftline_node::disk::set_aside_beside(&ship.folder.data()).is_empty(), do_they_pass);
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn an_unreadable_sector_loses_nothing() {
     let [mut ship, shore, _camp] = ship_at_sea().await;
     ship.stop();
-    let (shim, source) =
-        (ship.path("bad_disk.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../rigs/promises/src/fleet/bad_disk.rs"));
-    let mut rustc = Command::new(std::env::var("RUSTC").unwrap_or("rustc".into()));
-    assert!(rustc.args([source, "--edition=2024", "--crate-type=cdylib", "-o"]).arg(&shim).status().unwrap().success());
-    let (file, places) = places_of(&ship, "blobs.redb", AT_SEA[0].1);
-    let (inode, start) = (file.metadata().unwrap().ino(), places[0] / 4096 * 4096);
-    let folder = ship.folder.path().to_owned();
-    symlink(format!("{inode} {start} {}", start + 4096), folder.join("bad-sector")).unwrap();
-    ship.start_with(|command| _ = command.env("LD_PRELOAD", shim).env("BAD_DISK", folder)).await;
+    let start = places_of(&ship, "blobs.redb", AT_SEA[0].1).1[0] / 4096 * 4096;
+    launch_without(&mut ship, start..start + 4096);
     nothing_is_lost(&ship, &shore).await;
     assert!(ship.log().contains("mending pages"));
 }

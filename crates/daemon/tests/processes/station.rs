@@ -128,10 +128,15 @@ impl Station {
         self.folder.save_settings(&self.settings).unwrap();
     }
 
-    pub async fn start_with(&mut self, prepare: impl FnOnce(&mut Command)) {
+    /// Does not wait for it to answer.
+    pub fn launch_with(&mut self, prepare: impl FnOnce(&mut Command)) {
         let (program, log) = (Path::new(PROGRAM), self.path("stderr"));
         let process = Process::start(program, self.folder.path(), self.clock_scale.into(), &log, prepare).unwrap();
         self.process = Some(process);
+    }
+
+    pub async fn start_with(&mut self, prepare: impl FnOnce(&mut Command)) {
+        self.launch_with(prepare);
         // Not `Process::ready`: on a disk that is full or failing, a peer answers without having announced itself.
         until("the peer answers", async || {
             assert!(self.process.as_mut()?.is_running().unwrap(), "the peer stopped");

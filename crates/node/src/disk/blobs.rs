@@ -21,7 +21,7 @@ pub const PIECES: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("pie
 /// Every blob has one. It ends with the blob's length, since damage that cuts a blob between two blocks fails no checksum.
 pub const TAILS: TableDefinition<u64, &[u8]> = TableDefinition::new("tails");
 /// How many commits there have been. Of a table and a parity that disagree, it says which is the newer.
-const COMMITS: TableDefinition<(), u64> = TableDefinition::new("commits");
+pub const COMMITS: TableDefinition<(), u64> = TableDefinition::new("commits");
 const LENGTH_BYTES: usize = 4;
 const PIECE_BYTES: [usize; 3] = [(64 << 10) - 32, (16 << 10) - 32, (4 << 10) - 32];
 /// Enough for the branches of the tree. The kernel caches the rest.
@@ -79,8 +79,11 @@ impl Blobs {
     }
 
     fn check(mut self) -> Result<Blobs, DiskError> {
+        let is_checked = self.file.is_in_memory();
         self.keys = self.guarded(|database| {
-            alone(database).check_integrity()?;
+            if !is_checked {
+                alone(database).check_integrity()?;
+            }
             database.begin_read()?.open_table(TAILS)?.iter()?.map(|entry| Ok(entry?.0.value())).collect()
         })?;
         Ok(self)
@@ -194,8 +197,13 @@ impl Drop for Blobs {
     }
 }
 
-pub fn open_database(file: ProtectedFile) -> Result<Database, DiskError> {
-    let open = || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file);
+/// A file that may be damaged is opened only in memory, and then checked before any pointer in it is followed. redb fills
+/// as much memory as a pointer says, up to 4 GiB.
+fn open_database(file: ProtectedFile) -> Result<Database, DiskError> {
+    let mut builder = Database::builder();
+    let open = || {
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(file.is_in_memory()).create_with_backend(file)
+    };
     catch_unwind(AssertUnwindSafe(open)).map_err(|_| damaged())?.map_err(|error| translate(error.into()))
 }
 

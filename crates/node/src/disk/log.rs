@@ -56,8 +56,14 @@ impl Log {
         self.len + self.copy_len
     }
 
-    pub fn read(&self, doubt: &mut Doubt) -> Vec<u8> {
-        doubt.read(&self.path, &self.file, self.len)
+    /// With no copy, what cannot be read would pass for a torn tail. So that is an error.
+    pub fn read(&self, doubt: &mut Doubt) -> Result<Vec<u8>, DiskError> {
+        if self.copy_len > 0 {
+            return Ok(doubt.read(&self.path, &self.file, self.len));
+        }
+        let mut doubt = Doubt::apart_from(&doubt.lost);
+        let bytes = doubt.read(&self.path, &self.file, self.len);
+        doubt.check().map(|()| bytes)
     }
 
     pub fn read_copy(&self, doubt: &mut Doubt) -> Vec<u8> {

@@ -10,7 +10,6 @@ mod log;
 mod pages;
 mod parity;
 mod parity_file;
-mod pointers;
 mod protected;
 mod remains;
 mod room;
@@ -18,6 +17,7 @@ mod scratch;
 mod sectors;
 mod survey;
 mod table;
+mod tree;
 
 pub use aside::set_aside_beside;
 pub use bad_pages::BadPages;
@@ -134,7 +134,7 @@ impl Disk for FileDisk {
     }
 
     fn read_log(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(self.logs[self.chosen].read(&mut self.doubt))
+        self.logs[self.chosen].read(&mut self.doubt)
     }
 
     fn append_log(&mut self, bytes: &[u8]) -> Result<(), DiskError> {

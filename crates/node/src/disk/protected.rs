@@ -8,7 +8,6 @@
 use super::pages::{PAGE_BYTES, Page, Pages, ZEROS};
 use super::parity::{Parity, STRIPES, xor};
 use super::parity_file::{ParityFile, Side};
-use super::pointers;
 use redb::{BackendError, StorageBackend};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -47,6 +46,10 @@ impl ProtectedFile {
     /// A read or a write has failed. So whatever redb then found wrong may not be damage.
     pub fn has_failed(&self) -> bool {
         self.files().has_failed
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.files().pages.written_file().is_none()
     }
 
     /// The most commits that the table is known to have made.
@@ -260,10 +263,6 @@ impl StorageBackend for ProtectedFile {
         match out.as_chunks_mut() {
             (pages, []) if start == 0 => files.read_into(first, pages)?,
             _ => out.copy_from_slice(&files.read(first, count)?.as_flattened()[start..start + out.len()]),
-        }
-        // A file that may be damaged is never opened for writing.
-        if files.pages.written_file().is_none() {
-            pointers::disarm(out, offset, files.parity.first_page(), files.pages.len());
         }
         Ok(())
     }

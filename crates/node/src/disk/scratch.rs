@@ -90,7 +90,10 @@ impl Disk for ScratchDisk {
     }
 
     fn has_gone_back(&mut self) -> Result<bool, DiskError> {
-        if let Table::Sound(blobs) = &mut self.table { blobs.has_gone_back() } else { Ok(false) }
+        match &mut self.table {
+            Table::Sound(blobs) => blobs.has_gone_back(),
+            Table::Damaged(remains) => remains.check().map(|()| remains.may_be_old),
+        }
     }
 
     fn read_blob(&mut self, key: u64) -> Result<Option<Blob>, DiskError> {

@@ -1,7 +1,7 @@
 //! Opening the table of blobs, whatever state its file is in.
 //!
 //! Parity mends nearly all damage. Where that is in doubt, the file is first tried in memory. If redb finds damage that
-//! is left, what it can still read is copied to a new file, and the old one is set aside as it was found.
+//! is left, what can still be read is copied to a new file, and the old one is set aside as it was found.
 
 use super::bad_pages::BadPages;
 use super::blobs::Blobs;
@@ -88,8 +88,8 @@ fn copy_out(data: &Path, path: &Path, lost: &BadPages) -> Result<(), DiskError> 
     let copied = copy(&remains(path, lost)?, &draft).and_then(|()| {
         let kept = aside::keep(data, &[path.into(), parity_of(path)]).map_err(failure)?;
         tracing::error!(kept = %kept.display(), "the table is damaged beyond its parity; what is sound was copied out");
-        // The new file gets its parity when it is opened.
-        fs::remove_file(parity_of(path)).and_then(|()| rename(&draft, path)).map_err(failure)
+        fs::remove_file(parity_of(path)).and_then(|()| rename(&draft, path)).map_err(failure)?;
+        rename(&parity_of(&draft), &parity_of(path)).map_err(failure)
     });
     let _ = [&draft, &parity_of(&draft)].map(fs::remove_file);
     copied
@@ -99,5 +99,7 @@ fn copy(remains: &Remains, draft: &Path) -> Result<(), DiskError> {
     let (mut copy, keys) = (create(draft)?, Vec::from_iter(remains.keys()));
     let mut batches = keys.chunks(BLOBS_PER_COPY).map(|keys| keys.iter().map(|&key| (key, Some(remains.read(key)))));
     batches.try_for_each(|batch| copy.write(batch.collect()))?;
+    // The next start then finds that the copy has gone back.
+    copy.file.note_commits(copy.file.commits() + u64::from(remains.may_be_old));
     remains.check()
 }

@@ -54,6 +54,14 @@ fn read_errors_that_pass_do_not_empty_the_logs() {
 }
 
 #[test]
+fn a_log_that_has_no_copy_and_cannot_be_read_is_no_torn_tail() {
+    let (_folder, data, _) = stored();
+    fs::remove_file(data.join("log.copy")).unwrap();
+    let _fault = Fault::unreadable(&data.join("log"), ALL);
+    assert!(matches!(try_to_open(&data, &BadPages::default()), Err(DiskError::Unreadable(_))));
+}
+
+#[test]
 fn logs_that_are_given_up_are_set_aside() {
     let (_folder, data, _) = stored();
     let log = fs::read(data.join("log")).unwrap();
@@ -223,12 +231,41 @@ fn no_damaged_pointer_has_redb_ask_for_more_than_the_file_has() {
     assert!(tried > 4 && drive::LONGEST_READ.get() <= bytes.len(), "{tried}");
 }
 
-#[test]
-#[should_panic = "one page has cost"]
-fn known_issue_without_parity_one_page_can_cost_the_whole_table() {
+/// The first sector of each page is zeroed in turn. Returns the most slots that any costs, of the branches and of the others.
+fn worst_losses_without_parity() -> [usize; 2] {
     let (_folder, data, journals) = stored();
+    let (backup, table, mut worst) = (Backup::of(&data), data.join(BLOBS), [0; 2]);
+    let bytes = fs::read(&table).unwrap();
+    for at in used_pages(&table) {
+        backup.put_back();
+        fs::remove_file(parity_of(&table)).unwrap();
+        overwrite(&table, at, &[0; 512]);
+        let mut store = Store::open(Box::new(ScratchDisk::open(&data).unwrap())).unwrap();
+        let worst = &mut worst[usize::from(bytes[at] != 2)];
+        *worst = lost(&mut store, &journals).max(*worst);
+    }
+    worst
+}
+
+#[test]
+fn without_parity_neither_the_header_nor_any_of_redbs_own_pages_costs_the_whole_table() {
+    let [_, others] = worst_losses_without_parity();
+    assert!(others < 50, "one page has cost {others} of 300 slots");
+}
+
+#[test]
+fn a_table_that_is_found_without_its_header_says_that_it_may_be_old() {
+    let (_folder, data, model) = large();
     fs::remove_file(parity_of(&data.join(BLOBS))).unwrap();
     overwrite(&data.join(BLOBS), 0, &[0; 512]);
-    let lost = lost(&mut open_store(&data), &journals);
-    assert!(lost < 50, "one page has cost {lost} of 300 slots");
+    let mut disk = FileDisk::open(&data).unwrap();
+    assert!(model.iter().all(|(&key, blob)| disk.read_blob(key).unwrap().as_ref() == Some(blob)));
+    assert_eq!(disk.has_gone_back(), Ok(true));
+}
+
+#[test]
+#[should_panic = "one page has cost"]
+fn known_issue_without_parity_a_branch_of_the_tree_costs_all_beneath_it() {
+    let [branches, _] = worst_losses_without_parity();
+    assert!(branches < 50, "one page has cost {branches} of 300 slots");
 }

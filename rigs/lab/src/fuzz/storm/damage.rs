@@ -4,6 +4,7 @@
 //! spared: that of a member which has all that the victim has compacted. Edits that no cut holds get no such protection.
 
 use super::Storm;
+use crate::fleet::Crash;
 use driftline_protocol::Inspector;
 use driftline_protocol::change::Index;
 use driftline_protocol::ledger::Standing;
@@ -56,6 +57,9 @@ impl Storm {
         // The only voter would go on deciding what its heir never reads.
         if self.council_lost_its_disk || self.rng.random_bool(0.4) {
             self.fleet.stop(peer);
+        } else if self.rng.random_ratio(1, 3) {
+            // That may be in the middle of a flush.
+            self.fleet.crash(peer, Crash::TornWrite);
         }
         let harm = *HARMS.choose(&mut self.rng).expect("not empty");
         let is_done = (0..8).any(|_| {

@@ -499,8 +499,32 @@ def emptied_settings(truncate=TRIGGER):
         expect(a.process.poll() is None, f"it does not start, and the spare still has the settings: {has_spare}")
 
 
+def others_edits_fill_the_disk(megabytes=48 if TRIGGER else 256):
+    """While the only voter is away, a member replaces a text again and again, until that fills a third's volume. Then all are in contact."""
+    if LIBC.unshare(0x20000) or LIBC.mount(None, b"/", None, 1 << 18 | 1 << 14, None):
+        raise Refused("set-up: no mount namespace")
+    with fleet("a", "small", "away", voters=["away"], scale=20) as (a, small, away):
+        stop(small, away)
+        small.dir.rename(first := small.root / "first")
+        small.dir.mkdir()
+        sh("mount", "-n", "-t", "tmpfs", "-o", f"size={megabytes}m", "none", small.dir)
+        try:
+            sh("cp", "-aT", first, small.dir)
+            start(small)
+            for number in range(120):
+                a.edit("log", [0, len(a.text()), text := random.Random(number).randbytes(250_000).hex()])
+                soon(lambda: small.text() == text or "full" in str(small.status()["problem"]), 10)
+            until("its volume is full", lambda: not TRIGGER or "is full" in str(small.status()["problem"]), 10)
+            start(away)
+            expect(soon(lambda: small.text() == text and not small.status()["markers"], 90),
+                   f"with everyone in contact it says “{small.status()['problem']}”")
+        finally:
+            small.stop(signal.SIGKILL)
+            sh("umount", "-n", small.dir)
+
+
 if __name__ == "__main__":
     main(passing_read_errors, passing_read_errors_at_a_start, one_unreadable_sector, unreadable_end_of_the_parity,
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
-         damaged_birthmark, emptied_settings, interrupted_init)
+         damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk)

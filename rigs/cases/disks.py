@@ -17,8 +17,9 @@ import signal
 import struct
 import subprocess
 import tempfile
+import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from peers import *
@@ -288,6 +289,26 @@ def power_cut_tears_the_header(tear=TRIGGER):
             expect(not (lost := harmed(a, docs)), f"after cut {cut}, {summary(a, lost, docs)}")
 
 
+def doctor_after_a_power_cut(cuts=12):
+    """The power fails under load, and so often in a flush. No sector is damaged."""
+    with peer_on_a_drive(scale=1) as (a, drive):
+        docs, rng = fill(a, {}, 20, 20_000), random.Random(1)
+        for cut in range(cuts):
+            (mains := threading.Timer(rng.uniform(0.2, 0.8), setattr, (drive.faults, "is_off", 1))).start()
+            with suppress(Refused):
+                while not drive.faults.is_off:
+                    a.write(f"more-{rng.randrange(10)}", rng.randbytes(100_000).hex())
+            mains.join()
+            a.stop(signal.SIGKILL)
+            drive.reboot()
+            expect("All is sound" in (said := doctor(a)), f"after cut {cut} it says “{said}”")
+            start(a)
+            expect(not (lost := harmed(a, docs)) and not a.status()["losses"], f"after cut {cut}, {summary(a, lost, docs)}")
+            for name in (f"more-{number}" for number in range(10)):
+                with suppress(Refused):
+                    a.edit(name, [0, len(a.text(name)), ""])
+
+
 def power_cut_tears_the_log(tear=TRIGGER):
     """The link has just dropped. Then the power fails, and the log's sector that was being written is left blank."""
     with peer_on_a_drive(scale=1) as (a, drive):
@@ -527,4 +548,5 @@ if __name__ == "__main__":
     main(passing_read_errors, passing_read_errors_at_a_start, one_unreadable_sector, unreadable_end_of_the_parity,
          zeroed_sector_after_the_table_shrank, power_cut_tears_the_header, power_cut_tears_the_log,
          old_first_sector_of_the_log, old_table_among_new_files, restored_in_place, snapshot_with_memory,
-         damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk)
+         damaged_birthmark, emptied_settings, interrupted_init, others_edits_fill_the_disk,
+         doctor_after_a_power_cut)

@@ -16,5 +16,4 @@ answer to the other.
 and asks for the lock again. An owner stores its own again. A retry that is answered "saved" is checked against the
 characters that have those ids, and listed as perhaps saved if they are not its own.
 
-**Cost.** One more read of the storage for each key and message. Two edits that differ only in what they delete cannot be
-told apart by that check, which matters only if the first answer is lost too.
+**Cost.** One more read of the storage for each key and message.

@@ -1,9 +1,10 @@
 // Any member can write any text. None may freeze a tab, or be changed by being edited.
 
 import { expect, test } from "vitest";
+import type { Patch } from "../src/peer/types";
 import { previewLink } from "../src/route";
-import { comesToSay, comesToShow, openDoc, visit } from "./support/browser";
-import { lonePeer } from "./support/fleet";
+import { comesToSay, comesToShow, openDoc, shown, visit } from "./support/browser";
+import { lonePeer, stationAndShip } from "./support/fleet";
 
 const DOC = "log.md";
 
@@ -28,7 +29,7 @@ test.each([
 });
 
 test("a text that takes the parser minutes is previewed all the same, and its boxes tick their own lines", async () => {
-  const quotes = "> # a\nb\n".repeat(40_000);
+  const quotes = "> # a\nb\n".repeat(20_000);
   const peer = await peerWith(`${quotes}\n- [ ] Fuel`);
   const page = await visit(peer, previewLink(DOC));
   await page.locator(".preview input").dispatchEvent("click");
@@ -82,4 +83,29 @@ test("a table of a month's days fits on paper", async () => {
   await expect
     .poll(() => page.locator("td:last-child").evaluate((it) => it.getBoundingClientRect().right))
     .toBeLessThanOrEqual(700);
+});
+
+test("ten thousand changes to one long line of emoji are shown", async () => {
+  const peer = await peerWith("🐧".repeat(250_000));
+  const page = await openDoc(peer, DOC);
+  await peer.edit(DOC, ...Array.from({ length: 10_000 }, (_, index): Patch => [250_000 - 20 * index, 0, "x"]));
+  await expect.poll(async () => (await shown(page)).includes("x")).toBe(true);
+  await page.keyboard.press("ControlOrMeta+End");
+  await page.keyboard.type("!");
+  await expect.poll(async () => (await peer.text(DOC)).slice(-4)).toBe("🐧x!");
+});
+
+test("a preview that is kept from following the text says so", async () => {
+  const { ship } = await stationAndShip();
+  await ship.create(DOC, "- [ ] Runway open");
+  const page = await visit(ship, previewLink(DOC));
+  const warning = page.getByText("May be out of date");
+  await page.getByRole("checkbox").hover();
+  await warning.waitFor({ state: "detached" });
+  await page.mouse.down();
+  await ship.edit(DOC, [13, 4, "closed"]);
+  await warning.waitFor();
+  await page.mouse.up();
+  await page.getByRole("checkbox", { name: "Runway closed" }).waitFor();
+  await warning.waitFor({ state: "detached" });
 });

@@ -143,3 +143,20 @@ test("printing gives the whole document, as text and as a preview", async () => 
   await page.locator(".preview").getByText("Reading 599").waitFor();
   expect(await sheets()).toBeGreaterThan(15);
 });
+
+test.fails(
+  "known issue: a composition is replaced by its result, though a colleague has written just before it",
+  async () => {
+    const peer = await lonePeer();
+    await peer.create(DOC, "ice: ");
+    const page = await openDoc(peer, DOC);
+    const inputMethod = await page.context().newCDPSession(page);
+    await inputMethod.send("Input.imeSetComposition", { text: "こおり", selectionStart: 3, selectionEnd: 3 });
+    await peer.comesToShow(DOC, "ice: こおり");
+    await peer.edit(DOC, [2, 0, "\n"]);
+    await comesToShow(page, "ic\ne: こおり");
+    await inputMethod.send("Input.insertText", { text: "氷" });
+    await expect.poll(() => peer.text(DOC)).toContain("氷");
+    expect(await peer.text(DOC)).toBe("ic\ne: 氷");
+  },
+);

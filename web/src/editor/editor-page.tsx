@@ -12,7 +12,7 @@ import { hue, showAuthors } from "./authors";
 import { createEditor, makeReadOnly, reveal } from "./editor";
 import { linkedRange } from "./linked";
 import { addLogEntry } from "./log-entry";
-import { Preview } from "./preview";
+import { isPreviewLate, Preview } from "./preview";
 import { PrintedText, PrintedWhen } from "./printed";
 import "./editor.css";
 
@@ -58,6 +58,7 @@ export function EditorPage({ name }: { name: string }) {
     if (view && isReadOnly) makeReadOnly(view);
   }, [view, isReadOnly]);
 
+  const isStale = !session.isFresh.value || isCutOff.value || contact.value !== "answering" || isPreviewLate.value;
   const refusal = view ? undefined : session.refusal.value;
   return (
     <div class="editor-page">
@@ -66,7 +67,7 @@ export function EditorPage({ name }: { name: string }) {
           {folder && <a href={folderLink(folder)}>{folder}/</a>}
           {file}
         </h1>
-        {view && (!session.isFresh.value || isCutOff.value || contact.value !== "answering") && (
+        {view && isStale && (
           <span class="tag stale" title="Others may have made changes that have not reached this laptop yet.">
             May be out of date
           </span>

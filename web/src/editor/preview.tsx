@@ -4,6 +4,7 @@
 import { isolateHistory } from "@codemirror/commands";
 import { type ChangeDesc, ChangeSet, MapMode } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
+import { signal } from "@preact/signals";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { followRoute, route } from "../route";
 import { boxEdit } from "./checkboxes";
@@ -11,6 +12,10 @@ import { followChanges } from "./editor";
 import { FAILED, Renderer } from "./renderer";
 
 const PAUSE_MS = 200;
+const LATE_MS = 2000;
+
+/** A change has waited for some seconds to be drawn. */
+export const isPreviewLate = signal(false);
 
 export function Preview({ view, name }: { view: EditorView; name: string }) {
   const article = useRef<HTMLElement>(null);
@@ -50,8 +55,18 @@ function keepDrawn(
   let isDue = true;
   let ticks = 0;
   let isStopped = false;
+  let lateness: ReturnType<typeof setTimeout> | undefined;
   const offsetNow = (box: HTMLElement) => undrawn.mapPos(Number(box.dataset.offset), 1, MapMode.TrackAfter);
   const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+  function watchLateness(isDrawn: boolean) {
+    if (isDrawn) {
+      clearTimeout(lateness);
+      lateness = undefined;
+      isPreviewLate.value = false;
+    }
+    if (!undrawn.empty && !isStopped) lateness ??= setTimeout(() => (isPreviewLate.value = true), LATE_MS);
+  }
 
   async function follow() {
     while (!isStopped) {
@@ -79,6 +94,7 @@ function keepDrawn(
     const successor = focusedOffset === null ? undefined : boxes.find((box) => offsetNow(box) === focusedOffset);
     if (focused) (successor ?? article).focus({ preventScroll: true });
     onDrawn(!isDue);
+    watchLateness(true);
     // Laying it out is most of the work.
     void article.scrollHeight;
     return isDue ? PAUSE_MS : performance.now() - start;
@@ -94,11 +110,13 @@ function keepDrawn(
 
   const stopFollowing = followChanges(view, (changes) => {
     [undrawn, unrendered] = [undrawn.composeDesc(changes), unrendered.composeDesc(changes)];
+    watchLateness(false);
   });
   article.addEventListener("change", tick);
   void follow();
   return () => {
     isStopped = true;
+    watchLateness(true);
     renderer.stop();
     stopFollowing();
     article.removeEventListener("change", tick);

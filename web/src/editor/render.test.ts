@@ -66,5 +66,13 @@ test("a line of a log is not taken for the definition of a link", () => {
 test("a little text that makes a million cells is cut short", () => {
   const table = `${"|a".repeat(250)}|\n${"|-".repeat(250)}|\n${"|a|\n".repeat(250)}\n`;
   const { html, isCutShort } = renderBounded(table.repeat(16), "log.md", true);
-  expect([isCutShort, html.split("<td").length < 300_000]).toEqual([true, true]);
+  expect([isCutShort, html.split("<td").length < 100_000]).toEqual([true, true]);
+});
+
+test("a very long line is broken, and loses nothing", () => {
+  const text = "א1 🐧& ".repeat(10_000).trim();
+  const lines = renderBounded(text, "log.md", false).html.split('<span class="split"></span>');
+  expect(Math.max(...lines.map(({ length }) => length))).toBeLessThan(5000);
+  expect(lines.every((line) => line.isWellFormed())).toBe(true);
+  expect(lines.join("")).toBe(renderMarkdown(text));
 });

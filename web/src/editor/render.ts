@@ -14,8 +14,11 @@ const ROOMY_COLUMNS = 12;
 const PIECE_LENGTH = 8000;
 
 /** More would hold up the tab that draws it. A little text can make a lot: tables fill in their missing cells. */
-const MOST_TAGS = 300_000;
-const MOST_HTML = 30_000_000;
+const MOST_TAGS = 100_000;
+const MOST_HTML = 10_000_000;
+
+/** A browser can take the square of a paragraph's length to lay it out. */
+const LONGEST_BLOCK = 4000;
 
 export interface Rendered {
   html: string;
@@ -28,7 +31,7 @@ export function renderBounded(text: string, name: string, isInPieces: boolean): 
   let [html, tags] = ["", 0];
   for (let from = 0, to; from < text.length; from = to) {
     to = (isInPieces && text.indexOf("\n", from + PIECE_LENGTH) + 1) || text.length;
-    const piece = renderMarkdown(text.slice(from, to), name, from, slugger);
+    const piece = splitLongBlocks(renderMarkdown(text.slice(from, to), name, from, slugger));
     for (const { index } of piece.matchAll(/<(?!\/)/g)) {
       const isTooMuch = ++tags > MOST_TAGS || html.length + index > MOST_HTML;
       if (isTooMuch) return { html: html + piece.slice(0, index), isCutShort: true };
@@ -36,6 +39,20 @@ export function renderBounded(text: string, name: string, isInPieces: boolean): 
     html += piece;
   }
   return { html, isCutShort: false };
+}
+
+/** Between two lines where it can, and that does not show. */
+function splitLongBlocks(html: string): string {
+  let [block, line] = [0, 0];
+  return html.replace(/<[^>]*>|&[^;]*;|\n|[^<&\n ]{1,200} ?| /gu, (part) => {
+    if (/^<(p|li|t[dh]|h\d|pre)\b/.test(part)) block = line = 0;
+    if (part === "\n") line = 0;
+    if (part === "\n" || part.startsWith("<")) return part;
+    const isSplit = (line === 0 ? block : line) > LONGEST_BLOCK;
+    if (isSplit) block = line = 0;
+    [block, line] = [block + part.length, line + part.length];
+    return isSplit ? `<span class="split"></span>${part}` : part;
+  });
 }
 
 /** `name` is the document's own, from which its links start. `text` begins at `offset` in it. */

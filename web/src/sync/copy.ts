@@ -5,6 +5,9 @@ import type { Watched } from "../peer/types";
 import { textOf, toOffset, toPosition } from "./positions";
 import { difference, parseSpan, type Range, Runs, type Span, type Splice } from "./runs";
 
+const MOST_APART = 200;
+const LONG_LINE = 50_000;
+
 export class Copy {
   static readonly empty = new Copy(Text.empty, Runs.of([]));
 
@@ -31,10 +34,20 @@ export class Copy {
 
   /** What turns this text into `newer`'s. No character is taken for another, so undo knows whose each one is. */
   changesTo(newer: Copy): ChangeSet {
-    const changes = difference(this.runs.slice(), newer.runs).map((gap) => {
-      const { from, to } = newer.offsets(gap.newer);
-      return { ...this.offsets(gap.old), insert: newer.text.slice(from, to) };
-    });
+    const gaps = difference(this.runs.slice(), newer.runs).map((gap) => ({
+      old: this.offsets(gap.old),
+      newer: newer.offsets(gap.newer),
+    }));
+    // The editor makes a line anew for each change to it. So the many changes to a very long line are made as one.
+    const joined: typeof gaps = [];
+    for (const gap of gaps) {
+      const last = gaps.length > MOST_APART ? joined.at(-1) : undefined;
+      const line = last && this.text.lineAt(last.old.to);
+      if (line && line.length > LONG_LINE && gap.old.from <= line.to)
+        [last.old.to, last.newer.to] = [gap.old.to, gap.newer.to];
+      else joined.push(gap);
+    }
+    const changes = joined.map(({ old, newer: { from, to } }) => ({ ...old, insert: newer.text.slice(from, to) }));
     return ChangeSet.of(changes, this.text.length);
   }
 

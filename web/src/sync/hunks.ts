@@ -128,6 +128,6 @@ function positionOf(hunk: Hunk, targets: Range[], { runs }: Copy, certainty: Cer
   return endsLine ? (left ?? right) : (right ?? left);
 }
 
-function lengthOf(ranges: Range[]): number {
+export function lengthOf(ranges: Range[]): number {
   return ranges.reduce((sum, { from, to }) => sum + to - from, 0);
 }

@@ -2,9 +2,11 @@
 // pairs that come before, which are counted once for each node of the editor's immutable tree.
 
 import { Text } from "@codemirror/state";
+import { countWhile } from "./runs";
 
 const PAIR = /[\ud800-\udbff][\udc00-\udfff]/g;
 const pairsByNode = new WeakMap<Text, number>();
+const pairsByLeaf = new WeakMap<Text, number[]>();
 
 /** Only "\n" ends a line, so that "\r" is a character like any other, as it is for the peer. */
 export function textOf(string: string): Text {
@@ -15,12 +17,25 @@ export function countCodePoints(string: string): number {
   return string.length - (string.match(PAIR)?.length ?? 0);
 }
 
+/** The offset of each pair in a node that has no children. One line can be megabytes, so it is read only once. */
+function pairsOfLeaf(leaf: Text): number[] {
+  let offsets = pairsByLeaf.get(leaf);
+  if (offsets === undefined) {
+    const string = leaf.toString();
+    offsets = [];
+    const first = string.search(PAIR);
+    for (let offset = first < 0 ? string.length : first; offset < string.length; offset++) {
+      if (string.codePointAt(offset)! > 0xffff) offsets.push(offset++);
+    }
+    pairsByLeaf.set(leaf, offsets);
+  }
+  return offsets;
+}
+
 function pairsIn(node: Text): number {
   let pairs = pairsByNode.get(node);
   if (pairs === undefined) {
-    pairs = node.children
-      ? node.children.reduce((sum, child) => sum + pairsIn(child), 0)
-      : node.length - countCodePoints(node.toString());
+    pairs = node.children ? node.children.reduce((sum, child) => sum + pairsIn(child), 0) : pairsOfLeaf(node).length;
     pairsByNode.set(node, pairs);
   }
   return pairs;
@@ -34,7 +49,7 @@ export function toPosition(text: Text, offset: number): number {
     offset -= child.length + 1;
     position += child.length + 1 - pairsIn(child);
   }
-  return countCodePoints(text.sliceString(0, offset));
+  return offset - countWhile(pairsOfLeaf(text), (pair) => pair + 1 < offset);
 }
 
 /** A position past the end gives the end. */
@@ -48,12 +63,7 @@ export function toOffset(text: Text, position: number): number {
     position -= codePoints + 1;
     offset += child.length + 1;
   }
-  offset = position;
-  for (const pair of text.toString().matchAll(PAIR)) {
-    if (pair.index >= offset) break;
-    offset++;
-  }
-  return offset;
+  return position + countWhile(pairsOfLeaf(text), (pair, index) => pair - index < position);
 }
 
 export function splitsPair(text: Text, offset: number): boolean {

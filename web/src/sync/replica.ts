@@ -11,7 +11,7 @@ import { freshId } from "../peer/api";
 import type { Change, Edit, Watched } from "../peer/types";
 import { splitOffBatch } from "./batch";
 import { Copy } from "./copy";
-import { describe, type Hunk, identify, newestDeleted, place, standIns } from "./hunks";
+import { describe, type Hunk, identify, lengthOf, newestDeleted, place, standIns } from "./hunks";
 import { composeAll, fromPatches, insertedBy, inWholeCharacters, toPatches } from "./patches";
 import { countCodePoints } from "./positions";
 import { formatSpan, parseSpan, type Range, type Span } from "./runs";
@@ -127,7 +127,9 @@ export class Replica {
 
   /** If not, a `reset` is needed. A copy that was replaced may have moved text, which patches cannot say. */
   canReceive(change: Change): boolean {
-    return this.isSaved || this.isOwn(change) || (change.ids !== null && change.patches.length <= MOST_PATCHES_CARRIED);
+    return (
+      this.isOwn(change) || ((this.isSaved || change.ids !== null) && change.patches.length <= MOST_PATCHES_CARRIED)
+    );
   }
 
   receive(change: Change): Effect {
@@ -154,7 +156,10 @@ export class Replica {
       const offsets = copy.offsets({ from, to });
       return copy.text.sliceString(offsets.from, offsets.to) !== meant.slice(skipped, skipped + to - from).join("");
     };
-    return ids.length > all.length || copy.runs.find(ids).some(differs);
+    const undeleted = (hunks: Hunk[]) =>
+      lengthOf(hunks.flatMap(({ deletes }) => deletes.flatMap((span) => copy.runs.find(span))));
+    const { hunks, sent } = this.draft();
+    return ids.length > all.length || copy.runs.find(ids).some(differs) || undeleted(hunks) > undeleted(sent!.rest);
   }
 
   /** Takes the whole text, after a gap in which changes were missed. A sent edit must have its `answer`. */

@@ -155,11 +155,11 @@ function intoBlocks(spans: Span[]): Block[] {
 }
 
 /** A binary search: `holds` must be true of a start of `items`, and false of the rest. */
-function countWhile<T>(items: T[], holds: (item: T) => boolean): number {
+export function countWhile<T>(items: T[], holds: (item: T, index: number) => boolean): number {
   let [low, high] = [0, items.length];
   while (low < high) {
     const middle = (low + high) >> 1;
-    if (holds(items[middle])) low = middle + 1;
+    if (holds(items[middle], middle)) low = middle + 1;
     else high = middle;
   }
   return low;

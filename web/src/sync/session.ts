@@ -157,8 +157,11 @@ export class Session {
         if (replica.isSaved) this.refusal.value = undefined;
         break;
       case "change":
-        // Only pending typing can make it stop here, so an answer is on its way, and the text is asked for then.
-        this.isLive &&= replica.canReceive(message);
+        if (this.isLive && !replica.canReceive(message)) {
+          this.isLive = false;
+          // Otherwise an answer is on its way, and the text is asked for then.
+          if (!replica.unanswered) this.watch();
+        }
         if (!this.isLive) break;
         if (message.id === replica.unanswered?.request.id) this.owner.noteSaved();
         this.show(replica.receive(message), message.author, "no-place");

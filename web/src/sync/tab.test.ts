@@ -103,6 +103,19 @@ test("an edit does not pass for saved because another tab has saved less under i
   expect(owner.listed()).toEqual([["unknown", "Day 2. Crevasse."]]);
 });
 
+test("nor does a delete, because another tab has deleted less", () => {
+  const { tab, connect } = openTab(new Profile());
+  const session = tab.open("log");
+  const first = connect();
+  first.tell("Log: ", "a:0:5");
+  session.type(ChangeSet.of({ from: 3, to: 5 }, 5));
+  first.onclose!();
+  const second = connect();
+  second.say({ type: "saved", id: second.edits[0].id, ids: "a:5:1" });
+  second.tell("Log:", "a:0:4");
+  expect(tab.unsaved.entries.value.map(({ typing }) => typing[0].deleted)).toEqual([": "]);
+});
+
 test("a saved draft that a crash of the browser brings back is not saved again two days later", async () => {
   const { store, heir } = await shared();
   const [key, draft] = [store.key(0), store.getItem(store.key(0))!];

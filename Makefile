@@ -62,6 +62,14 @@ damage-short: toolchain
 	cargo build --workspace --locked
 	$(TARGET)/debug/driftline-promises damage $(TARGET)/debug/driftline --trials 8 --ships 4 --jobs 4
 
+# A peer that lies on request, for the cases of a changed program: LIAR=target/liar/release/driftline rigs/cases/run doors liars
+.PHONY: liar
+liar: toolchain
+	rm -rf $(TARGET)/liar/tree && mkdir -p $(TARGET)/liar/tree
+	git ls-files -z | xargs -0 cp --parents --preserve=timestamps -t $(TARGET)/liar/tree
+	patch --quiet --fuzz=0 --strip=1 --directory=$(TARGET)/liar/tree <rigs/cases/council-liar.patch
+	cd $(TARGET)/liar/tree && CARGO_TARGET_DIR=.. cargo build --release --locked -p driftline
+
 # Real peers on the kernel's ext4, over a drive whose sectors fail. It needs Linux and root, /dev/fuse, losetup and mkfs.ext4.
 test-drive: toolchain page
 	cargo build --release --locked -p driftline

@@ -214,7 +214,7 @@ impl Fleet {
 fn members(node: &NodeView, ledger: &Ledger) -> Vec<Member> {
     let silent: BTreeMap<_, _> =
         ledger.silence().blockers().iter().map(|blocker| (blocker.peer, blocker.since)).collect();
-    let members = ledger.roster().iter().map(|member| {
+    let members = ledger.roster().iter().filter(|member| !member.is_withheld()).map(|member| {
         let profile = &member.profile;
         let in_contact = node.peer.network().contact().contains(member.id) || profile.key == node.profile.key;
         let last_seen = node.history.last_contact.get(&member.id).or(silent.get(&member.id)).copied();

@@ -3,9 +3,10 @@
 //! Each epoch is sealed with a hash of all before it, so two ledgers can tell whether they share a history.
 
 use super::position::Age;
-use super::roster::Standing;
+use super::roster::{Member, Standing};
 use crate::change::Index;
 use crate::identity::PeerId;
+use crate::store::encode;
 use crate::time::Wall;
 use driftline_text::Version;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,17 @@ pub enum EpochKind {
 }
 
 impl EpochKind {
+    /// Whether it can give a new standing to a peer that has this one, or has none yet.
+    pub(super) fn changes(self, standing: Option<Standing>) -> bool {
+        match standing {
+            None => matches!(self, EpochKind::Founded | EpochKind::Joined),
+            Some(Standing::Member) => matches!(self, EpochKind::Removed | EpochKind::Retired | EpochKind::Revoked),
+            Some(Standing::Removed) => matches!(self, EpochKind::Returned | EpochKind::Retired | EpochKind::Revoked),
+            Some(Standing::Retired) => self == EpochKind::Revoked,
+            Some(Standing::Revoked) => false,
+        }
+    }
+
     /// The standing that it gives to the peers that its epoch names, if it changes that.
     pub(super) fn standing(self) -> Option<Standing> {
         match self {
@@ -71,6 +83,19 @@ pub struct Epoch {
     pub(super) follows: Index,
     /// A hash of this epoch and all before it.
     pub(super) seal: u64,
+}
+
+impl Epoch {
+    /// The seal that it must have after that one. It also covers what never changes in the `lines` of its peers.
+    pub(super) fn seal_after(&self, seal: u64, lines: &[&Member]) -> u64 {
+        let peers = Vec::from_iter(lines.iter().map(|line| (line.profile.key, line.operator)));
+        u64::from_le_bytes(digest(&encode(&(Epoch { seal, ..self.clone() }, peers))))
+    }
+
+    /// Whether it retires or revokes this peer.
+    pub(super) fn expels(&self, peer: PeerId) -> bool {
+        self.event.standing().is_some_and(Standing::is_final) && self.peers.contains(&peer)
+    }
 }
 
 /// The council's decision to go on from a cut that no disk holds in full.

@@ -98,6 +98,18 @@ impl Member {
         self.profile.site == site || self.former_sites.has(site)
     }
 
+    /// Whether this peer was not told its profile, being retired or revoked.
+    pub fn is_withheld(&self) -> bool {
+        self.profile.name.is_empty()
+    }
+
+    pub(super) fn withhold(&mut self) {
+        let (name, site, address, local_address, up_kbit, down_kbit, found_kbit) = Default::default();
+        let key = self.profile.key;
+        self.profile = Profile { key, name, site, address, local_address, up_kbit, down_kbit, found_kbit };
+        (self.former_names, self.former_sites) = Default::default();
+    }
+
     pub(super) fn set_profile(&mut self, profile: Profile) {
         self.former_names.note_change(&self.profile.name, &profile.name);
         self.former_sites.note_change(&self.profile.site, &profile.site);
@@ -164,11 +176,12 @@ impl Roster {
         self.changed
     }
 
-    /// Replaces a peer's line, or adds the next one.
+    /// Replaces a peer's line, or adds the next one. A profile that is withheld stays as it was last known.
     pub(super) fn put(&mut self, peer: Member) {
         self.changed = self.changed.max(peer.changed);
         self.keys.insert(peer.profile.key, peer.id);
         match self.peers.get_mut(usize::from(peer.id.0)) {
+            Some(line) if peer.is_withheld() => *line = Member { profile: line.profile.clone(), ..peer },
             Some(line) => *line = peer,
             None => self.peers.push(peer),
         }

@@ -247,7 +247,7 @@ fn updates_and_the_disk_give_back_the_very_same_ledger() {
         let mut older = history[rng.random_range(0..=at)].clone();
         let since = Index(rng.random_range(0..=older.index().0));
         assert_eq!(ledger.clone().learn(&older.update_since(since)), Ok(false));
-        older.learn(&ledger.update_since(since)).unwrap();
+        older.hear(&ledger.update_since(since), passage(0, 0)).unwrap();
         assert_eq!(&older, ledger);
         saved.save(&mut store, ledger);
         assert_eq!(SavedLedger::open(&mut store).1.as_ref(), Some(ledger));
@@ -331,4 +331,95 @@ fn a_ticket_expires_by_either_clock_and_stays_dead() {
         assert!(!ledger.has_ticket(TICKET.into()), "a host would still ask the council");
         assert_eq!(ledger.join(3), Some(Err(Denial::BadTicket)));
     }
+}
+
+/// A ship that has not heard, and the true ledger after `expulsion` of peer 9, continued by `forge`.
+fn forged(expulsion: Motion, forge: impl FnOnce(&mut transition::Transition)) -> (Ledger, Update) {
+    let (ship, mut ledger) = (found(10), found(10));
+    assert_eq!(ledger.ask(0, 0, expulsion), Some(Ok(())));
+    let follows = ledger.index();
+    ledger.record(0, Record::Tick);
+    forge(&mut transition::Transition { ledger: &mut ledger, follows });
+    let update = ledger.update_since(ship.index());
+    (ship, update)
+}
+
+fn passage(from: u16, to: u16) -> Option<Passage> {
+    Some(Passage { from: profile(from).key, to: profile(to).key })
+}
+
+#[test]
+fn an_expelled_key_never_returns_whoever_relays_its_ledger() {
+    fn line<'a>(it: &'a mut transition::Transition, peer: u16) -> &'a mut Member {
+        it.ledger.roster.change(PeerId(peer), it.ledger.head.position.index)
+    }
+    let forgeries: [fn(&mut transition::Transition); 7] = [
+        |it| it.readmit(PeerId(9)),
+        |it| line(it, 9).standing = Standing::Member,
+        |it| line(it, 7).profile.key = profile(77).key,
+        |it| line(it, 7).operator = true,
+        |it| _ = it.enrol(profile(77), true),
+        |it| {
+            let twin = it.enrol(profile(9), true);
+            it.begin_epoch(EpochKind::Joined, vec![twin], None, String::new());
+        },
+        // Another epoch under the true seal.
+        |it| {
+            it.ledger.history[1].event = EpochKind::Removed;
+            line(it, 9).standing = Standing::Removed;
+        },
+    ];
+    for expulsion in [revoke(9), Motion::Retire { peers: vec![PeerId(9)], reason: String::new() }] {
+        for (number, forge) in forgeries.into_iter().enumerate() {
+            let (mut ship, update) = forged(expulsion.clone(), forge);
+            assert_eq!(ship.hear(&update, passage(1, 8)), Err(BadUpdate::Forged), "forgery {number}");
+        }
+        let (mut ship, update) = forged(expulsion, |it| {
+            let accomplice = it.enrol(profile(77), true);
+            it.begin_epoch(EpochKind::Joined, vec![accomplice], None, String::new());
+        });
+        assert_eq!(ship.hear(&update, passage(9, 8)), Err(BadUpdate::SenderExpelled));
+        assert_eq!(ship.hear(&update, passage(1, 8)), Ok(true));
+    }
+}
+
+#[test]
+fn a_ticket_that_a_revoked_key_planted_on_a_ship_goes_with_the_news() {
+    let [mut ship, mut home] = [found(10), found(10)];
+    ship.ask(0, 0, invite(1));
+    home.record(0, Record::Tick);
+    home.ask(0, 0, revoke(9));
+    assert_eq!(ship.hear(&home.update_since(ship.index()), passage(0, 8)), Ok(true));
+    assert!(!ship.has_ticket(TICKET.into()));
+}
+
+#[test]
+fn an_expelled_key_is_given_no_later_name_or_reason_however_little_it_has_read() {
+    let retire = Motion::Retire { peers: vec![PeerId(9)], reason: "sold".into() };
+    for (expulsion, is_told_more) in [(revoke(9), false), (retire, true)] {
+        let (mut laptop, mut ledger) = (found(10), found(10));
+        ledger.ask(0, 0, expulsion);
+        ledger.ask(0, 0, invite(1));
+        assert_eq!(ledger.join(77), Some(Ok(())));
+        ledger.ask(0, 0, Motion::Remove { peers: vec![PeerId(8)], reason: "medical".into() });
+        for since in [Index(0), laptop.index()] {
+            let update = ledger.update_for(&profile(9).key, since).unwrap();
+            assert!(!update.rest.windows(7).any(|word| word == b"peer 77" || word == b"medical"));
+            assert_eq!(found(10).hear(&update, passage(0, 7)), Err(BadUpdate::Forged));
+            assert!(laptop.hear(&update, passage(0, 9)).is_ok());
+        }
+        laptop.check_invariants();
+        assert_eq!(laptop.roster().get(PeerId(8)).unwrap().profile, profile(8));
+        ledger.record(0, Record::Tick);
+        assert_eq!(ledger.update_for(&profile(9).key, laptop.index()).is_some(), is_told_more);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has heard of a later epoch")]
+fn known_issue_an_expelled_key_can_count_later_epochs() {
+    let (mut laptop, mut ledger) = (found(10), found(10));
+    [revoke(9), remove(8)].into_iter().for_each(|motion| _ = ledger.ask(0, 0, motion));
+    laptop.hear(&ledger.update_for(&profile(9).key, laptop.index()).unwrap(), passage(0, 9)).unwrap();
+    assert_eq!(laptop.epoch(), 2, "it has heard of a later epoch");
 }

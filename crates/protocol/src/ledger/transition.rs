@@ -1,12 +1,11 @@
 //! The changes that several kinds of entry have in common: beginning an epoch, and recording a claim.
 
 use super::claim::{Claim, Claimed};
-use super::epoch::{Epoch, EpochKind, digest};
+use super::epoch::{Epoch, EpochKind};
 use super::roster::{Member, Standing};
 use super::state::Ledger;
 use crate::change::Index;
 use crate::identity::{PeerId, Profile};
-use crate::store::encode;
 use driftline_text::{Span, Version};
 
 /// A ledger on its way from one index to the next. Its position is already the new one.
@@ -76,8 +75,8 @@ impl Transition<'_> {
             follows: self.follows,
             seal,
         };
-        let keys: Vec<_> = epoch.peers.iter().filter_map(|&id| Some(self.ledger.roster.get(id)?.profile.key)).collect();
-        epoch.seal = u64::from_le_bytes(digest(&encode(&(&epoch, keys))));
+        let lines = Vec::from_iter(epoch.peers.iter().filter_map(|&id| self.ledger.roster.get(id)));
+        epoch.seal = epoch.seal_after(seal, &lines);
         self.ledger.remember_epoch(epoch);
     }
 
@@ -89,16 +88,14 @@ impl Transition<'_> {
 
     /// Removes, retires or revokes those of the peers for whom that is a change.
     pub fn expel(&mut self, event: EpochKind, peers: &[PeerId], by: Option<PeerId>, reason: String) {
-        let changes = |peer: &&Member| match peer.standing {
-            Standing::Member => true,
-            Standing::Removed => event != EpochKind::Removed,
-            Standing::Retired => event == EpochKind::Revoked,
-            Standing::Revoked => false,
-        };
         let named = self.ledger.roster.iter().filter(|peer| peers.contains(&peer.id));
-        let peers: Vec<PeerId> = named.filter(changes).map(|peer| peer.id).collect();
+        let peers: Vec<PeerId> = named.filter(|peer| event.changes(Some(peer.standing))).map(|peer| peer.id).collect();
         if !peers.is_empty() {
             self.begin_epoch(event, peers, by, reason);
+            if event != EpochKind::Removed {
+                // So they are sent again with this news, over any that such a key has made up for a ship meanwhile.
+                self.ledger.settings.change(self.ledger.head.position.index);
+            }
             if let (EpochKind::Revoked, Some(by)) = (event, by) {
                 // Revoking kills changes. So, as after any claim, votes must be cast again and replication must start
                 // over.

@@ -7,12 +7,13 @@ use super::claim::Claimed;
 use super::epoch::Epoch;
 use super::motion::Decision;
 use super::position::Position;
-use super::roster::Member;
+use super::roster::{Member, Standing};
 use super::state::{Dated, Head, Ledger, Settings, is_council};
+use super::succession::{Passage, Succession};
 use super::table::AckTable;
 use super::trail::{ends_from, rules_out};
 use crate::change::Index;
-use crate::identity::PeerId;
+use crate::identity::{Key, PeerId};
 use crate::store::encode;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -43,6 +44,12 @@ pub enum BadUpdate {
     /// Neither ledger is a past state of the other.
     #[error("the two ledgers have forked: one of them went on under a council that the other has given up")]
     Fork,
+    /// Its roster does not follow from its epochs, or those from each other.
+    #[error("no council could have made the ledger update")]
+    Forged,
+    /// Whoever has that key now may have made up all that follows its expulsion.
+    #[error("the ledger update retires or revokes the peer that sent it")]
+    SenderExpelled,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,26 +76,25 @@ struct Rest {
 impl Ledger {
     /// All that a peer lacks which has read as far as `since`. Zero gives the whole ledger.
     pub fn update_since(&self, since: Index) -> Update {
-        let epoch = self.history.partition_point(|epoch| epoch.index <= since);
-        let peers = self.roster.iter().take(if self.roster_index() > since { usize::MAX } else { 0 });
-        let decisions = self.decisions.value.iter().take(if self.decisions.changed > since { usize::MAX } else { 0 });
-        let decisions = decisions.filter(|(_, decision)| decision.index > since);
-        let rest = Rest {
-            fleet: self.fleet,
-            since,
-            head: self.head,
-            epoch,
-            seal: self.history[..epoch].last().map_or(0, |epoch| epoch.seal),
-            epochs: self.history[epoch..].to_vec(),
-            peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
-            table: (self.newest.index > since).then(|| self.table.clone()),
-            claims: self.claimed_after(since).to_vec(),
-            term_ends: ends_from(&self.term_ends, since).to_vec(),
-            voters: self.voters.after(since),
-            settings: self.settings.after(since),
-            decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
+        update_with(self, &rest_since(self, since))
+    }
+
+    /// The same for a neighbour, unless it is revoked and knows. A retired one goes on hearing what becomes of its edits.
+    /// Neither is given any name, site, address or reason from after its expulsion, however little it claims to have read.
+    pub(crate) fn update_for(&self, reader: &Key, since: Index) -> Option<Update> {
+        let Some(reader) = self.roster.by_key(reader).filter(|reader| reader.standing.is_final()) else {
+            return Some(self.update_since(since));
         };
-        Update { newest: self.newest.clone(), stable: self.stable.clone(), rest: encode(&rest) }
+        if reader.standing == Standing::Revoked && since >= self.epoch_of(reader.id)?.index {
+            return None;
+        }
+        let (expulsion, mut rest) =
+            (self.history.iter().find(|epoch| epoch.expels(reader.id))?, rest_since(self, since));
+        let lines = rest.peers.iter_mut().filter(|line| line.changed > expulsion.index && line.id != reader.id);
+        lines.for_each(Member::withhold);
+        let epochs = rest.epochs.iter_mut().filter(|epoch| epoch.number > expulsion.number && !epoch.expels(reader.id));
+        epochs.for_each(|epoch| epoch.reason.clear());
+        Some(update_with(self, &rest))
     }
 
     /// A ledger from an update since zero.
@@ -99,6 +105,11 @@ impl Ledger {
 
     /// Whether the update had anything new. One that fails leaves the ledger as it was.
     pub fn learn(&mut self, update: &Update) -> Result<bool, BadUpdate> {
+        self.hear(update, None)
+    }
+
+    /// The same for one that has a `passage` behind it, and so may be made up.
+    pub(crate) fn hear(&mut self, update: &Update, passage: Option<Passage>) -> Result<bool, BadUpdate> {
         let rest: Rest = postcard::from_bytes(&update.rest).map_err(|_| BadUpdate::Malformed)?;
         if rest.fleet != self.fleet && !self.history.is_empty() {
             return Err(BadUpdate::OtherFleet);
@@ -115,8 +126,41 @@ impl Ledger {
         if !is_sound(self, update, &rest) {
             return Err(BadUpdate::Malformed);
         }
+        match passage.map(|passage| (passage, succession(self, &rest))) {
+            Some((Passage { to, .. }, succession)) if !succession.is_lawful(&to) => return Err(BadUpdate::Forged),
+            Some((Passage { from, .. }, succession)) if succession.expels(&from) => {
+                return Err(BadUpdate::SenderExpelled);
+            }
+            _ => {}
+        }
         absorb(self, update, rest);
         Ok(true)
+    }
+}
+
+fn update_with(ledger: &Ledger, rest: &Rest) -> Update {
+    Update { newest: ledger.newest.clone(), stable: ledger.stable.clone(), rest: encode(rest) }
+}
+
+fn rest_since(ledger: &Ledger, since: Index) -> Rest {
+    let epoch = ledger.history.partition_point(|epoch| epoch.index <= since);
+    let peers = ledger.roster.iter().take(if ledger.roster_index() > since { usize::MAX } else { 0 });
+    let decisions = ledger.decisions.value.iter().take(if ledger.decisions.changed > since { usize::MAX } else { 0 });
+    let decisions = decisions.filter(|(_, decision)| decision.index > since);
+    Rest {
+        fleet: ledger.fleet,
+        since,
+        head: ledger.head,
+        epoch,
+        seal: ledger.history[..epoch].last().map_or(0, |epoch| epoch.seal),
+        epochs: ledger.history[epoch..].to_vec(),
+        peers: peers.filter(|peer| peer.changed > since).cloned().collect(),
+        table: (ledger.newest.index > since).then(|| ledger.table.clone()),
+        claims: ledger.claimed_after(since).to_vec(),
+        term_ends: ends_from(&ledger.term_ends, since).to_vec(),
+        voters: ledger.voters.after(since),
+        settings: ledger.settings.after(since),
+        decisions: decisions.map(|(&peer, decision)| (peer, decision.clone())).collect(),
     }
 }
 
@@ -151,6 +195,7 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
     });
     let voters = rest.voters.as_ref().unwrap_or(&ledger.voters);
     numbered
+        && rest.peers.is_sorted_by(|a, b| a.id < b.id)
         && position.is_sane()
         && position.term > 0
         && (Index(1)..=update.newest.index).contains(&update.stable.index)
@@ -160,6 +205,16 @@ fn is_sound(ledger: &Ledger, update: &Update, rest: &Rest) -> bool {
         && rest.claims.is_sorted_by(|a, b| a.index < b.index)
         && rest.claims.last().is_none_or(|claimed| claimed.index <= position.index)
         && is_council(&voters.value, |voter| usize::from(voter.0) < peers)
+}
+
+fn succession<'a>(ledger: &'a Ledger, rest: &'a Rest) -> Succession<'a> {
+    Succession {
+        ledger,
+        fleet: rest.fleet,
+        epochs: rest.epochs.get(ledger.history.len() - rest.epoch..).unwrap_or_default(),
+        lines: rest.peers.iter().map(|line| (line.id, line)).collect(),
+        voters: &rest.voters.as_ref().unwrap_or(&ledger.voters).value,
+    }
 }
 
 fn absorb(ledger: &mut Ledger, update: &Update, rest: Rest) {

@@ -215,11 +215,12 @@ impl Inspector<'_> {
         let Some(ledger) = self.ledger().filter(|_| !peer.replica.documents.stranded.touches(ids)) else {
             return Reach::ThisPeer;
         };
-        // Until a move is agreed, this peer's own row and seat count for the site that it has left.
-        let has_moved = || peer.me().is_some_and(|me| me.profile.site != *site);
+        // Until a move is agreed, this peer's own row and seat count for the site that it has left. And one that is
+        // retired or revoked is not told where the others are.
+        let knows_sites = || peer.me().is_none_or(|me| me.profile.site == *site && !me.standing.is_final());
         if peer.is_alone() || (ledger.all_acknowledged_stable() && ledger.stable().cut.covers(ids)) {
             Reach::Everyone
-        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && !has_moved())
+        } else if (ledger.newest().cut.covers(ids) && ledger.is_cut_beyond(site) && knows_sites())
             || peer.links.iter().any(|link| !link.local && link.has_delivered(ids))
         {
             Reach::AnotherSite

@@ -100,10 +100,11 @@ impl Fleet {
     }
 
     /// Whether the retired and revoked peers that are awake have read as far as the others. Until then they may call an
-    /// edit refused that a shipmate has just delivered.
+    /// edit refused that a shipmate has just delivered. One that knows of its revocation is told nothing more.
     fn have_the_expelled_heard(&mut self) -> bool {
         let reads = self.peers().filter_map(|peer| {
-            let read = (self.away != Some(peer)).then(|| self.inspect(peer, |it| it.ledger().map(Ledger::index)));
+            let listens = self.away != Some(peer) && self.standing(peer, peer) != Some(Standing::Revoked);
+            let read = listens.then(|| self.inspect(peer, |it| it.ledger().map(Ledger::index)));
             read.flatten().flatten()
         });
         BTreeSet::from_iter(reads).len() <= 1

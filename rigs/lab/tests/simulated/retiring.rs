@@ -3,7 +3,8 @@
 use crate::reports::{fleet_with_a_vessel, outcomes};
 use driftline_lab::fleet::{Crash, Fleet, Plan};
 use driftline_lab::host::Order;
-use driftline_protocol::api::{Outcome, State};
+use driftline_protocol::Inspector;
+use driftline_protocol::api::{Outcome, Reach, State};
 use driftline_protocol::change::Index;
 use driftline_protocol::config::Thresholds;
 use driftline_protocol::ledger::Standing;
@@ -259,4 +260,48 @@ fn a_peer_that_is_retired_with_only_a_preview_blames_nobody_for_the_markers_that
     fleet.settle();
     assert_eq!(Vec::from_iter(fleet.reports(ship).iter().map(|report| report.outcome)), [Outcome::Unchecked]);
     fleet.assert_promises_kept();
+}
+
+#[test]
+fn a_ship_hears_of_an_expulsion_from_the_fleet_and_not_from_the_laptop_which_hears_of_nobody_else() {
+    for order in [Order::Retire, Order::Revoke] {
+        let (mut fleet, [base, ship, laptop, camp]) = fleet_with_a_vessel("Day 1.");
+        fleet.isolate(&[ship]);
+        fleet.agree(base, order(vec![laptop]));
+        fleet.settle();
+        assert!(fleet.standing(laptop, laptop).is_some_and(Standing::is_final));
+        fleet.isolate(&[ship, laptop]);
+        fleet.connect(&[ship, laptop]);
+        fleet.run_for(Duration::from_secs(300));
+        assert_eq!(fleet.standing(ship, laptop), Some(Standing::Member));
+        assert_eq!(fleet.inspect(ship, |it| it.network().contact().len()), Some(1));
+
+        fleet.heal();
+        fleet.agree(base, Order::Remove(vec![camp]));
+        fleet.settle();
+        assert_eq!(fleet.standing(ship, laptop), fleet.standing(base, laptop));
+        let knows_why =
+            |it: &mut Inspector| it.ledger().unwrap().history().iter().skip(2).any(|it| !it.reason.is_empty());
+        assert_eq!([base, laptop].map(|peer| fleet.inspect(peer, knows_why)), [Some(true), Some(false)]);
+        fleet.assert_promises_kept();
+    }
+}
+
+/// The whole fleet is at one site. A member whose profile is withheld must not pass for one at another.
+#[test]
+fn a_retired_laptop_does_not_take_a_newcomer_for_another_site() {
+    let mut fleet = Fleet::new(Plan { founders: 3, ..Plan::new(&[0, 0, 0, 0], "Day 1.") });
+    let [base, laptop, mate, newcomer] = [0, 1, 2, 3];
+    fleet.agree(base, Order::SetVoters(vec![base]));
+    fleet.settle();
+    fleet.keep_away(Some(mate));
+    fleet.append(laptop, " Day 2.");
+    fleet.settle();
+    fleet.agree(base, Order::Retire(vec![laptop]));
+    fleet.join(newcomer, base);
+    fleet.settle();
+    fleet.agree(base, Order::SetVoters(vec![newcomer]));
+    fleet.settle();
+    let ids = fleet.inspect(laptop, |it| it.have().spans().last()).flatten().unwrap();
+    assert_eq!(fleet.inspect(laptop, |it| it.reach(ids)), Some(Reach::ThisPeer));
 }

@@ -260,11 +260,16 @@ impl Fleet {
         let both_members = self.is_member(from) && self.is_member(to);
         let [sender, receiver] = self.peers.get_disjoint_mut([from, to]).unwrap();
         let (Some(ledger), Some(running)) = (sender.ledger(), &mut receiver.running) else { return };
+        let Some(sender_key) =
+            ledger.roster().get(id(from)).filter(|it| !it.standing.is_final()).map(|it| it.profile.key)
+        else {
+            return;
+        };
         let read = running.council.ledger().map_or(Index(0), Ledger::index);
         let has_read = [read, sender.replica.read, receiver.replica.read] == [ledger.index(); 3];
         if read < ledger.index() {
             if self.rng.random_bool(0.7)
-                && let Err(refusal) = running.council.learn(&mut running.store, ledger.update_since(read))
+                && let Err(refusal) = running.council.learn(&mut running.store, sender_key, ledger.update_since(read))
             {
                 return self.refused_updates.push(refusal);
             }

@@ -36,6 +36,8 @@ pub struct Topology {
     contacts: Vec<Key>,
     invitation: Option<Invitation>,
     epoch: u64,
+    /// The epoch that retired or revoked this peer.
+    expelled_in: Option<u64>,
     me: Option<RankedMember>,
     /// Best first.
     members: Vec<RankedMember>,
@@ -73,6 +75,7 @@ impl Topology {
             contacts: config.contacts.iter().copied().filter(|&key| key != config.profile.key).collect(),
             invitation: config.invitation,
             epoch: 0,
+            expelled_in: None,
             me: None,
             members: Vec::new(),
             by_key: FxHashMap::default(),
@@ -142,6 +145,7 @@ impl Topology {
         self.epoch = roster.iter().map(|peer| peer.epoch).max().unwrap_or(0);
         let removed = roster.iter().filter(|peer| peer.standing == Standing::Removed).map(|peer| peer.profile.key);
         self.removed = removed.filter(|&key| key != self.profile.key).collect();
+        self.expelled_in = roster.by_key(&self.profile.key).filter(|me| me.standing.is_final()).map(|me| me.epoch);
         self.me = self.member(&self.profile.key).copied();
 
         let mates = self.members.iter().filter(|mate| mate.site == self.site && mate.key != self.profile.key);
@@ -326,7 +330,12 @@ impl Topology {
     /// Whether a peer that is no member may show this one its roster. It may be the only peer that the other still knows,
     /// and so its only way to learn who the members are now.
     pub fn may_be_told(&self, key: &Key) -> bool {
-        self.member(key).is_some() || self.removed.contains(key)
+        !self.is_expelled() && (self.member(key).is_some() || self.removed.contains(key))
+    }
+
+    /// Whether this peer is retired or revoked, so that nobody would take its roster.
+    pub fn is_expelled(&self) -> bool {
+        self.expelled_in.is_some()
     }
 
     /// Whether the roster has this key, in whatever standing.
@@ -340,9 +349,12 @@ impl Topology {
         *key != self.profile.key && self.by_key.get(key).map_or_else(|| self.contacts.contains(key), is_fit)
     }
 
-    /// A removed peer will do as a parent only for the sake of its newer roster.
+    /// A removed peer will do as a parent only for the sake of its newer roster. And one that has not heard of this peer's
+    /// expulsion would wait in vain for its ledger.
     pub fn may_attach(&self, parent: &Key, its_epoch: u64) -> bool {
-        self.trusts(parent) && (its_epoch > self.epoch || !self.removed.contains(parent))
+        self.trusts(parent)
+            && Some(its_epoch) >= self.expelled_in
+            && (its_epoch > self.epoch || !self.removed.contains(parent))
     }
 
     pub fn is_mate(&self, member: &RankedMember) -> bool {

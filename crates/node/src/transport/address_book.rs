@@ -77,7 +77,11 @@ impl AddressBook {
             self.sightings.retain(|prefix, _| known.contains(prefix));
         }
         let addresses = self.sightings.entry(prefix).or_default();
-        addresses.retain(|known| *known != address);
+        // A host can name any port, so it gets one place, and cannot push the others out.
+        addresses.retain(|&(mut known)| {
+            known.set_port(address.port());
+            known != address
+        });
         addresses.truncate(MAX_ADDRESSES - 1);
         addresses.insert(0, address);
     }
@@ -135,4 +139,12 @@ impl Lookup {
             (self.started, self.running) = (Some(now), thread::Builder::new().spawn(look_up).ok());
         }
     }
+}
+
+#[test]
+fn one_host_s_announcements_push_out_no_other_s() {
+    let (mut book, mate) = (AddressBook::new(), SocketAddr::from(([192, 168, 1, 5], 7701)));
+    book.note_sighting([7; 8], mate);
+    (1..20).for_each(|port| book.note_sighting([7; 8], ([192, 168, 1, 66], port).into()));
+    assert_eq!(book.sightings[&[7; 8]], [([192, 168, 1, 66], 19).into(), mate]);
 }

@@ -367,3 +367,11 @@ fn a_stranger_that_keeps_talking_and_acknowledges_nothing_is_forgotten() {
         assert_eq!(sky.ends[0].connections.values().all(|connection| connection.started > began), is_deaf);
     }
 }
+
+#[test]
+#[should_panic(expected = "more than a thin uplink carries")]
+fn known_issue_a_flood_of_echoes_is_answered_in_full() {
+    let mut sky = Sky::new(1);
+    (0..10_000).for_each(|_| sky.ends[0].handle_datagram(sky.now, address(2).into(), &Echo::Request([7; 4]).encode()));
+    assert!(sky.ends[0].outgoing.len() < 1000, "more than a thin uplink carries");
+}

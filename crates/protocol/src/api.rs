@@ -111,7 +111,7 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     /// The peer does not hold the document yet.
-    #[error("this peer is still joining, and does not hold that document yet")]
+    #[error("this peer is still joining or catching up, and does not hold that document yet")]
     Joining,
     /// No document has that name.
     #[error("there is no such document")]

@@ -3,6 +3,7 @@
 //! A driver hands it whatever has arrived and then calls [`Peer::poll`], which syncs the disk once and only then lets
 //! anything out. That one gate is why nothing is called saved, shown, forwarded or acknowledged before it is durable.
 
+mod currency;
 mod events;
 mod examination;
 mod forks;
@@ -37,6 +38,7 @@ use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
+use currency::Currency;
 use forks::Forks;
 use profile::OwnProfile;
 use replica::Replica;
@@ -60,8 +62,7 @@ pub struct Peer {
     /// The roster and the claim that the links last heard of.
     roster_index: Index,
     newest_claim: Index,
-    /// It has caught up with another member since it started.
-    confirmed: bool,
+    currency: Currency,
     /// Why the fleet would not have it, if a member has said, and how far that one had read.
     denied: Option<(Denial, Index)>,
     forks: Forks,
@@ -168,10 +169,6 @@ impl Peer {
         self.env.effects.reuse(events);
     }
 
-    fn is_confirmed(&self) -> bool {
-        self.confirmed && !self.knows_it_is_behind()
-    }
-
     fn is_joining(&self) -> bool {
         self.replica.documents.progress.held().index == Index(0) || self.replica.documents.me().is_none()
     }
@@ -195,12 +192,5 @@ impl Peer {
         members.next().is_some_and(|first| Some(first.id) == self.replica.documents.me())
             && members.next().is_none()
             && self.council.status().confirmed
-    }
-
-    /// It has yet to hold a checkpoint, or its own row shows that its disk is older than it once was.
-    fn knows_it_is_behind(&self) -> bool {
-        let row =
-            self.council.ledger().zip(self.replica.documents.me()).map_or(Index(0), |(ledger, me)| ledger.row(me));
-        self.replica.documents.progress.held().index < row.max(Index(1))
     }
 }

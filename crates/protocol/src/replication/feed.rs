@@ -10,6 +10,7 @@ use super::freshness::Freshness;
 use super::low_priority::Place;
 use super::message::{Message, TransferLane};
 use super::old_copies::OldCopiesSent;
+use super::witness::Witness;
 use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
@@ -61,6 +62,8 @@ pub struct ProgressSent {
     /// The checkpoint that this peer held when it last looked for one to tell of.
     pub looked: Index,
     pub owed: Option<(u32, bool, Vec<DocId>)>,
+    /// What this peer could vouch for when it last looked.
+    pub witness: Option<Witness>,
     pub progress_at: Time,
     /// Something was owed when it last looked, here or further up.
     pub was_in_debt: bool,
@@ -98,6 +101,7 @@ pub struct FeedContext<'a, 'b> {
     pub upward: bool,
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,
+    pub witness: &'a Witness,
 }
 
 impl FeedContext<'_, '_> {

@@ -1,5 +1,6 @@
 //! How far this peer is behind a neighbour.
 
+use super::witness::Witness;
 use crate::change::DocId;
 use std::collections::BTreeSet;
 
@@ -12,12 +13,13 @@ pub struct Freshness {
     /// The neighbour has none of them to send, so waiting for it is in vain.
     is_stuck: bool,
     fresh: BTreeSet<DocId>,
+    pub(super) witness: Option<Witness>,
 }
 
 impl Freshness {
     pub fn update(&mut self, owed: u32, fresh: BTreeSet<DocId>) {
         let most_owed = if owed == 0 { 0 } else { self.most_owed.max(owed) };
-        *self = Freshness { owed: Some(owed), most_owed, is_stuck: false, fresh };
+        *self = Freshness { owed: Some(owed), most_owed, is_stuck: false, fresh, witness: None };
     }
 
     pub fn note_stuck(&mut self) {
@@ -30,7 +32,7 @@ impl Freshness {
 
     /// The neighbour's word no longer holds.
     pub fn forget(&mut self) {
-        self.owed = None;
+        (self.owed, self.witness) = (None, None);
         self.fresh.clear();
     }
 

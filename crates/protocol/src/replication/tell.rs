@@ -42,7 +42,11 @@ impl Feed {
         let debt = turn.upstream.map_or(0, Freshness::behind).max(joining.into()) + self.owed.len() as u32;
         // This word overtakes bulk, so a debt counts until what paid it has arrived.
         let queue = &turn.batcher.low_priority;
-        if std::mem::replace(&mut self.told.was_in_debt, debt > 0) || debt > 0 {
+        let vouches_anew = self.told.witness.as_ref() != Some(turn.witness);
+        if vouches_anew {
+            (self.told.witness, self.told.owed) = (Some(turn.witness.clone()), None);
+        }
+        if std::mem::replace(&mut self.told.was_in_debt, debt > 0) || debt > 0 || vouches_anew {
             self.told.paid_at = queue.end();
         }
         let is_arriving = !queue.has_arrived(self.told.paid_at);
@@ -65,7 +69,7 @@ impl Feed {
             count > 0 && !is_arriving && !self.has_backlog() && turn.upstream.is_none_or(Freshness::is_stuck);
         if self.told.owed.as_ref().is_none_or(|told| (told.0, told.1, &told.2) != (count, is_stuck, &fresh)) {
             let names = fresh.iter().map(|&doc| turn.cx.docs.name(doc).to_string()).collect();
-            turn.send(&Message::Owed { count, is_stuck, fresh: names });
+            turn.send(&Message::Owed { count, is_stuck, fresh: names, witness: turn.witness.clone() });
             self.told.owed = Some((count, is_stuck, fresh));
         }
     }

@@ -12,6 +12,7 @@
 
 mod absence;
 mod judge;
+mod lapse;
 mod log;
 mod losses;
 mod outcomes;

@@ -1,6 +1,7 @@
 //! The parts of [`Reports`], and what clients ask of them.
 
 use super::absence::Absence;
+use super::lapse::Lapse;
 use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
 use super::outcomes::Outcomes;
@@ -22,6 +23,8 @@ pub struct Reports {
     pub receipts: Receipts,
     /// What damage has cost.
     pub losses: Losses,
+    /// Whether its disk may be an old one.
+    pub lapse: Lapse,
     /// What claims and re-issues have said of them.
     pub outcomes: Outcomes,
     pub(super) log: ReportLog,
@@ -46,6 +49,7 @@ impl Reports {
         Reports {
             receipts: Receipts::new(env.now),
             losses: Losses::load(&mut env.store),
+            lapse: Lapse::load(&mut env.store),
             outcomes: Outcomes::default(),
             log: ReportLog::default(),
             absence: Absence::default(),

@@ -17,6 +17,7 @@ mod limits;
 mod lost_council;
 mod lost_cut;
 mod mending;
+mod old_disks;
 mod priority;
 mod promises;
 mod reach;

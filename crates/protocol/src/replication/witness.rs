@@ -1,0 +1,40 @@
+//! What a neighbour's word is worth when it has nothing more to send. It may be as stale as this peer.
+
+use crate::identity::{PeerId, PeerSet};
+use crate::ledger::Ledger;
+use serde::{Deserialize, Serialize};
+
+/// What a peer can vouch for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Witness {
+    /// It is confirmed, and has not slept since.
+    Confirmed,
+    /// It has only what these peers have.
+    Gathered(Gathered),
+}
+
+/// Peers that are linked to each other, and have caught up with each other, while none is confirmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gathered {
+    all: PeerSet,
+    /// Those with no sign that their disks are old.
+    sound: PeerSet,
+}
+
+impl Gathered {
+    /// One peer by itself.
+    pub fn of(me: Option<PeerId>, may_be_old: bool) -> Gathered {
+        Gathered { all: me.into_iter().collect(), sound: me.into_iter().filter(|_| !may_be_old).collect() }
+    }
+
+    pub(super) fn merge(&mut self, other: &Gathered) {
+        self.all.merge(&other.all);
+        self.sound.merge(&other.sound);
+    }
+
+    /// Whether they hold every cut between them, as a majority of the voters does, or else all that anyone still has.
+    pub fn is_enough(&self, ledger: &Ledger) -> bool {
+        let sound_voters = ledger.voters().iter().filter(|&&voter| self.sound.contains(voter)).count();
+        2 * sound_voters > ledger.voters().len() || ledger.roster().members().all(|it| self.all.contains(it.id))
+    }
+}

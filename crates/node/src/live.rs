@@ -118,6 +118,9 @@ pub enum FromPeer {
         version: RevisionTag,
         /// Name it for good, on every peer.
         ids: Ids,
+        /// It has taken effect just now. If this was a retry, an earlier try may have too, on a disk that is gone.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        maybe_saved_before: bool,
     },
     /// How far a watched document can be relied on.
     State {
@@ -150,12 +153,16 @@ pub enum FromPeer {
         status: u16,
         /// For people.
         detail: String,
+        /// As in a [`Problem`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        maybe_saved_before: bool,
     },
 }
 
 impl FromPeer {
     /// The answer to a request that has met `problem`.
     pub fn error(doc: Option<Arc<str>>, id: Option<String>, problem: Problem) -> FromPeer {
-        FromPeer::Error { doc, id, code: problem.code, status: problem.status, detail: problem.detail }
+        let Problem { code, status, detail, maybe_saved_before, .. } = problem;
+        FromPeer::Error { doc, id, code, status, detail, maybe_saved_before }
     }
 }

@@ -88,6 +88,7 @@ impl Code {
             title: status.canonical_reason().unwrap_or_default().into(),
             status: status.as_u16(),
             detail: detail.to_string(),
+            maybe_saved_before: false,
         }
     }
 }
@@ -107,6 +108,9 @@ pub struct Problem {
     pub status: u16,
     /// For people.
     pub detail: String,
+    /// With `base-too-old`: if this was a retry, an earlier try may have been saved on a disk that is gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_saved_before: bool,
 }
 
 impl Problem {
@@ -131,11 +135,11 @@ impl From<Rejection> for Problem {
             Rejection::BadId => Code::BadId,
             Rejection::OutOfRange => Code::OutOfRange,
             Rejection::TooLarge => Code::TooLarge,
-            Rejection::BaseTooOld => Code::BaseTooOld,
+            Rejection::BaseTooOld | Rejection::MaybeSavedBefore => Code::BaseTooOld,
             Rejection::Revoked => Code::Revoked,
             Rejection::Damaged => Code::Damaged,
         };
-        code.because(rejection)
+        Problem { maybe_saved_before: rejection == Rejection::MaybeSavedBefore, ..code.because(&rejection) }
     }
 }
 

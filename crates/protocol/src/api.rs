@@ -104,6 +104,8 @@ pub enum Reply {
         revision: Revision,
         /// One for each inserted character, and one for each delete.
         ids: Span,
+        /// It has taken effect just now, and the peer cannot rule out that it did so before, on a disk that is gone.
+        maybe_saved_before: bool,
     },
 }
 
@@ -134,6 +136,9 @@ pub enum Rejection {
     /// The peer no longer remembers what has happened since the edit's `base`.
     #[error("the base version is too old; read the document again")]
     BaseTooOld,
+    /// The same, but the peer may have lost the receipt of an earlier try.
+    #[error("the base version is too old, and this peer may have forgotten an earlier try; read the document again")]
+    MaybeSavedBefore,
     /// The peer can never return to the fleet, and takes no more edits.
     #[error("this peer's key is retired or revoked")]
     Revoked,
@@ -345,8 +350,10 @@ pub enum Lost {
     Text(String),
     /// An operator gave the document up. This is what could be read of it here.
     GivenUp(String),
-    /// Some receipts or reports, and no edit. A retry of an edit whose receipt is gone takes effect again.
+    /// Some receipts or reports, and no edit.
     Records,
+    /// A retry took effect, and then the first try came back. These are the ids of the two.
+    Doubled([Span; 2]),
 }
 
 /// One line of the list of documents.

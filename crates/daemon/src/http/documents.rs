@@ -99,6 +99,9 @@ pub struct Append {
 pub struct Saved {
     pub version: RevisionTag,
     pub ids: Ids,
+    /// It has taken effect just now. If this was a retry, an earlier try may have too, on a disk that is gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_saved_before: bool,
 }
 
 /// Apply patches, all or none. Answers once they are on disk
@@ -119,7 +122,12 @@ pub(super) async fn append(State(app): State<App>, Path(named): Path<Named>, Bod
 }
 
 async fn save(app: App, request: Request) -> Answer<Saved> {
-    app.engine.save(request).await.map(|(version, ids)| Json(Saved { version, ids }))
+    match app.engine.request(request).await? {
+        Reply::Saved { revision, ids, maybe_saved_before } => {
+            Ok(Json(Saved { version: RevisionTag(revision), ids: Ids(ids), maybe_saved_before }))
+        }
+        other => unreachable!("an edit was answered with {other:?}"),
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -7,6 +7,7 @@ use crate::cli::words::count;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use driftline_node::problem::Code;
+use driftline_protocol::Inspector;
 use driftline_protocol::api::{self, Lost, Request};
 use driftline_protocol::ledger::Motion;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ pub struct Loss {
     pub kind: LossKind,
     /// For an `edit`, the client's id for it.
     pub id: Option<String>,
-    /// For `text` and `given-up`, what could be read.
+    /// For `text` and `given-up`, what could be read. For `doubled`, the text that is there twice.
     pub text: String,
     /// What it means, in words.
     pub detail: String,
@@ -37,9 +38,17 @@ pub enum LossKind {
     Text,
     GivenUp,
     Records,
+    Doubled,
 }
 
 impl Loss {
+    fn with_text(loss: api::Loss, peer: &mut Inspector) -> Loss {
+        let (Some(doc), Lost::Doubled([ids, _])) = (&loss.doc, &loss.what) else { return Loss::of(loss) };
+        let all = Vec::from_iter(peer.peek(doc).unwrap_or_default().chars());
+        let text = peer.stretches_of(doc, *ids).into_iter().filter_map(|stretch| all.get(stretch)).flatten().collect();
+        Loss { text, ..Loss::of(loss) }
+    }
+
     fn of(api::Loss { number, at, doc, what }: api::Loss) -> Loss {
         let (kind, id, text) = match what {
             Lost::Unknown => (LossKind::Unknown, None, String::new()),
@@ -47,6 +56,7 @@ impl Loss {
             Lost::Text(text) => (LossKind::Text, None, text),
             Lost::GivenUp(text) => (LossKind::GivenUp, None, text),
             Lost::Records => (LossKind::Records, None, String::new()),
+            Lost::Doubled(_) => (LossKind::Doubled, None, String::new()),
         };
         let detail = match kind {
             LossKind::Unknown => "Recent edits were damaged on this disk. Those that no other peer had are lost.",
@@ -55,8 +65,9 @@ impl Loss {
             }
             LossKind::Text => "This text was read from a damaged disk, and some of it may not be in the document.",
             LossKind::GivenUp => "An operator gave this document up, as it was damaged. This is what it read here.",
-            LossKind::Records => {
-                "Some receipts or reports were damaged. No edit is lost, but a retry may take effect twice."
+            LossKind::Records => "Some receipts or reports were damaged. No edit is lost.",
+            LossKind::Doubled => {
+                "An edit was sent again after this peer had lost its record of it, and took effect twice."
             }
         };
         Loss { number, at: at.unix_seconds, doc, kind, id, text, detail: detail.into() }
@@ -72,7 +83,11 @@ pub(super) fn problem(losses: usize) -> Option<String> {
 /// What damage has cost this peer, oldest first
 #[utoipa::path(get, path = "/v1/losses", responses((status = OK, body = [Loss])))]
 pub(super) async fn losses(State(app): State<App>) -> Answer<Vec<Loss>> {
-    app.engine.inspect(|node| Ok(node.peer.losses().cloned().map(Loss::of).collect())).await.map(Json)
+    let losses = app.engine.inspect(|node| {
+        let losses = Vec::from_iter(node.peer.losses().cloned());
+        Ok(losses.into_iter().map(|loss| Loss::with_text(loss, &mut node.peer)).collect())
+    });
+    losses.await.map(Json)
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

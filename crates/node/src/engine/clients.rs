@@ -123,9 +123,12 @@ impl Clients {
                     FromPeer::Text { doc, text, version: RevisionTag(revision), confirmed, markers, runs, lacks },
                 )
             }
-            (Some(Waiter::Editor { subscriber, doc, id }), Ok(Reply::Saved { revision, ids })) => {
+            (Some(Waiter::Editor { subscriber, doc, id }), Ok(Reply::Saved { revision, ids, maybe_saved_before })) => {
                 self.subscribers.note_saved(subscriber, &doc, ids);
-                (subscriber, FromPeer::Saved { doc, id, version: RevisionTag(revision), ids: Ids(ids) })
+                (
+                    subscriber,
+                    FromPeer::Saved { doc, id, version: RevisionTag(revision), ids: Ids(ids), maybe_saved_before },
+                )
             }
             (Some(Waiter::Watcher { subscriber, doc, .. }), Err(problem)) => {
                 (subscriber, FromPeer::error(Some(doc), None, problem))

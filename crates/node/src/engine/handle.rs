@@ -40,7 +40,7 @@ impl Handle {
     /// Asks for an edit or an append, and returns the version that it made and its ids.
     pub async fn save(&self, edit: Request) -> Result<(RevisionTag, Ids), Problem> {
         match self.request(edit).await? {
-            Reply::Saved { revision, ids } => Ok((RevisionTag(revision), Ids(ids))),
+            Reply::Saved { revision, ids, .. } => Ok((RevisionTag(revision), Ids(ids))),
             other => unreachable!("an edit was answered with {other:?}"),
         }
     }

@@ -1,12 +1,16 @@
 //! Saving a client's edit: as one change and its receipt, in one commit.
+//!
+//! Receipts can go with a disk. An edit that names its base still cannot be applied twice, since no start knows another's
+//! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make eight times as dear.
 
+use super::read::shows;
 use super::rebase::rebase;
 use crate::api::{Rejection, Reply, Revision};
 use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::recovery::Recovery;
-use crate::reports::Reports;
+use crate::reports::{Reports, Stub};
 use driftline_text::Splice;
 
 const MAX_PATCHES: usize = 10_000;
@@ -17,6 +21,12 @@ pub enum Draft {
     Patches(Option<Revision>, Vec<Splice>),
     /// This, at the end.
     Append(String),
+}
+
+impl Draft {
+    fn has_base(&self) -> bool {
+        matches!(self, Draft::Patches(Some(_), _))
+    }
 }
 
 /// Makes an empty document of a name that has none.
@@ -46,12 +56,41 @@ pub fn save(
     }
     if let Some(receipt) = reports.receipt(&mut env.store, documents, doc, &id) {
         env.counts.bump("retry of a saved edit");
-        return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids });
+        return Ok(Reply::Saved { revision: receipt.revision, ids: receipt.ids, maybe_saved_before: false });
     }
-    let splices = splices_of(env, documents, doc, draft)?;
+    if let Some(reply) = recall_by_stub(env, documents, reports, doc, &id) {
+        return reply;
+    }
+    let (has_base, may_lack_receipts) = (draft.has_base(), reports.may_lack_receipts(env));
+    let splices = splices_of(env, documents, doc, draft).map_err(|rejection| match rejection {
+        Rejection::BaseTooOld if may_lack_receipts => Rejection::MaybeSavedBefore,
+        rejection => rejection,
+    })?;
+    let needs_stub = !has_base && !is_keystroke(&splices);
     let (revision, ids) = recovery.issue(env, documents, reports, doc, splices, Some(&id))?;
+    if needs_stub {
+        reports.file_stub(env, documents, Stub::new(documents.name(doc), &id, ids));
+    }
     reports.receipts.file(&mut env.store, env.now, id, doc, ids, revision);
-    Ok(Reply::Saved { revision, ids })
+    Ok(Reply::Saved { revision, ids, maybe_saved_before: !has_base && may_lack_receipts })
+}
+
+/// The answer to a retry whose receipt is gone, if the fleet remembers it. That waits until a read would show the edit.
+pub fn recall_by_stub(
+    env: &mut Env,
+    documents: &Documents,
+    reports: &Reports,
+    doc: DocId,
+    id: &str,
+) -> Option<Result<Reply, Rejection>> {
+    let ids = reports.saved_by_stub(env, documents, doc, id)?;
+    env.counts.bump("retry known by its stub");
+    let saved = Reply::Saved { revision: documents.catalog[doc].revision, ids, maybe_saved_before: false };
+    Some(shows(documents, doc, ids).then_some(saved).ok_or(Rejection::Joining))
+}
+
+fn is_keystroke(splices: &[Splice]) -> bool {
+    splices.iter().map(|splice| splice.deleted + splice.inserted.chars().take(2).count()).sum::<usize>() <= 1
 }
 
 /// The draft as it applies to the visible text.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// How long an old disk that has company holds back its answers for someone who can vouch. After a power cut, a site's
 /// link may come up minutes after its laptops. It may also stay down for weeks, and the crew must read meanwhile.
-const PATIENCE: Duration = Duration::from_secs(300);
+const PATIENCE: Duration = Duration::from_secs(240);
 
 /// Who is in contact.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +98,7 @@ impl Peer {
         self.currency.vouches = has_all && !self.knows_it_is_behind() && !shows_old_copy;
         if self.currency.vouches {
             self.currency = Currency { was_confirmed: true, vouches: true, ..Currency::default() };
-            self.replica.reports.lapse.note_confirmed(&mut self.env.store);
+            self.replica.reports.note_confirmed(&mut self.env);
             self.awaited.drain(..).for_each(|doc| self.replica.documents.demand.unwant(&mut self.env.effects, doc));
             self.spread_events();
         }

@@ -76,6 +76,11 @@ impl Inspector<'_> {
         self.0.is_confirmed()
     }
 
+    /// Whether it has had a sign, in the last day, that it has saved edits of which it has no receipts.
+    pub fn may_lack_receipts(&self) -> bool {
+        self.0.replica.reports.may_lack_receipts(&self.0.env)
+    }
+
     /// The newest checkpoint that it holds in full.
     pub fn held(&self) -> Index {
         self.0.replica.documents.progress.held().index

@@ -60,6 +60,7 @@ impl Replica {
         let Replica { documents, reports, recovery, cleanup, .. } = self;
         let has_withdrawn = recovery.read_ledger(env, documents, reports, ledger, read_in_full);
         reports.audit_receipts(env, documents);
+        ledger.newest().cut.spans().for_each(|ids| reports.note_known_elsewhere(env, documents, ids));
         me.into_iter().for_each(|me| write_off::report_if_expelled(env, documents, reports, ledger, me));
         let me = me.and_then(|me| ledger.roster().get(me));
         me.into_iter().for_each(|me| reports.read_return(env, documents, ledger, me));

@@ -25,7 +25,9 @@ pub fn give_up(env: &mut Env, documents: &mut Documents, reports: &mut Reports, 
     // ledger may be reading this again, and have receipts for the new text.
     let cut = &documents.progress.newest().cut;
     if documents.progress.read() > Index(0) {
-        reports.receipts.cancel(&mut env.store, doc, &documents.renames.all_original(Version::clone(cut)));
+        let void = documents.renames.all_original(Version::clone(cut));
+        reports.receipts.cancel(&mut env.store, doc, &void);
+        reports.stubs.cancel(&mut env.store, documents.name(doc), &void);
     }
     let ids = journal::changes(&mut env.store, doc).iter().map(Change::span).collect::<Version>().without(cut);
     documents.inventory.remove(&ids);

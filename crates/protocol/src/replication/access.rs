@@ -1,7 +1,7 @@
 //! All that a link may do to this peer's documents.
 //!
 //! It can read what is in memory about them, through [`Deref`]. It can change them only by the methods here, and cannot
-//! reach the store, recovery, reports or cleanup. What needs those goes back up to the peer: a decoded base, and a
+//! reach the store, recovery, cleanup or any report. What needs those goes back up to the peer: a decoded base, and a
 //! neighbour's word that a checkpoint is held.
 
 use crate::catch_up::{Fingerprint, Installing, NetChange, NetChanges, Recipient, Unfit};
@@ -12,9 +12,9 @@ use crate::documents::journal::Replay;
 use crate::documents::stranded::{self, SharedCopy};
 use crate::documents::{Arrival, Documents};
 use crate::env::{DocEvent, Env};
-use crate::reports::Reports;
+use crate::reports::{Reports, Stub};
 use crate::time::{Time, Wall};
-use driftline_text::Id;
+use driftline_text::{Id, Span};
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
@@ -87,11 +87,16 @@ impl DocAccess<'_> {
 
     /// A change that is new here is offered to the other links.
     pub(super) fn receive(&mut self, doc: DocId, change: Change) -> Arrival {
+        self.reports.note_known_elsewhere(self.env, self.documents, change.span());
         let arrival = self.documents.receive(self.env, doc, &change);
         if arrival == Arrival::New {
             self.env.effects.raise(DocEvent::Change(doc, change));
         }
         arrival
+    }
+
+    pub(super) fn file_stub(&mut self, stub: Stub) {
+        self.reports.file_stub(self.env, self.documents, stub);
     }
 
     pub(super) fn begin_install(&mut self, doc: DocId, change: NetChange) -> Result<Option<Installing>, Unfit> {
@@ -105,6 +110,17 @@ impl DocAccess<'_> {
     pub(super) fn replay(&mut self, doc: DocId, known: impl Fn(Id) -> bool) -> Replay {
         let (journal, cut) = (&self.documents.catalog[doc].journal, &self.documents.shown(doc).cut);
         journal.replay(&mut self.env.store, doc, known, cut, self.env.thresholds.replay_bytes)
+    }
+
+    pub(super) fn stub_of(&mut self, doc: DocId, change: &Change) -> Option<Stub> {
+        let ids = self.documents.renames.original(change.span());
+        self.reports.stubs.of_change(&mut self.env.store, self.documents.name(doc), ids)
+    }
+
+    /// For a base that brings the changes that are `new`.
+    pub(super) fn stubs_of(&mut self, doc: DocId, new: impl Fn(Span) -> bool) -> Vec<Stub> {
+        let is_new = |ids| new(self.documents.renames.current(ids));
+        self.reports.stubs.of_base(&mut self.env.store, self.documents.name(doc), is_new)
     }
 
     pub(super) fn shared_copy(&mut self, doc: DocId) -> SharedCopy {

@@ -10,7 +10,7 @@ use super::message::{CHANGES, Message};
 use crate::change::{Change, DocId};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, VersionDecoder, VersionEncoder};
 use crate::network::{Channel, LinkId, Network};
-
+use crate::reports::Stub;
 use crate::store;
 use crate::time::Time;
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub struct ChannelWriter {
     changes: ChangeEncoder,
     /// The messages that the batch has been cut into so far.
     pieces: Vec<Vec<u8>>,
+    /// They go ahead of the batch.
+    stubs: Vec<Stub>,
     pub cuts: VersionEncoder,
     dates: DateWriter,
 }
@@ -30,7 +32,7 @@ pub struct ChannelWriter {
 impl ChannelWriter {
     pub fn live(now: Time, link: LinkId, coding: Coding) -> ChannelWriter {
         let (changes, cuts, dates) = (ChangeEncoder::new(coding), VersionEncoder::new(), DateWriter::new(now));
-        ChannelWriter { link, channel: Channel::Live, changes, pieces: Vec::new(), cuts, dates }
+        ChannelWriter { link, channel: Channel::Live, changes, pieces: Vec::new(), stubs: Vec::new(), cuts, dates }
     }
 
     /// Has the neighbour copy its reader at the same point.
@@ -55,6 +57,7 @@ impl ChannelWriter {
         if self.changes.unpacked_bytes() + change.unpacked_bytes() > cx.docs.thresholds().limits.unpacked_batch_bytes {
             self.flush(cx.network);
         }
+        self.stubs.extend(cx.docs.stub_of(doc, change));
         self.changes.push(doc, cx.docs.name(doc), change);
     }
 
@@ -72,11 +75,14 @@ impl ChannelWriter {
 
     pub fn batch_bytes(&self) -> usize {
         let open = if self.changes.is_empty() { 0 } else { self.changes.len().max(1) };
-        self.pieces.iter().map(Vec::len).sum::<usize>() + open
+        self.pieces.iter().map(Vec::len).sum::<usize>() + open + self.stubs.len() * size_of::<Stub>()
     }
 
     /// Sends the batch, if there is one.
     pub fn flush(&mut self, network: &mut Network) {
+        if !self.stubs.is_empty() {
+            network.send(self.link, self.channel, store::encode(&Message::Stubs(std::mem::take(&mut self.stubs))));
+        }
         self.pieces.drain(..).for_each(|piece| network.send(self.link, self.channel, piece));
         if !self.changes.is_empty() {
             let batch = self.finish();

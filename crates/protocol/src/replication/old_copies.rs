@@ -8,12 +8,14 @@ use super::batcher::Batcher;
 use super::context::LinkContext;
 use super::message::{EncodedCopy, Garbage, Message};
 use crate::api::Revision;
-use crate::change::{DocId, Index, highest_clock};
+use crate::change::{Change, DocId, Index, highest_clock};
 use crate::codec::{read_change, write_change};
 use crate::documents::Documents;
 use crate::documents::stranded::SharedCopy;
+use crate::network::Channel;
 use crate::time::Time;
 use driftline_text::Document;
+use driftline_text::Version;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -103,9 +105,13 @@ impl OldCopiesSent {
                 break;
             }
             self.editions.insert(doc, Edition::of(&cx.docs, doc));
-            let copy = EncodedCopy::of(cx.docs.shared_copy(doc), cx.docs.progress.read());
+            let shared = cx.docs.shared_copy(doc);
+            let ids = Version::from_iter(shared.changes.iter().map(Change::span));
+            let stubs = cx.docs.stubs_of(doc, |span| ids.covers(span));
+            let copy = EncodedCopy::of(shared, cx.docs.progress.read());
             bytes += copy.len();
             if copy.len() <= MAX_BYTES {
+                batcher.send_stubs(Channel::Live, &stubs, cx);
                 batcher.send(cx.now, cx.network, &Message::OldCopy { doc: cx.docs.name(doc), copy });
             }
         }

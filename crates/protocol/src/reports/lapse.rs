@@ -1,9 +1,12 @@
 //! Whether this disk has shown a sign of being older than one that its peer once had. That is remembered across starts.
 
+use super::receipts::KEEP_SECONDS;
 use crate::store::{Kind, Slot, Store};
 use serde::{Deserialize, Serialize};
 
-const SLOT: Slot = Kind::Losses.slot(2);
+const SLOT: Slot = Kind::Lapse.slot(0);
+/// Signs come in floods, and are written down no more often than this.
+const SLACK_SECONDS: u64 = 600;
 
 /// What this peer may have forgotten.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -11,6 +14,8 @@ pub struct Lapse {
     /// Of the disk at the last start.
     storage_id: Option<u64>,
     may_be_old: bool,
+    /// The running time until which a retry may come for a receipt that is gone.
+    lacks_receipts_until: u64,
 }
 
 impl Lapse {
@@ -39,8 +44,21 @@ impl Lapse {
     }
 
     /// It has back whatever the fleet can give it.
-    pub fn note_confirmed(&mut self, store: &mut Store) {
-        self.set(store, Lapse { may_be_old: false, ..*self });
+    pub(super) fn note_confirmed(&mut self, store: &mut Store, now_seconds: u64) {
+        if self.may_be_old {
+            self.note_lost_receipts(store, now_seconds);
+            self.set(store, Lapse { may_be_old: false, ..*self });
+        }
+    }
+
+    pub(super) fn note_lost_receipts(&mut self, store: &mut Store, now_seconds: u64) {
+        if self.lacks_receipts_until < now_seconds + KEEP_SECONDS {
+            self.set(store, Lapse { lacks_receipts_until: now_seconds + KEEP_SECONDS + SLACK_SECONDS, ..*self });
+        }
+    }
+
+    pub(super) fn may_lack_receipts(&self, now_seconds: u64) -> bool {
+        self.may_be_old || now_seconds < self.lacks_receipts_until
     }
 
     /// From a sign until the peer is confirmed.

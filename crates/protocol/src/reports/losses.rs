@@ -35,12 +35,13 @@ impl Losses {
         store.save(STATE, &(self.next_number, &self.edits, self.is_unaudited));
     }
 
-    /// Oldest first, leaving out the edits that another peer has brought back.
+    /// Oldest first, leaving out the edits that another peer has brought back, and a double of which one never came.
     pub fn iter<'a>(&'a self, documents: &'a Documents) -> impl Iterator<Item = &'a Loss> {
         self.list.iter().filter(|loss| match loss.what {
             Lost::Edit { ids, .. } => {
                 !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), ids)
             }
+            Lost::Doubled(both) => both.iter().all(|&ids| is_anywhere(documents, None, ids)),
             _ => true,
         })
     }
@@ -151,7 +152,7 @@ impl Losses {
 }
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.
-fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     documents.stranded.touches(ids)
         || documents.progress.newest().cut.touches(ids)

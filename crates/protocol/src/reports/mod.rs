@@ -2,7 +2,7 @@
 //!
 //! It guarantees that no saved edit changes its place or is lost in silence. There are three kinds of record, all on disk:
 //!
-//! - a *receipt* says that a client's edit was saved, so that a retry takes effect once;
+//! - a *receipt* says that a client's edit was saved, so that a retry takes effect once. Its *stub* goes to every peer;
 //! - a *report* says what became of an edit that the fleet lacked after a removal or a restore;
 //! - a *loss* says what damage to the disk has cost.
 //!
@@ -17,8 +17,10 @@ mod log;
 mod losses;
 mod outcomes;
 mod receipts;
+mod retries;
 mod state;
 mod stranded;
+mod stubs;
 mod survivors;
 mod unreported;
 
@@ -27,3 +29,4 @@ pub use losses::Losses;
 pub use receipts::Receipt;
 pub use state::Reports;
 pub use stranded::Restored;
+pub use stubs::Stub;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
-const KEEP_SECONDS: u64 = 24 * 3600;
+pub(super) const KEEP_SECONDS: u64 = 24 * 3600;
 const BUNDLE_SECONDS: u64 = 2 * 3600;
 const BUNDLE_RECEIPTS: usize = 100_000;
 /// How many are kept at hand on either side of one that was found.
@@ -138,7 +138,12 @@ impl Receipts {
         });
     }
 
-    fn running_seconds(&self, now: Time) -> u64 {
+    /// At a start: the peer had run at least this long before.
+    pub(super) fn note_running(&mut self, seconds: u64) {
+        self.started.1 = self.started.1.max(seconds);
+    }
+
+    pub(super) fn running_seconds(&self, now: Time) -> u64 {
         self.started.1 + (now - self.started.0).as_secs()
     }
 

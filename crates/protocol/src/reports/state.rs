@@ -6,6 +6,7 @@ use super::log::{ReportCount, ReportLog};
 use super::losses::Losses;
 use super::outcomes::Outcomes;
 use super::receipts::{Receipt, Receipts};
+use super::stubs::Stubs;
 use super::unreported::Unreported;
 use crate::api::{Outcome, Report};
 use crate::change::{DocId, Index};
@@ -21,6 +22,8 @@ use rustc_hash::FxHashMap;
 pub struct Reports {
     /// The edits that were called saved.
     pub receipts: Receipts,
+    /// Every author's, for when that one has lost its receipts.
+    pub stubs: Stubs,
     /// What damage has cost.
     pub losses: Losses,
     /// Whether its disk may be an old one.
@@ -48,6 +51,7 @@ impl Reports {
     pub fn open(env: &mut Env) -> Reports {
         Reports {
             receipts: Receipts::new(env.now),
+            stubs: Stubs::default(),
             losses: Losses::load(&mut env.store),
             lapse: Lapse::load(&mut env.store),
             outcomes: Outcomes::default(),
@@ -132,6 +136,7 @@ impl Reports {
 
     /// Drops old receipts, unless a report may yet need one to name its edit.
     pub fn expire_receipts(&mut self, env: &mut Env, documents: &Documents) {
+        self.stubs.expire(&mut env.store, self.receipts.running_seconds(env.now));
         if documents.stranded.is_empty() && !self.are_owed() {
             let mut done = documents.renames.all_original(Version::clone(&documents.progress.held().cut));
             done.merge(self.losses.edits());

@@ -39,6 +39,10 @@ pub enum Kind {
     Unreported,
     /// What has come so far of a large base.
     Partial,
+    /// What the fleet remembers of every author's receipts.
+    Stubs,
+    /// Whether this disk may be an old one.
+    Lapse,
 }
 
 /// The name of one thing in the store.
@@ -64,7 +68,14 @@ impl Kind {
     pub(super) fn is_kept_twice(self) -> bool {
         matches!(
             self,
-            Kind::Head | Kind::Ledger | Kind::Council | Kind::Progress | Kind::Cut | Kind::Metadata | Kind::Losses
+            Kind::Head
+                | Kind::Ledger
+                | Kind::Council
+                | Kind::Progress
+                | Kind::Cut
+                | Kind::Metadata
+                | Kind::Losses
+                | Kind::Lapse
         )
     }
 }

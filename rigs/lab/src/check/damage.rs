@@ -44,7 +44,7 @@ impl Damage {
         let is_about_it = match loss.what {
             Lost::Edit { ids: named, .. } => return named == ids,
             Lost::Unknown | Lost::Text(_) => loss.doc.as_ref().is_none_or(|it| it == doc),
-            Lost::Records | Lost::GivenUp(_) => false,
+            Lost::Records | Lost::GivenUp(_) | Lost::Doubled(_) => false,
         };
         let last_blow = self.blows.iter().rfind(|(spoilt, _)| spoilt.covers(ids));
         is_about_it && last_blow.is_some_and(|&(_, least)| loss.number >= least)

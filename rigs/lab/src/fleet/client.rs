@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+const RETRIES_AFTER_HARM: usize = 8;
+
 /// A document as a client read it.
 #[derive(Clone, Debug)]
 pub struct Reading {
@@ -27,6 +29,8 @@ struct Sent {
     saved_as: Option<Span>,
     /// The changes that the peer made of it, and crashed before it could answer.
     tries: Vec<(Arc<str>, Span)>,
+    /// The disk that has its receipt has been lost or damaged since.
+    may_be_forgotten: bool,
 }
 
 impl Sent {
@@ -44,6 +48,8 @@ pub(super) struct Client {
     reads: BTreeMap<RequestId, Request>,
     replies: BTreeMap<RequestId, Result<Reply, Rejection>>,
     sent: Vec<Sent>,
+    /// Damage to its peer may have taken stubs, which that then cannot pass on.
+    pub has_lost_stubs: bool,
     /// Since the peer started.
     pub has_seen_a_poll: bool,
     /// Whether the peer has called itself confirmed since it started.
@@ -95,6 +101,7 @@ impl Client {
         *self = Client {
             sent: std::mem::take(&mut self.sent),
             withdrawn: std::mem::take(&mut self.withdrawn),
+            has_lost_stubs: self.has_lost_stubs,
             ..Client::default()
         };
     }
@@ -218,7 +225,7 @@ impl Fleet {
         };
 
         let Machine { host, client, .. } = &mut self.machines[peer];
-        let mut sent = Sent { number, request, saved_as: None, tries: Vec::new() };
+        let mut sent = Sent { number, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false };
         sent.note_tries(&host.record, &lookalikes);
         match replies {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
@@ -254,8 +261,11 @@ impl Fleet {
     pub fn retry(&mut self, peer: usize) {
         let mut all = std::mem::take(&mut self.machines[peer].client.sent);
         let last_saved = all.iter().rfind(|sent| sent.saved_as.is_some()).map(|sent| sent.number);
-        all.retain(|sent| sent.saved_as.is_none() || Some(sent.number) == last_saved);
+        all.retain(|sent| sent.may_be_forgotten || sent.saved_as.is_none() || Some(sent.number) == last_saved);
         all.retain_mut(|sent| {
+            if sent.may_be_forgotten {
+                return self.retry_forgotten(peer, sent).is_none();
+            }
             self.say(format_args!("{peer} is asked again {:?}", sent.request));
             let lookalikes = self.machines[peer].host.record.may_answer(sent.number);
             let replies = self.call(peer, [&sent.request]);
@@ -273,7 +283,7 @@ impl Fleet {
                 (Err(Rejection::Revoked), None) => {}
                 // The first try went with the crash, and the peer cannot take a new edit just now. It is sent again later.
                 (Err(Rejection::Joining | Rejection::NoSuchDocument | Rejection::Damaged), None) if !has_first_try => {}
-                (Err(Rejection::OutOfRange | Rejection::BaseTooOld), None) => {
+                (Err(Rejection::OutOfRange | Rejection::BaseTooOld | Rejection::MaybeSavedBefore), None) => {
                     record.outdated(sent.number);
                     return false;
                 }
@@ -288,9 +298,49 @@ impl Fleet {
         self.machines[peer].client.sent = all;
     }
 
-    /// No retry can be told from a new edit once the disk is lost.
-    pub fn give_up_retries(&mut self, peer: usize) {
-        self.machines[peer].client.sent.clear();
+    /// Once the peer shows a saved edit again, a retry must be known for one, or else be told that the peer cannot know.
+    /// That is allowed only for an edit that left no stub. None if it is too soon to ask.
+    ///
+    /// The checker needs all characters to differ, so a request that would take effect again is left unsent.
+    fn retry_forgotten(&mut self, peer: usize, sent: &Sent) -> Option<()> {
+        let (Request::Edit { doc, id, .. } | Request::Append { doc, id, .. }) = &sent.request else { return Some(()) };
+        let ids = sent.saved_as?;
+        self.poll_for_input(peer);
+        self.inspect(peer, |it| it.shows(doc, ids)).filter(|&shows| shows)?;
+        let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
+        let is_keystroke = match &sent.request {
+            Request::Edit { patches, .. } => patches.iter().map(|it| it.deleted + it.inserted.chars().count()).sum(),
+            Request::Append { text, .. } => text.chars().count(),
+            _ => 0,
+        } <= 1;
+        let may_lack_stub = has_base || is_keystroke || self.machines.iter().any(|it| it.client.has_lost_stubs);
+        self.say(format_args!("{peer} is asked again, after its receipts were harmed, {:?}", sent.request));
+        let [mut reply] = self.call(peer, [&Request::Recall { doc: doc.clone(), id: id.clone() }])?;
+        if reply.is_ok() || has_base {
+            [reply] = self.call(peer, [&sent.request])?;
+        }
+        let has_owned_up = self.inspect(peer, |it| it.may_lack_receipts())?;
+        let is_right = match reply {
+            Ok(Reply::Saved { ids: again, maybe_saved_before, .. }) => again == ids && !maybe_saved_before,
+            Err(Rejection::MaybeSavedBefore | Rejection::NoSuchEdit) => may_lack_stub && has_owned_up,
+            Err(Rejection::Joining | Rejection::Damaged | Rejection::Revoked | Rejection::NoSuchDocument) => {
+                return None;
+            }
+            _ => false,
+        };
+        if !is_right {
+            let what = format!("shows what it saved for {:?}, and answers a retry with {reply:?}", sent.request);
+            self.machines[peer].host.record.fail(self.now, what);
+        }
+        Some(())
+    }
+
+    /// The peer's disk is lost or damaged. Its clients go on to retry their last few edits that were saved.
+    pub(super) fn harm_receipts(&mut self, peer: usize) {
+        let sent = &mut self.machines[peer].client.sent;
+        sent.retain(|sent| sent.saved_as.is_some());
+        sent.drain(..sent.len().saturating_sub(RETRIES_AFTER_HARM));
+        sent.iter_mut().for_each(|sent| sent.may_be_forgotten = true);
     }
 }
 

@@ -3,7 +3,7 @@
 use super::trace::ids;
 use super::{Crash, Fleet};
 use crate::check::Aftermath;
-use driftline_protocol::api::{Loss, Lost, Reply, Request};
+use driftline_protocol::api::{Loss, Lost, Rejection, Reply, Request};
 use driftline_protocol::change::Change;
 use driftline_protocol::readable_changes;
 use driftline_protocol::store::{Disk, Harm, Kind, MemoryDisk, Region, Store};
@@ -99,6 +99,8 @@ impl Fleet {
         let spoilt = readable.without(&after.named).without(&after.nameless);
         self.say(format_args!("that spoils [{}], and leaves nameless [{}]", ids(&spoilt), ids(&after.nameless)));
         self.machines[peer].is_damaged = true;
+        self.machines[peer].client.has_lost_stubs |= after.has_loss || after.damaged.contains(&Kind::Stubs);
+        self.harm_receipts(peer);
         let is_running = self.machines[peer].host.is_running();
         let record = &mut self.machines[peer].host.record;
         // The survey shares the peer's decoders. If they gave up at a hole, it would excuse all that follows.
@@ -216,10 +218,15 @@ impl Fleet {
 
     /// Appends to `log` under an id of the caller's choice, unknown to the checker. Returns the ids that it is saved under.
     pub fn append_as(&mut self, peer: usize, id: &str, text: &str) -> Option<Span> {
-        match self.call(peer, [&Request::Append { doc: Fleet::LOG.into(), id: id.into(), text: text.into() }])? {
-            [Ok(Reply::Saved { ids, .. })] => Some(ids),
+        match self.ask(peer, &Request::Append { doc: Fleet::LOG.into(), id: id.into(), text: text.into() })? {
+            Ok(Reply::Saved { ids, .. }) => Some(ids),
             _ => None,
         }
+    }
+
+    /// Sends a request that is unknown to the checker.
+    pub fn ask(&mut self, peer: usize, request: &Request) -> Option<Result<Reply, Rejection>> {
+        self.call(peer, [request]).map(|[reply]| reply)
     }
 
     pub fn losses(&mut self, peer: usize) -> Vec<Loss> {

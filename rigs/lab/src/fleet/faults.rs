@@ -182,7 +182,7 @@ impl Fleet {
         self.crash(peer, Crash::Kill);
         self.say(format_args!("{peer} gets an old or empty disk"));
         self.machines[peer].host.restore(backup);
-        self.give_up_retries(peer);
+        self.harm_receipts(peer);
     }
 
     /// [`Fleet::restore`] by copying files, which shows that the disk is another, though not whether it is old.

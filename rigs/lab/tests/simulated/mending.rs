@@ -306,7 +306,7 @@ fn a_lone_voter_gets_its_document_from_a_removed_ship_once_the_council_is_restor
     assert!(fleet.needs_restoring(ada) && fleet.damaged(ada) == [Fleet::LOG]);
 
     fleet.agree(ada, Order::RestoreCouncil);
-    assert!(fleet.run_until(|fleet| fleet.damaged(ada).is_empty()));
+    assert!(fleet.run_until(|fleet| fleet.damaged(ada).is_empty() && fleet.read(ada, Fleet::LOG).is_some()));
     assert_eq!(fleet.text(ada), "wind 40 kn");
 }
 

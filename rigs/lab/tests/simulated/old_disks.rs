@@ -1,7 +1,10 @@
 //! A disk that was lost or put back does not pass for current, and a retry on it takes effect once.
 
 use driftline_lab::fleet::{Crash, Fleet};
-use driftline_lab::host::Order;
+use driftline_lab::host::{Backup, Order};
+use driftline_protocol::api::{Lost, Rejection, Reply, Request};
+use driftline_protocol::store::{Harm, Region};
+use driftline_text::Splice;
 use std::time::Duration;
 
 const A_MINUTE: Duration = Duration::from_secs(60);
@@ -28,7 +31,11 @@ fn an_old_disk_and_a_stale_shipmate_do_not_confirm_each_other() {
         fleet.append(base, " 40 kn");
         fleet.settle();
         fleet.isolate(&[ship, mate]);
-        if is_copy { fleet.restore_copy(ship, &backup) } else { fleet.restore(ship, &backup) }
+        if is_copy {
+            fleet.restore_copy(ship, &backup)
+        } else {
+            fleet.restore(ship, &backup)
+        }
         [ship, mate].into_iter().for_each(|peer| fleet.start(peer));
         fleet.run_for(10 * A_MINUTE);
         for peer in [ship, mate] {
@@ -87,4 +94,76 @@ fn a_copy_at_sea_reads_as_soon_as_it_has_what_a_confirmed_shipmate_has() {
     fleet.run_for(2 * A_MINUTE);
     assert_eq!(reading(&mut fleet, ship), Some(("wind 40 kn".into(), false)));
     fleet.assert_promises_kept();
+}
+
+const FUEL: &str = " Fuel drawn: 200 l.";
+
+#[test]
+fn a_retry_takes_effect_once_after_an_old_or_empty_disk() {
+    // In three hours the edit has gone from the journals into the bases.
+    for (is_empty, minutes) in [(false, 1), (true, 1), (false, 180), (true, 180)] {
+        let (mut fleet, [base, _, _, _, ship]) = shore_and_ship();
+        let backup = if is_empty { Backup::default() } else { fleet.backup(ship) };
+        let ids = fleet.append_as(ship, "reading-1", FUEL);
+        fleet.run_for(minutes * A_MINUTE);
+        fleet.restore(ship, &backup);
+        fleet.start(ship);
+        fleet.settle();
+        assert_eq!(fleet.append_as(ship, "reading-1", FUEL), ids);
+        // Neither the same words under another id, nor the same id on another peer, is a retry.
+        assert!(fleet.append_as(ship, "reading-2", FUEL).is_some_and(|new| Some(new) != ids));
+        assert!(fleet.append_as(base, "reading-1", FUEL).is_some_and(|new| Some(new) != ids));
+        fleet.settle();
+        assert_eq!((fleet.text(base).matches(FUEL).count(), fleet.losses(ship)), (3, Vec::new()));
+    }
+}
+
+#[test]
+fn a_retry_takes_effect_once_after_its_receipt_was_damaged() {
+    let (mut fleet, [_, _, _, _, ship]) = shore_and_ship();
+    fleet.isolate(&[ship]);
+    let ids = fleet.append_as(ship, "reading-1", FUEL);
+    fleet.stop(ship);
+    assert!(fleet.damage(ship, Harm::FlipBit, &[Region::Text(b"reading-1")]));
+    fleet.start(ship);
+    assert_eq!(fleet.append_as(ship, "reading-1", FUEL), ids);
+    assert_eq!(fleet.text(ship).matches(FUEL).count(), 1);
+}
+
+#[test]
+fn a_retry_that_comes_before_its_first_try_is_back_is_told_so_and_reported() {
+    let (mut fleet, [_, _, _, _, ship]) = shore_and_ship();
+    let backup = fleet.backup(ship);
+    let append = Request::Append { doc: Fleet::LOG.into(), id: "reading-1".into(), text: FUEL.into() };
+    assert!(matches!(fleet.ask(ship, &append), Some(Ok(Reply::Saved { maybe_saved_before: false, .. }))));
+    fleet.settle();
+    fleet.isolate(&[ship]);
+    fleet.restore_copy(ship, &backup);
+    fleet.start(ship);
+    assert!(matches!(fleet.ask(ship, &append), Some(Ok(Reply::Saved { maybe_saved_before: true, .. }))));
+    assert_eq!(fleet.losses(ship), []);
+    fleet.heal();
+    fleet.settle();
+    assert!(matches!(&fleet.losses(ship)[..], [loss] if matches!(loss.what, Lost::Doubled(_))));
+}
+
+#[test]
+fn a_retry_that_left_no_stub_is_told_that_the_peer_cannot_know() {
+    let (mut fleet, [_, _, _, _, ship]) = shore_and_ship();
+    let edit = |id: &str, base| {
+        let patches = vec![Splice { position: 0, deleted: 0, inserted: "!".into() }];
+        Request::Edit { doc: Fleet::LOG.into(), id: id.into(), base, patches }
+    };
+    let base = fleet.read(ship, Fleet::LOG).map(|reading| reading.revision);
+    [edit("based", base), edit("key", None)].iter().for_each(|request| _ = fleet.ask(ship, request));
+    fleet.crash(ship, Crash::Kill);
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.ask(ship, &edit("never sent", base)), Some(Err(Rejection::BaseTooOld)));
+
+    fleet.restore(ship, &Backup::default());
+    fleet.start(ship);
+    fleet.settle();
+    assert_eq!(fleet.ask(ship, &edit("based", base)), Some(Err(Rejection::MaybeSavedBefore)));
+    assert!(matches!(fleet.ask(ship, &edit("key", None)), Some(Ok(Reply::Saved { maybe_saved_before: true, .. }))));
 }

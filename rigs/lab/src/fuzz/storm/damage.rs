@@ -67,7 +67,6 @@ impl Storm {
             self.fleet.damage(peer, harm, &places)
         });
         if is_done {
-            self.fleet.give_up_retries(peer);
             if self.fleet.may_lack_reports(peer) {
                 self.writers.forget(peer);
             }

@@ -3,9 +3,11 @@
 //! Catching up with a neighbour proves nothing if that one is stale too. So confirmation begins where enough peers have
 //! [gathered](Gathered::is_enough), and spreads from there along the links.
 
-use super::Peer;
+use super::replica::Replica;
 use crate::change::{DocId, Index};
-use crate::replication::{Freshness, Gathered, Witness};
+use crate::council::Council;
+use crate::network::Network;
+use crate::replication::{Freshness, Gathered, Replication, Witness};
 use crate::time::Time;
 use std::time::Duration;
 
@@ -22,7 +24,7 @@ enum Company {
     MostVoters,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Currency {
     /// At some time since the start.
     was_confirmed: bool,
@@ -33,32 +35,88 @@ pub(super) struct Currency {
     company_grew: Time,
 }
 
+/// The parts of a peer that bear on it.
+pub(super) struct Situation<'a> {
+    pub council: &'a Council,
+    pub network: &'a Network,
+    pub links: &'a Replication,
+    pub replica: &'a Replica,
+}
+
 impl Currency {
-    pub(super) fn note_sleep(&mut self) {
+    pub fn note_sleep(&mut self) {
         self.vouches = false;
+    }
+
+    pub fn is_confirmed(&self, it: &Situation) -> bool {
+        self.was_confirmed && !it.may_be_old()
+    }
+
+    /// What the peer can vouch for by itself.
+    pub fn witness(&self, it: &Situation) -> Witness {
+        if self.vouches { Witness::Confirmed } else { Witness::Gathered(it.by_itself()) }
+    }
+
+    /// Then there is nothing to review.
+    pub fn is_settled(&self, it: &Situation) -> bool {
+        self.vouches && !it.may_be_old()
+    }
+
+    /// Says whether the peer is now confirmed, and can confirm others. It `is_alone` in a fleet of one.
+    pub fn review(&mut self, now: Time, is_alone: bool, it: &Situation) -> bool {
+        let (company, documents) = (it.company(), &it.replica.documents);
+        if std::mem::replace(&mut self.company, company) < company {
+            self.company_grew = now;
+        }
+        let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
+        let has_all = it.has_caught_up() && it.is_vouched_for() || is_alone;
+        self.vouches = has_all && !it.knows_it_is_behind() && !shows_old_copy;
+        if self.vouches {
+            (self.was_confirmed, self.company) = (true, Company::Nobody);
+        }
+        self.vouches
+    }
+
+    /// Whether a read must wait, because the disk may be old and someone in contact may have more of this document.
+    pub fn holds_back(&self, now: Time, doc: Option<DocId>, it: &Situation) -> bool {
+        let freshness = it.links.freshness(it.network);
+        let has_come = |freshness: &Freshness| doc.map_or(freshness.behind() == 0, |doc| freshness.is_fresh(doc));
+        if it.knows_it_is_behind() && freshness.is_some_and(|freshness| !has_come(freshness)) {
+            return true;
+        }
+        if !it.replica.reports.lapse.may_be_old() || it.company() == Company::Nobody {
+            return false;
+        }
+        let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
+        let is_current = it.links.vouchers(it.network).any(has_come)
+            && !doc.is_some_and(|doc| it.replica.documents.shows_old_copy(doc));
+        let is_patient = it.company() > self.company || now < self.company_grew + PATIENCE;
+        is_arriving || !is_current && is_patient
     }
 }
 
-impl Peer {
-    pub(super) fn is_confirmed(&self) -> bool {
-        self.currency.was_confirmed && !self.may_be_old()
+impl Situation<'_> {
+    /// Its own row shows that its disk is older than it once was.
+    pub fn is_behind_its_row(&self) -> bool {
+        let documents = &self.replica.documents;
+        self.council.ledger().zip(documents.me()).is_some_and(|(it, me)| documents.progress.held().index < it.row(me))
+    }
+
+    /// The neighbour whose word counts has nothing more to send.
+    pub fn has_caught_up(&self) -> bool {
+        self.links.freshness(self.network).is_some_and(|freshness| freshness.behind() == 0)
+    }
+
+    fn knows_it_is_behind(&self) -> bool {
+        self.replica.documents.progress.held().index == Index(0) || self.is_behind_its_row()
     }
 
     fn may_be_old(&self) -> bool {
         self.replica.reports.lapse.may_be_old() || self.knows_it_is_behind()
     }
 
-    /// It has yet to hold a checkpoint, or its own row shows that its disk is older than it once was.
-    fn knows_it_is_behind(&self) -> bool {
-        self.replica.documents.progress.held().index < self.own_row().max(Index(1))
-    }
-
-    fn own_row(&self) -> Index {
-        self.council.ledger().zip(self.replica.documents.me()).map_or(Index(0), |(ledger, me)| ledger.row(me))
-    }
-
     fn company(&self) -> Company {
-        if self.network.contact().len() <= 1 && self.links.freshness(&self.network).is_none() {
+        if self.network.contact().len() <= 1 && self.links.freshness(self.network).is_none() {
             Company::Nobody
         } else if self.council.status().quorum {
             Company::MostVoters
@@ -67,65 +125,15 @@ impl Peer {
         }
     }
 
-    /// What it can vouch for by itself.
-    pub(super) fn witness(&self) -> Witness {
-        if self.currency.vouches { Witness::Confirmed } else { Witness::Gathered(self.by_itself()) }
-    }
-
     fn by_itself(&self) -> Gathered {
         Gathered::of(self.replica.documents.me(), self.may_be_old())
     }
 
-    /// In each poll, before the links speak.
-    pub(super) fn review_currency(&mut self) {
-        if self.replica.documents.progress.held().index < self.own_row() {
-            self.replica.reports.lapse.note_old(&mut self.env.store);
-        }
-        if self.currency.vouches && !self.may_be_old() {
-            return;
-        }
-        let company = self.company();
-        if std::mem::replace(&mut self.currency.company, company) < company {
-            self.currency.company_grew = self.env.now;
-        }
-        let caught_up = self.links.freshness(&self.network).is_some_and(|freshness| freshness.behind() == 0);
-        if caught_up {
-            self.replica.documents.progress.note_caught_up(&mut self.env.store);
-        }
-        let documents = &self.replica.documents;
-        let shows_old_copy = documents.stranded.docs().any(|doc| documents.shows_old_copy(doc));
-        let has_all = caught_up && self.is_vouched_for(company) || self.is_alone();
-        self.currency.vouches = has_all && !self.knows_it_is_behind() && !shows_old_copy;
-        if self.currency.vouches {
-            self.currency = Currency { was_confirmed: true, vouches: true, ..Currency::default() };
-            self.replica.reports.note_confirmed(&mut self.env);
-            self.awaited.drain(..).for_each(|doc| self.replica.documents.demand.unwant(&mut self.env.effects, doc));
-            self.spread_events();
-        }
-    }
-
-    fn is_vouched_for(&self, company: Company) -> bool {
-        // A neighbour that is cut off from the council may have been so since before an old disk's successor was lost.
-        let takes_its_word = !self.may_be_old() || company == Company::MostVoters;
-        let gathered = || self.links.gathered(self.by_itself(), None, &self.network);
-        takes_its_word && self.links.vouchers(&self.network).any(|freshness| freshness.behind() == 0)
+    fn is_vouched_for(&self) -> bool {
+        // A neighbour that is cut off from the council may have been so since before this disk was put back.
+        let takes_its_word = !self.may_be_old() || self.company() == Company::MostVoters;
+        let gathered = || self.links.gathered(self.by_itself(), None, self.network);
+        takes_its_word && self.links.vouchers(self.network).any(|freshness| freshness.behind() == 0)
             || self.council.ledger().is_some_and(|ledger| gathered().is_enough(ledger))
-    }
-
-    /// Whether a read must wait, because the disk may be old and someone in contact may have more of this document.
-    pub(super) fn must_catch_up(&self, doc: Option<DocId>) -> bool {
-        let freshness = self.links.freshness(&self.network);
-        let has_come = |freshness: &Freshness| doc.map_or(freshness.behind() == 0, |doc| freshness.is_fresh(doc));
-        if self.knows_it_is_behind() && freshness.is_some_and(|freshness| !has_come(freshness)) {
-            return true;
-        }
-        if !self.replica.reports.lapse.may_be_old() || self.company() == Company::Nobody {
-            return false;
-        }
-        let is_arriving = freshness.is_some_and(|freshness| !has_come(freshness) && !freshness.is_stuck());
-        let is_current = self.links.vouchers(&self.network).any(has_come)
-            && !doc.is_some_and(|doc| self.replica.documents.shows_old_copy(doc));
-        let is_patient = self.company() > self.currency.company || self.env.now < self.currency.company_grew + PATIENCE;
-        is_arriving || !is_current && is_patient
     }
 }

@@ -71,9 +71,9 @@ impl Inspector<'_> {
         }
     }
 
-    /// Whether it has caught up with another member since it started.
+    /// Whether it has caught up, since it started, with members that can vouch for the fleet's text.
     pub fn is_confirmed(&self) -> bool {
-        self.0.is_confirmed()
+        self.0.currency.is_confirmed(&self.0.situation())
     }
 
     /// Whether it has had a sign, in the last day, that it has saved edits of which it has no receipts.
@@ -101,7 +101,7 @@ impl Inspector<'_> {
         let reach = || ours.map(|span| self.reach(span)).min().unwrap_or(Reach::Everyone);
         Health {
             state: self.state(),
-            confirmed: peer.is_confirmed(),
+            confirmed: self.is_confirmed(),
             held: self.held(),
             documents: documents.catalog.docs().count(),
             markers: read::markers(documents),

@@ -38,7 +38,7 @@ use crate::network::Network;
 use crate::replication::{LinkContext, Replication};
 use crate::store::DiskError;
 use crate::time::Time;
-use currency::Currency;
+use currency::{Currency, Situation};
 use forks::Forks;
 use profile::OwnProfile;
 use replica::Replica;
@@ -167,6 +167,10 @@ impl Peer {
             events.iter().for_each(|event| link.pass_on(event, &mut cx));
         }
         self.env.effects.reuse(events);
+    }
+
+    fn situation(&self) -> Situation<'_> {
+        Situation { council: &self.council, network: &self.network, links: &self.links, replica: &self.replica }
     }
 
     fn is_joining(&self) -> bool {

@@ -14,12 +14,24 @@ const LEAST_LOST_TIME: Duration = Duration::from_secs(5);
 /// A shorter one matters to no link, and is added to the next.
 const LEAST_SLEEP: Duration = Duration::from_secs(2);
 
+/// A turn that comes so late, in the protocol's time, shows that the process has stood still.
+const LEAST_STANDSTILL: Duration = Duration::from_secs(15);
+
+/// A hypervisor keeps this clock at the host's time, so it jumps at the very moment of a revert.
+const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
+/// It is slow to read.
+const HARDWARE_PACE: Duration = Duration::from_secs(1);
+/// It may drift from the uptime by one part in so many.
+const HARDWARE_DRIFT: u32 = 1000;
+
 pub struct Clock {
     pub started: Instant,
     /// How many times faster than real time the protocol's time runs.
     pub scale: f64,
     pub wall_offset_seconds: i64,
     boot: Boot,
+    /// None if the machine has none.
+    hardware: Option<HardwareReading>,
     /// The uptime at the start.
     started_at_uptime: Duration,
     /// How long the machine has been suspended since, which an [`Instant`] does not count.
@@ -29,7 +41,15 @@ pub struct Clock {
 impl Clock {
     pub fn new(scale: f64) -> Clock {
         let (started, started_at_uptime) = (Instant::now(), uptime());
-        Clock { started, scale, wall_offset_seconds: 0, boot: Boot::read(), started_at_uptime, slept: Duration::ZERO }
+        Clock {
+            started,
+            scale,
+            wall_offset_seconds: 0,
+            boot: Boot::read(),
+            hardware: HardwareReading::take(),
+            started_at_uptime,
+            slept: Duration::ZERO,
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -49,6 +69,19 @@ impl Clock {
     pub fn has_lost_time(&mut self) -> bool {
         let before = std::mem::replace(&mut self.boot, Boot::read());
         self.boot.earliest > before.latest + LEAST_LOST_TIME
+    }
+
+    /// The same by the hardware's clock, which needs nobody to put it right.
+    pub fn has_lost_time_by_the_hardware(&mut self) -> bool {
+        let Some(before) = self.hardware.filter(|last| uptime() >= last.uptime + HARDWARE_PACE) else { return false };
+        let Some(now) = HardwareReading::take() else { return false };
+        self.hardware = Some(now);
+        now.has_jumped_since(before)
+    }
+
+    /// Whether the process has stood still since `due`, as one does that is restored from a checkpoint of its memory.
+    pub fn is_long_past(&self, due: Instant) -> bool {
+        due.elapsed().mul_f64(self.scale) > LEAST_STANDSTILL
     }
 
     /// Whether the machine has been suspended since the last call. If so the protocol's time jumps by as much, so that it
@@ -84,6 +117,24 @@ impl Boot {
     }
 }
 
+#[derive(Clone, Copy)]
+struct HardwareReading {
+    since_1970: Duration,
+    uptime: Duration,
+}
+
+impl HardwareReading {
+    fn take() -> Option<HardwareReading> {
+        let seconds = std::fs::read_to_string(HARDWARE_CLOCK).ok()?.trim().parse().ok()?;
+        Some(HardwareReading { since_1970: Duration::from_secs(seconds), uptime: uptime() })
+    }
+
+    fn has_jumped_since(self, before: HardwareReading) -> bool {
+        let passed = self.uptime.saturating_sub(before.uptime);
+        self.since_1970 > before.since_1970 + passed + passed / HARDWARE_DRIFT + LEAST_LOST_TIME
+    }
+}
+
 /// Suspends included.
 fn uptime() -> Duration {
     #[cfg(target_os = "linux")]
@@ -109,6 +160,16 @@ mod tests {
         clock.started_at_uptime -= Duration::from_secs(10);
         assert!(clock.has_slept() && !clock.has_slept());
         assert!(clock.now() - Time::default() > Duration::from_secs(9));
+    }
+
+    #[test]
+    fn a_hardware_clock_may_drift_but_not_jump() {
+        let at = |hardware, up| HardwareReading {
+            since_1970: Duration::from_secs(hardware),
+            uptime: Duration::from_secs(up),
+        };
+        assert!(!at(86_420, 86_400).has_jumped_since(at(0, 0)));
+        assert!(at(60, 10).has_jumped_since(at(0, 0)));
     }
 
     #[test]

@@ -20,12 +20,12 @@ pub use history::Sample;
 pub use subscribers::{Inbox, Messages, Outbox, SubscriberId};
 
 use crate::folder::{Contacts, Folder, Settings, guess_address};
-use crate::heap;
 use crate::ids::{Ids, RevisionTag};
 use crate::live::FromPeer;
 use crate::observation_log::{ObservationRecord, Writer};
 use crate::problem::{Code, Problem};
 use crate::transport::{Attempt, Event, Transport, WIRE_FORMAT};
+use crate::{heap, random};
 use anyhow::{Context, Result};
 use clients::{Clients, Waiter};
 use clock::Clock;
@@ -70,6 +70,8 @@ pub struct Engine {
     mismatch: Option<(String, Instant)>,
     observation: Option<Writer>,
     job: Option<JoinHandle<()>>,
+    /// When the next turn is due at the latest.
+    wake_by: Instant,
 }
 
 /// All that an inspection can see.
@@ -183,6 +185,7 @@ impl Engine {
             mismatch: None,
             observation,
             job: None,
+            wake_by: Instant::now(),
         };
         Ok((engine, Handle(sender)))
     }
@@ -203,9 +206,10 @@ impl Engine {
                 let job = self.supervisor.working().ok().and_then(Peer::take_job);
                 self.job = job.map(|job| tokio::task::spawn_blocking(|| job.run()));
             }
+            self.wake_by = self.deadline();
             // Lets answers go out, and new requests in, however busy the peer is.
             tokio::task::yield_now().await;
-            alarm.as_mut().reset(self.deadline().into());
+            alarm.as_mut().reset(self.wake_by.into());
             tokio::select! {
                 biased;
                 () = &mut stop => return self.close(),
@@ -229,12 +233,20 @@ impl Engine {
 
     fn turn(&mut self, commands: &mut Vec<Command>) -> Result<()> {
         let now = Instant::now();
-        if self.clock.has_lost_time() {
+        let is_asked = !commands.is_empty();
+        if self.clock.has_lost_time() | (is_asked && self.clock.has_lost_time_by_the_hardware()) {
             // What it remembers may be from a snapshot: ids that it has used since, and votes that it has cast.
-            tracing::warn!("the wall clock has jumped ahead, so this peer starts afresh from its disk");
+            tracing::warn!("a clock has jumped ahead, so this peer starts afresh from its disk");
             self.supervisor.reopen(now);
         }
-        if self.clock.has_slept() {
+        let has_slept = self.clock.has_slept();
+        let has_stood_still = self.clock.is_long_past(self.wake_by) || has_slept;
+        if let Ok(peer) = self.supervisor.working()
+            && (is_asked || has_stood_still)
+        {
+            peer.guard_ids(u64::from_le_bytes(random()), has_stood_still);
+        }
+        if has_slept {
             tracing::info!("this machine has slept");
             self.wire.start_afresh(now);
         }

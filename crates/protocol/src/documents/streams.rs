@@ -19,6 +19,8 @@ pub struct Streams {
     /// The next id for each [`Fate`].
     next: [Option<Id>; 2],
     last_used: Option<Time>,
+    /// From outside the peer's memory, for the next stream. A machine that is reverted would draw the same one again.
+    fresh_seed: u64,
 }
 
 impl Streams {
@@ -32,6 +34,16 @@ impl Streams {
         self.next[Fate::Sent as usize].take_if(|next| dead.has_stream(next.stream));
     }
 
+    /// Ends both streams. The next change begins a new one.
+    pub fn end(&mut self) {
+        self.next = [None; 2];
+    }
+
+    /// Makes the next stream depend on `seed`.
+    pub fn stir(&mut self, seed: u64) {
+        self.fresh_seed = seed;
+    }
+
     /// Where the next change begins. It is not used up until [`Streams::advance`].
     pub(super) fn next_id(&mut self, fate: Fate, me: PeerId, have: &Version, rng: &mut impl Rng) -> Id {
         let next = &mut self.next[fate as usize];
@@ -39,7 +51,7 @@ impl Streams {
             // Only a machine that was reverted to a snapshot, memory and all, can find that its next id has been used.
             match *next {
                 Some(id) if !have.contains(id) => return id,
-                _ => *next = Some(Id { stream: me.stream(rng.random()), counter: 0 }),
+                _ => *next = Some(Id { stream: me.stream(rng.random::<u64>() ^ self.fresh_seed), counter: 0 }),
             }
         }
     }

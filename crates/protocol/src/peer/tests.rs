@@ -225,3 +225,42 @@ fn a_revoked_operators_ticket_holds_no_newcomers_place() {
     assert!(site.peers[newcomer].me().is_some());
     assert_eq!(site.peers[0].take_newcomer(), Some(profile(newcomer as u16).key));
 }
+
+/// The ids of an edit by each of two lives of one memory. `wake` is given each, with its number.
+fn ids_after_a_revert(has_written: bool, wake: impl Fn(&mut Peer, u64)) -> [driftline_text::Span; 2] {
+    [1, 2].map(|life| {
+        let mut site = Site::new(0);
+        let (peer, now) = (&mut site.peers[0], site.now);
+        let append = |peer: &mut Peer, text: &str| {
+            let (request, mut out) =
+                (Request::Append { doc: "log".into(), id: text.into(), text: text.into() }, vec![]);
+            peer.handle_request(now, RequestId(0), request);
+            peer.poll(now, Wall::default(), &mut out).unwrap();
+            let saved = |output| match output {
+                Output::Reply { result: Ok(crate::api::Reply::Saved { ids, .. }), .. } => Some(ids),
+                _ => None,
+            };
+            out.into_iter().find_map(saved).unwrap()
+        };
+        if has_written {
+            append(peer, "Day 2.");
+        }
+        wake(peer, life);
+        append(peer, if life == 1 { "OPEN" } else { "SHUT" })
+    })
+}
+
+#[test]
+fn a_reverted_peer_uses_new_ids_after_a_sign_or_if_it_had_begun_no_stream() {
+    for has_written in [false, true] {
+        let [first, second] = ids_after_a_revert(has_written, |peer, life| peer.guard_ids(life << 32, has_written));
+        assert_ne!(first, second);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the same ids")]
+fn known_issue_a_revert_that_leaves_no_sign_uses_ids_twice() {
+    let [first, second] = ids_after_a_revert(true, |peer, life| peer.guard_ids(life << 32, false));
+    assert_ne!(first, second, "two edits have the same ids");
+}

@@ -1,7 +1,7 @@
 //! Saving a client's edit: as one change and its receipt, in one commit.
 //!
 //! Receipts can go with a disk. An edit that names its base still cannot be applied twice, since no start knows another's
-//! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make eight times as dear.
+//! revisions. Any other leaves a [`Stub`] with the fleet, but for a keystroke, which that would make three times as dear.
 
 use super::read::shows;
 use super::rebase::rebase;
@@ -10,7 +10,7 @@ use crate::change::{DocId, MAX_NAME_BYTES};
 use crate::documents::Documents;
 use crate::env::Env;
 use crate::recovery::Recovery;
-use crate::reports::{Reports, Stub};
+use crate::reports::{Reports, RequestHash, Stub};
 use driftline_text::Splice;
 
 const MAX_PATCHES: usize = 10_000;
@@ -69,7 +69,8 @@ pub fn save(
     let needs_stub = !has_base && !is_keystroke(&splices);
     let (revision, ids) = recovery.issue(env, documents, reports, doc, splices, Some(&id))?;
     if needs_stub {
-        reports.file_stub(env, documents, Stub::new(documents.name(doc), &id, ids));
+        let name = documents.name(doc);
+        reports.file_stub(env, documents, Stub::new(name, RequestHash::of(name, &id), ids));
     }
     reports.receipts.file(&mut env.store, env.now, id, doc, ids, revision);
     Ok(Reply::Saved { revision, ids, maybe_saved_before: !has_base && may_lack_receipts })

@@ -87,12 +87,16 @@ impl DocAccess<'_> {
 
     /// A change that is new here is offered to the other links.
     pub(super) fn receive(&mut self, doc: DocId, change: Change) -> Arrival {
-        self.reports.note_known_elsewhere(self.env, self.documents, change.span());
+        self.note_known_elsewhere(&change);
         let arrival = self.documents.receive(self.env, doc, &change);
         if arrival == Arrival::New {
             self.env.effects.raise(DocEvent::Change(doc, change));
         }
         arrival
+    }
+
+    pub(super) fn note_known_elsewhere(&mut self, change: &Change) {
+        self.reports.note_known_elsewhere(self.env, self.documents, change.span());
     }
 
     pub(super) fn file_stub(&mut self, stub: Stub) {

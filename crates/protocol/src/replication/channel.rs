@@ -7,10 +7,10 @@ use super::access::DocAccess;
 use super::context::LinkContext;
 use super::dates::{DateReader, DateWriter};
 use super::message::{CHANGES, Message};
+use super::stubs::{StubWriter, StubsAhead};
 use crate::change::{Change, DocId};
 use crate::codec::{ChangeDecoder, ChangeEncoder, Coding, VersionDecoder, VersionEncoder};
 use crate::network::{Channel, LinkId, Network};
-use crate::reports::Stub;
 use crate::store;
 use crate::time::Time;
 use std::time::Duration;
@@ -23,8 +23,7 @@ pub struct ChannelWriter {
     changes: ChangeEncoder,
     /// The messages that the batch has been cut into so far.
     pieces: Vec<Vec<u8>>,
-    /// They go ahead of the batch.
-    stubs: Vec<Stub>,
+    stubs: StubWriter,
     pub cuts: VersionEncoder,
     dates: DateWriter,
 }
@@ -32,7 +31,15 @@ pub struct ChannelWriter {
 impl ChannelWriter {
     pub fn live(now: Time, link: LinkId, coding: Coding) -> ChannelWriter {
         let (changes, cuts, dates) = (ChangeEncoder::new(coding), VersionEncoder::new(), DateWriter::new(now));
-        ChannelWriter { link, channel: Channel::Live, changes, pieces: Vec::new(), stubs: Vec::new(), cuts, dates }
+        ChannelWriter {
+            link,
+            channel: Channel::Live,
+            changes,
+            pieces: Vec::new(),
+            stubs: StubWriter::default(),
+            cuts,
+            dates,
+        }
     }
 
     /// Has the neighbour copy its reader at the same point.
@@ -57,7 +64,7 @@ impl ChannelWriter {
         if self.changes.unpacked_bytes() + change.unpacked_bytes() > cx.docs.thresholds().limits.unpacked_batch_bytes {
             self.flush(cx.network);
         }
-        self.stubs.extend(cx.docs.stub_of(doc, change));
+        self.stubs.push(cx.docs.stub_of(doc, change));
         self.changes.push(doc, cx.docs.name(doc), change);
     }
 
@@ -75,13 +82,13 @@ impl ChannelWriter {
 
     pub fn batch_bytes(&self) -> usize {
         let open = if self.changes.is_empty() { 0 } else { self.changes.len().max(1) };
-        self.pieces.iter().map(Vec::len).sum::<usize>() + open + self.stubs.len() * size_of::<Stub>()
+        self.pieces.iter().map(Vec::len).sum::<usize>() + open + self.stubs.bytes()
     }
 
     /// Sends the batch, if there is one.
     pub fn flush(&mut self, network: &mut Network) {
-        if !self.stubs.is_empty() {
-            network.send(self.link, self.channel, store::encode(&Message::Stubs(std::mem::take(&mut self.stubs))));
+        if let Some(ahead) = self.stubs.finish() {
+            network.send(self.link, self.channel, store::encode(&Message::StubsAhead(ahead)));
         }
         self.pieces.drain(..).for_each(|piece| network.send(self.link, self.channel, piece));
         if !self.changes.is_empty() {
@@ -108,6 +115,7 @@ pub struct ChannelReader {
     pub changes: ChangeDecoder,
     pub cuts: VersionDecoder,
     pub dates: DateReader,
+    pub stubs: StubsAhead,
     /// The subscription that its documents answer. Bulk for an old one may still come after the next has begun.
     pub serial: u32,
 }
@@ -115,6 +123,12 @@ pub struct ChannelReader {
 impl ChannelReader {
     pub fn new(docs: &DocAccess) -> ChannelReader {
         let changes = ChangeDecoder::new(docs.thresholds().limits.unpacked_batch_bytes);
-        ChannelReader { changes, cuts: VersionDecoder::new(), dates: DateReader::new(docs.now()), serial: 0 }
+        ChannelReader {
+            changes,
+            cuts: VersionDecoder::new(),
+            dates: DateReader::new(docs.now()),
+            stubs: StubsAhead::default(),
+            serial: 0,
+        }
     }
 }

@@ -15,6 +15,7 @@ use crate::catch_up::{Fingerprint, Form, NetChange, cost};
 use crate::change::{DocId, Index};
 use crate::documents::Documents;
 use crate::documents::journal::Replay;
+use crate::identity::PeerId;
 use crate::ledger::Checkpoint;
 use crate::time::Time;
 use driftline_text::{Id, Span, Version};
@@ -98,6 +99,7 @@ pub struct FeedContext<'a, 'b> {
     pub cx: &'a mut LinkContext<'b>,
     pub batcher: &'a mut Batcher,
     pub wanted: &'a BTreeSet<DocId>,
+    pub neighbour: Option<PeerId>,
     pub upward: bool,
     /// How far this peer is itself behind its parent.
     pub upstream: Option<&'a Freshness>,

@@ -111,7 +111,7 @@ impl OldCopiesSent {
             let copy = EncodedCopy::of(shared, cx.docs.progress.read());
             bytes += copy.len();
             if copy.len() <= MAX_BYTES {
-                batcher.send_stubs(Channel::Live, &stubs, cx);
+                batcher.send_stubs(Channel::Live, doc, stubs, cx);
                 batcher.send(cx.now, cx.network, &Message::OldCopy { doc: cx.docs.name(doc), copy });
             }
         }

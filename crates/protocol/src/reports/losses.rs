@@ -41,7 +41,7 @@ impl Losses {
             Lost::Edit { ids, .. } => {
                 !is_anywhere(documents, loss.doc.as_deref().and_then(|name| documents.catalog.find(name)), ids)
             }
-            Lost::Doubled(both) => both.iter().all(|&ids| is_anywhere(documents, None, ids)),
+            Lost::Doubled(both) => both.iter().all(|&ids| is_kept(documents, None, ids)),
             _ => true,
         })
     }
@@ -152,9 +152,15 @@ impl Losses {
 }
 
 /// What a cut covers is the fleet's, and comes back with its checkpoint.
-pub(super) fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+fn is_anywhere(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
     let ids = documents.renames.current(ids);
     documents.stranded.touches(ids)
         || documents.progress.newest().cut.touches(ids)
         || doc.map_or(documents.have().touches(ids), |doc| documents.holds(doc, ids))
+}
+
+/// The same, unless a write-off has left only its ids.
+pub(super) fn is_kept(documents: &Documents, doc: Option<DocId>, ids: Span) -> bool {
+    let mut write_offs = documents.progress.write_offs(Index(0), documents.progress.newest().index).iter();
+    is_anywhere(documents, doc, ids) && !write_offs.any(|it| it.ids.touches(documents.renames.current(ids)))
 }

@@ -29,4 +29,4 @@ pub use losses::Losses;
 pub use receipts::Receipt;
 pub use state::Reports;
 pub use stranded::Restored;
-pub use stubs::Stub;
+pub use stubs::{RequestHash, Stub};

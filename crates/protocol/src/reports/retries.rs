@@ -1,6 +1,6 @@
 //! Knowing a retry from a new edit when receipts may have been lost, and saying so where that cannot be done.
 
-use super::losses::is_anywhere;
+use super::losses::is_kept;
 use super::state::Reports;
 use super::stubs::{DocHash, Stub};
 use crate::api::Lost;
@@ -25,7 +25,7 @@ impl Reports {
         if self.stubs.has(stub.ids) {
             return;
         }
-        if Some(PeerId::author_of(stub.ids.start.stream)) == documents.me() {
+        if Some(stub.author()) == documents.me() {
             for other in self.stubs.namesakes(&mut env.store, &stub) {
                 let mut names = documents.catalog.docs().map(|doc| documents.name(doc));
                 let name = names.find(|name| DocHash::of(name) == stub.doc);
@@ -37,12 +37,9 @@ impl Reports {
 
     /// The ids that a stub has for the client's edit of this id, if that edit has not been lost.
     pub fn saved_by_stub(&self, env: &mut Env, documents: &Documents, doc: DocId, id: &str) -> Option<Span> {
+        self.may_lack_receipts(env).then_some(())?;
         let found = self.stubs.find(&mut env.store, documents.me()?, documents.name(doc), id);
-        found.into_iter().find(|&ids| {
-            let mut write_offs = documents.progress.write_offs(Default::default(), documents.progress.read()).iter();
-            let is_written_off = write_offs.any(|it| it.ids.touches(documents.renames.current(ids)));
-            is_anywhere(documents, Some(doc), ids) && !is_written_off
-        })
+        found.into_iter().find(|&ids| is_kept(documents, Some(doc), ids))
     }
 
     /// Whether this peer may have saved an edit in the last day of which it has no receipt.

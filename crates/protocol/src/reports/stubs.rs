@@ -31,30 +31,38 @@ impl DocHash {
     }
 }
 
+/// A hash of a document's name and a client's id. It need only differ among one author's edits of one day to that document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestHash([u8; 6]);
+
+impl RequestHash {
+    /// For the edit that a client calls `id`.
+    pub fn of(doc: &str, id: &str) -> RequestHash {
+        RequestHash(*blake3::hash(&encode(&(doc, id))).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
 /// What is left of a receipt, for others to keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
     /// Of the document that it edited.
     pub doc: DocHash,
-    /// Of that name and the client's id.
-    request: [u8; 8],
+    /// What its client called it.
+    pub request: RequestHash,
     /// The first ids of its change.
     pub ids: Span,
 }
 
 impl Stub {
-    /// For the edit that a client calls `id`.
-    pub fn new(doc: &str, id: &str, ids: Span) -> Stub {
-        Stub { doc: DocHash::of(doc), request: request_hash(doc, id), ids }
+    /// For a change to the document of this name.
+    pub fn new(doc: &str, request: RequestHash, ids: Span) -> Stub {
+        Stub { doc: DocHash::of(doc), request, ids }
     }
 
-    fn author(&self) -> PeerId {
+    /// The peer that saved it.
+    pub fn author(&self) -> PeerId {
         PeerId::author_of(self.ids.start.stream)
     }
-}
-
-fn request_hash(doc: &str, id: &str) -> [u8; 8] {
-    *blake3::hash(&encode(&(doc, id))).as_bytes().first_chunk().expect("a hash is longer")
 }
 
 /// With the running time at which it came here.
@@ -72,7 +80,7 @@ pub struct Stubs {
     /// The ids of all the shelves.
     ids: Version,
     /// The requests that may be this peer's own.
-    own: FxHashSet<[u8; 8]>,
+    own: FxHashSet<RequestHash>,
     at_hand: BTreeMap<Id, Stub>,
     /// When the newest came.
     pub(super) newest_seconds: u64,
@@ -124,7 +132,7 @@ impl Stubs {
         if self.own.is_empty() {
             return Vec::new();
         }
-        self.find_request(store, me, DocHash::of(doc), request_hash(doc, id))
+        self.find_request(store, me, DocHash::of(doc), RequestHash::of(doc, id))
     }
 
     /// The same, for the request of one of its own stubs.
@@ -132,7 +140,7 @@ impl Stubs {
         self.find_request(store, stub.author(), stub.doc, stub.request)
     }
 
-    fn find_request(&self, store: &mut Store, me: PeerId, doc: DocHash, request: [u8; 8]) -> Vec<Span> {
+    fn find_request(&self, store: &mut Store, me: PeerId, doc: DocHash, request: RequestHash) -> Vec<Span> {
         let filed = self.own.contains(&request).then(|| Stubs::read(store, doc)).into_iter().flatten();
         filed.filter(|stub| stub.request == request && stub.author() == me).map(|stub| stub.ids).collect()
     }
@@ -193,7 +201,12 @@ mod tests {
         let ids = |number: u64| Span::new(me.stream(0), 2 * number..2 * number + 2);
         let mut stubs = Stubs::default();
         for number in 0..5000 {
-            stubs.file(store, Stub::new("log", &number.to_string(), ids(number)), number * 10, Some(me));
+            stubs.file(
+                store,
+                Stub::new("log", RequestHash::of("log", &number.to_string()), ids(number)),
+                number * 10,
+                Some(me),
+            );
         }
         stubs = Stubs::default();
         stubs.load(store, Some(me)).unwrap();

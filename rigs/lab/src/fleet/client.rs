@@ -2,6 +2,7 @@
 
 use super::{Fleet, Machine, Plan};
 use crate::check::{self, Ask, Mirror, Record, edit_id};
+use driftline_protocol::Inspector;
 use driftline_protocol::api::{Output, Rejection, Reply, Request, RequestId, Revision};
 use driftline_protocol::change::{EDIT_BYTES, Index, MAX_NAME_BYTES, TARGET_BYTES};
 use driftline_protocol::time::Time;
@@ -9,7 +10,9 @@ use driftline_text::{Span, Splice, Version};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+const RETRIES_LAST: Duration = Duration::from_secs(24 * 3600);
 const RETRIES_AFTER_HARM: usize = 8;
 
 /// A document as a client read it.
@@ -25,6 +28,7 @@ pub struct Reading {
 /// An edit that can be sent again.
 struct Sent {
     number: u64,
+    at: Time,
     request: Request,
     saved_as: Option<Span>,
     /// The changes that the peer made of it, and crashed before it could answer.
@@ -225,7 +229,8 @@ impl Fleet {
         };
 
         let Machine { host, client, .. } = &mut self.machines[peer];
-        let mut sent = Sent { number, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false };
+        let mut sent =
+            Sent { number, at: self.now, request, saved_as: None, tries: Vec::new(), may_be_forgotten: false };
         sent.note_tries(&host.record, &lookalikes);
         match replies {
             Some([Ok(Reply::Saved { ids, .. }), _]) => {
@@ -304,9 +309,16 @@ impl Fleet {
     /// The checker needs all characters to differ, so a request that would take effect again is left unsent.
     fn retry_forgotten(&mut self, peer: usize, sent: &Sent) -> Option<()> {
         let (Request::Edit { doc, id, .. } | Request::Append { doc, id, .. }) = &sent.request else { return Some(()) };
-        let ids = sent.saved_as?;
+        let Some(ids) = sent.saved_as.filter(|_| self.now - sent.at < RETRIES_LAST) else { return Some(()) };
         self.poll_for_input(peer);
         self.inspect(peer, |it| it.shows(doc, ids)).filter(|&shows| shows)?;
+        // Its ids are held then, but its text need not be.
+        let is_written_off = |it: &mut Inspector| {
+            it.ledger().is_some_and(|it| it.write_offs_after(Index(0)).any(|it| it.ids.touches(ids)))
+        };
+        if self.inspect(peer, is_written_off)? {
+            return Some(());
+        }
         let has_base = matches!(sent.request, Request::Edit { base: Some(_), .. });
         let is_keystroke = match &sent.request {
             Request::Edit { patches, .. } => patches.iter().map(|it| it.deleted + it.inserted.chars().count()).sum(),
